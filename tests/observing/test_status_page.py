@@ -59,6 +59,8 @@ def test_the_status_page_shows_a_working_cluster_and_needs_nothing_from_elsewher
         expect(page.locator("#throughput dd.first")).to_have_text(re.compile(r"[\d.]+ [kM]B/s"))
         expect(page.locator("#latency dd.first")).to_have_text(re.compile(r"[\d.]+ m?s"))
         expect(page.locator("#latency polyline.first").first).to_be_attached()
+        follow(page, "#tabs", "Users")
+        expect(page.locator("#users tr:has-text('rdkafka') td:nth-child(2)")).to_have_text(re.compile(r"[\d.]+ [kM]B/s"))
     assert all(method == "GET" and url.startswith(home) for method, url in asked), asked
 
 

@@ -225,6 +225,7 @@ impl<'a> Broker<'a> {
             cold: self.cold.clone(),
             bytes_by_rack: self.bytes_by_rack.clone(),
             meters: self.meters.clone(),
+            accounts: self.accounts.clone(),
             connections: self.connections.clone(),
             expiries: self.expiries.clone(),
             bucket_name: self.settings.bucket.name.clone(),

@@ -74,6 +74,7 @@ pub use broker::run;
 pub use founding::{
     Founded, IfRunning, found, grow, holds_log, note_as_founded, restore, restore_arrived,
 };
+pub use observe::{Busiest, Slowdown, Top, TopicUse, Use};
 pub use security::read_secret;
 pub use settings::{Overrides, Settings, settings_reference};
 pub use status::{BrokerStatus, CopyStatus, LogStatus, MoveStatus, ShardStatus, Status, Survivors};

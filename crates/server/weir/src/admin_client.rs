@@ -8,7 +8,7 @@ use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_access::Secret;
-use weir_broker::{Settings, Status, read_secret, send_signed};
+use weir_broker::{Settings, Slowdown, Status, Top, read_secret, send_signed};
 use weir_types::ShardId;
 
 use crate::dev::ClusterFile;
@@ -108,6 +108,15 @@ impl Admin {
         // An earlier build does not know that question.
         ensure!(status.is_current || status.caught_up, "{}", has_not_caught_up(&status));
         Ok(status)
+    }
+
+    pub async fn top(&self) -> Result<Top> {
+        self.get("top").await
+    }
+
+    /// None if the broker cannot say, as one of an earlier build cannot.
+    pub async fn slowdowns(&self) -> Vec<Slowdown> {
+        self.get("slowdowns").await.unwrap_or_default()
     }
 
     /// What `/readyz` says.

@@ -12,7 +12,7 @@ const GROUPS: &[(&str, &[&str])] = &[
         "Records, topics and clients",
         &["produce", "consume", "topic", "group", "user", "acl", "quota"],
     ),
-    ("Run a cluster", &["found", "broker", "status", "settings", "upgrade"]),
+    ("Run a cluster", &["found", "broker", "status", "top", "settings", "upgrade"]),
     ("Change its shape", &["grow", "drain", "add-shards", "move"]),
     ("Check and recover", &["verify", "vouch", "revive", "restore", "resume"]),
     ("Test and measure", &["bench", "null-broker", "bucket", "bucket-gateway"]),

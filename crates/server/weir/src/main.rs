@@ -33,6 +33,7 @@ mod standard_error;
 mod status;
 mod table;
 mod time;
+mod top;
 mod torn;
 mod upgrade;
 mod variables;
@@ -101,6 +102,9 @@ enum Command {
     /// Show brokers, shards, sealing and what is wrong
     #[command(after_help = "Example:\n  weir status --check --admin http://127.0.0.1:9142")]
     Status(status::Args),
+    /// Show the busiest users, clients and topics
+    #[command(after_help = "Example:\n  weir top --admin http://127.0.0.1:9142")]
+    Top(top::Args),
     /// Make a single broker the first of three or more. Run it after a clean stop of that broker
     #[command(after_help = "Example:\n  weir grow --config broker.toml --brokers 3")]
     Grow(grow::Args),
@@ -196,6 +200,7 @@ fn run(command: Command) -> Result<()> {
         Command::Bucket(args) => weir_local_s3::run(args),
         Command::BucketGateway(args) => weir_local_s3::run_gateway(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Top(args) => block_on(top::run(args)),
         Command::Grow(args) => block_on(grow::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),
         Command::AddShards(args) => block_on(reshape::add_shards(args)),

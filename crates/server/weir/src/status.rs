@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use weir_broker::{BrokerStatus, LogStatus, Status};
+use weir_broker::{BrokerStatus, LogStatus, Slowdown, Status};
 use weir_types::BrokerId;
 
-use crate::admin_client::{AdminArgs, NotAdmitted};
+use crate::admin_client::{Admin, AdminArgs, NotAdmitted};
 use crate::progress::Progress;
 use crate::restart_gate::may_go_on;
+use crate::table::printable;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,17 +36,17 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let is_enough = if args.check { is_well } else { may_go_on };
-    let status = if args.wait {
+    let (admin, status) = if args.wait {
         until(is_enough, &args.admin, args.timeout).await?
     } else {
-        args.admin.reach().await?.1
+        args.admin.reach().await?
     };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         print_brokers(&status);
         print_logs(&status);
-        print_troubles(&status);
+        print_troubles(&status, &admin.slowdowns().await);
     }
     let waited = weir_input::duration::show(args.timeout);
     ensure!(!args.wait || is_enough(&status), "not all is well after {waited}; see the status");
@@ -65,14 +66,14 @@ async fn until(
     is_enough: fn(&Status) -> bool,
     admin: &AdminArgs,
     timeout: Duration,
-) -> Result<Status> {
+) -> Result<(Admin, Status)> {
     let (began, mut progress) = (Instant::now(), Progress::new());
     loop {
-        let state = match admin.reach().await.map(|(_, status)| status) {
-            Ok(status) if is_enough(&status) => return Ok(status),
+        let state = match admin.reach().await {
+            Ok(reached) if is_enough(&reached.1) => return Ok(reached),
             Err(error) if error.is::<NotAdmitted>() => return Err(error),
             last if began.elapsed() >= timeout => return last,
-            Ok(status) => {
+            Ok((_, status)) => {
                 status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
             }
             Err(error) => error.to_string(),
@@ -146,7 +147,7 @@ Groups and their offsets take {bytes} of {limit} on shard {shard}, the fullest."
     }
 }
 
-fn print_troubles(status: &Status) {
+fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     println!();
     if status.era > 0 {
         println!("The cluster is in era {}. Keep a record of that outside the bucket.", status.era);
@@ -154,8 +155,12 @@ fn print_troubles(status: &Status) {
     for change in &status.changes {
         println!("> {change}");
     }
+    slowdowns.iter().for_each(|it| println!("~ {}", printable(&it.words)));
     if status.troubles.is_empty() {
         match status.is_whole() {
+            true if slowdowns.iter().any(|it| it.is_flood) => {
+                println!("Nothing has failed, but heavy users are being slowed; see `weir top`.")
+            }
             true => println!("All is well."),
             false => println!("Every shard serves, and some replicas are still catching up."),
         }

@@ -7,16 +7,19 @@
 //! |---|---|
 //! | `reading`, `membership` | what one broker knows, as it tells the others |
 //! | `lag`, `sealed` | sums that both the metrics and the page need |
+//! | `busiest`, `slowdown` | who uses most, and why acknowledgements are slow |
 //! | `metrics` | `/metrics` |
 //! | `survey` | the whole cluster's readings, and the page's answers from them |
 //! | `page/` | what the browser runs |
 
+mod busiest;
 mod lag;
 mod membership;
 mod metrics;
 mod reading;
 mod sealed;
 mod shared_page;
+mod slowdown;
 mod survey;
 
 use std::sync::Arc;
@@ -36,15 +39,19 @@ use tokio::time::sleep;
 use weir_access::Secret;
 use weir_bucket::S3Bucket;
 use weir_cold::ColdReader;
-use weir_kafka::{BytesByRack, Meters};
+use weir_kafka::{Accounts, BytesByRack, Meters};
 use weir_types::BrokerId;
 use weir_wal::LogReader;
 
+pub use self::busiest::{Busiest, Use};
 use self::membership::Membership;
 use self::reading::{Detail, Reading};
 use self::sealed::SealedCache;
 use self::shared_page::SharedPage;
+pub use self::slowdown::Slowdown;
+use self::slowdown::Slowdowns;
 use self::survey::Survey;
+pub use self::survey::{Top, TopicUse};
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 use crate::security::Expiries;
@@ -74,6 +81,7 @@ pub(crate) struct Parts {
     pub cold: ColdReader,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
+    pub accounts: Accounts,
     pub connections: ConnectionCounts,
     pub expiries: Expiries,
     /// For asking the other brokers.
@@ -86,6 +94,7 @@ struct Observer {
     client: reqwest::Client,
     latest: Mutex<Option<(Instant, Arc<Reading>)>>,
     sealed: SealedCache,
+    slowdowns: Slowdowns,
     /// Whoever answers from it holds the lock, so the page never takes more than one thread.
     survey: Mutex<Option<Survey>>,
     pages: Pages,
@@ -109,7 +118,10 @@ type Shared = State<Arc<Observer>>;
 pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
     pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
+    let slowdowns = Slowdowns::default();
+    pool.spawn(slowdowns.clone().watch(parts.node.clone(), parts.accounts.clone()));
     let observer = Observer {
+        slowdowns,
         parts,
         started: Instant::now(),
         client,
@@ -124,10 +136,14 @@ pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
         .route("/", get(page))
         .route("/page.css", file("text/css", include_str!("page/page.css")))
         .route("/metrics", get(scrape))
+        .route("/metrics/users", get(scrape_users))
+        .route("/v1/slowdowns", get(all_slowdowns))
+        .route("/reading/slowdowns", get(async |State(it): Shared| Json(it.slowdowns.now())))
         .route(Detail::Ends.path(), get(without_groups))
         .route(Detail::Groups.path(), get(with_groups))
         .route(Membership::PATH, get(membership));
-    for (path, script) in scripts!("page", "cluster", "records", "rates", "parts", "plot", "words")
+    for (path, script) in
+        scripts!("page", "cluster", "records", "users", "rates", "parts", "plot", "words")
     {
         routes = routes.route(path, file("text/javascript", script));
     }
@@ -156,6 +172,19 @@ async fn scrape(State(observer): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, metrics::FORMAT)], observer.pages.metrics.get(gather, render).await)
 }
 
+/// Apart from `/metrics`, which needs no login and so must not say which users there are.
+async fn scrape_users(State(observer): Shared) -> impl IntoResponse {
+    ([(CONTENT_TYPE, metrics::FORMAT)], metrics::render_users(&observer.own().await.busiest))
+}
+
+async fn all_slowdowns(State(observer): Shared) -> impl IntoResponse {
+    let (me, view) = (observer.parts.node.me, observer.parts.node.view());
+    let others = view.catalog.brokers().keys().filter(|&&id| id != me && view.is_up(id));
+    let asked = others.map(|&id| observer.ask::<Vec<Slowdown>>(id, "/reading/slowdowns", &[]));
+    let heard = futures::future::join_all(asked).await.into_iter().flatten().flatten();
+    Json(Vec::from_iter(observer.slowdowns.now().into_iter().chain(heard)))
+}
+
 async fn without_groups(State(observer): Shared) -> impl IntoResponse {
     let render =
         |own: Arc<Reading>| json(&Reading { groups: Arc::default(), ..Reading::clone(&own) });
@@ -180,7 +209,8 @@ impl Observer {
         if let Some((_, reading)) = latest.as_ref().filter(|(at, _)| at.elapsed() < SAMPLE_LASTS) {
             return reading.clone();
         }
-        let reading = Arc::new(Reading::take(&self.parts, self.started).await);
+        let reading =
+            Arc::new(Reading::take(&self.parts, self.started, self.slowdowns.now()).await);
         *latest = Some((Instant::now(), reading.clone()));
         reading
     }

@@ -16,6 +16,8 @@ use weir_node::{LogReport, NodeMetrics, Sample, Traffic};
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::Parts;
+use super::busiest::Busiest;
+use super::slowdown::Slowdown;
 use crate::connection_counts::ConnectionTotals;
 
 pub(super) type Offsets = Vec<(PartitionId, Offset)>;
@@ -46,6 +48,10 @@ pub(super) struct Reading {
     /// Of the first to expire, in seconds since 1970.
     #[serde(default)]
     pub certificate_expires_at: Option<u64>,
+    #[serde(default)]
+    pub busiest: Arc<Busiest>,
+    #[serde(default)]
+    pub slowdowns: Vec<Slowdown>,
 }
 
 /// Two of these from one process give its rates.
@@ -96,7 +102,7 @@ impl Detail {
 }
 
 impl Reading {
-    pub async fn take(parts: &Parts, started: Instant) -> Self {
+    pub async fn take(parts: &Parts, started: Instant, slowdowns: Vec<Slowdown>) -> Self {
         let Sample { metrics, space, led } = parts.node.sample().await;
         let ends = join_all(led.iter().map(|shard| parts.node.ends(shard.id))).await.concat();
         let view = parts.node.view();
@@ -122,6 +128,8 @@ impl Reading {
             log_attainable: space.short_at.unwrap_or(parts.log_capacity),
             log_used: parts.log.used_bytes(),
             certificate_expires_at: parts.expiries.borrow().values().copied().min(),
+            busiest: Arc::new(Busiest::here(&parts.accounts)),
+            slowdowns,
             ends,
             groups: Arc::new(groups.collect()),
             states: BTreeMap::new(),

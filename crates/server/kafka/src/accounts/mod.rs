@@ -51,6 +51,8 @@ struct Shared {
 struct Books {
     entries: Vec<Entry>,
     settled_at: Option<Instant>,
+    /// What each user's closed accounts had used, so that its totals never fall.
+    closed: HashMap<String, Usage<u64>>,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,8 @@ impl Accounts {
     /// Also applies the catalog's `limits`. Returns what has been charged to quotas here since the last
     /// call, which the other brokers must [`hear`](Self::hear).
     pub fn settle(&self, limits: &Arc<ClientQuotas>) -> Vec<(QuotaKey, f64)> {
-        let (Books { entries, settled_at }, now) = (&mut *lock(&self.0.books), Instant::now());
+        let (Books { entries, settled_at, closed }, now) =
+            (&mut *lock(&self.0.books), Instant::now());
         let earlier_limits = std::mem::replace(&mut self.directory().limits, limits.clone());
         self.enter_the_new(entries, now);
         if !Arc::ptr_eq(&earlier_limits, limits) {
@@ -81,7 +84,12 @@ impl Accounts {
             entry.settle(now, kept, passed);
             let is_idle =
                 now - entry.used_at >= IDLE_AFTER && Arc::strong_count(&entry.account) == 2;
-            !(is_idle && self.directory().close(&entry.account))
+            let is_closed = is_idle && self.directory().close(&entry.account);
+            if let Some(user) = entry.account.name.user.as_ref().filter(|_| is_closed) {
+                let total = closed.entry(user.clone()).or_default();
+                *total = total.zip(entry.total, |a, b| a + b);
+            }
+            !is_closed
         });
         let heavy = Arc::new(heavy_users(entries));
         let earlier = std::mem::replace(&mut self.directory().heavy, heavy.clone());
@@ -107,6 +115,11 @@ impl Accounts {
             .entries
             .iter()
             .for_each(|it| visit(&it.account.name, it.total, it.rate));
+    }
+
+    /// What a user's accounts had used that are now closed.
+    pub fn closed_total(&self, user: &str) -> Usage<u64> {
+        lock(&self.0.books).closed.get(user).copied().unwrap_or_default()
     }
 
     pub(crate) fn open(&self, name: Name) -> Arc<Account> {

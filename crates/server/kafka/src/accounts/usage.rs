@@ -57,6 +57,11 @@ impl<T: Default> Usage<T> {
 }
 
 impl Usage<f64> {
+    /// Orders users by how busy they keep a broker.
+    pub fn whole_weight(&self) -> f64 {
+        self.bytes_in + self.bytes_out + (self.batches + self.requests) * REQUEST_WEIGHT
+    }
+
     pub(super) fn weight(&self, direction: Direction) -> f64 {
         match direction {
             Direction::Writing => self.bytes_in + self.batches * REQUEST_WEIGHT,

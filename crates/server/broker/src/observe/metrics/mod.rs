@@ -1,10 +1,11 @@
 //! The body of `/metrics`. The alert rules in `deploy/` rely on its names.
 //!
-//! Invariant: the number of series is bounded, whatever clients do. No label names a partition, a user
-//! or a client, and only so many topics and groups have labels of their own.
+//! Invariant: the number of series is bounded, whatever clients do. No label names a partition, and only
+//! so many topics, groups, users and clients have labels of their own.
 
 mod clients;
 mod exposition;
+mod users;
 
 use std::cmp::Reverse;
 
@@ -17,6 +18,7 @@ use weir_types::Histogram;
 use self::exposition::Exposition;
 pub(super) use self::exposition::FORMAT;
 use super::Parts;
+use super::busiest::Busiest;
 use super::lag::Ends;
 use super::reading::{Reading, Totals};
 use super::sealed::{Sealed, SealedCache};
@@ -46,6 +48,15 @@ pub(super) fn render(
     history(&mut out, &view.catalog, leads.then(|| sealed.get(&view.catalog)).as_deref());
     cold_reads(&mut out, parts);
     groups(&mut out, &view, own, others);
+    if parts.secret.is_none() {
+        users::write(&mut out, &own.busiest);
+    }
+    out.text
+}
+
+pub(super) fn render_users(busiest: &Busiest) -> String {
+    let mut out = Exposition::default();
+    users::write(&mut out, busiest);
     out.text
 }
 

@@ -4,9 +4,10 @@ import { broker, bucket, cluster, shard, traceBrokers } from "./cluster.js";
 import { SLOWED_FROM, address, ask, element, here, hereWith, link, missing, patch } from "./parts.js";
 import { remember } from "./rates.js";
 import { group, groups, search, topic, topics } from "./records.js";
+import { users } from "./users.js";
 import { count, plural, sentence } from "./words.js";
 
-const VIEWS = new Map(Object.entries({ "": cluster, broker, shard, bucket, topics, topic, groups, group, search }));
+const VIEWS = new Map(Object.entries({ "": cluster, broker, shard, bucket, topics, topic, groups, group, users, search }));
 const TAB_OF = { broker: "", shard: "", topic: "topics", group: "groups" };
 
 const find = (selector) => document.querySelector(selector);
@@ -23,10 +24,10 @@ function say(mood, headline, detail, notes = []) {
   fill("#verdict", element("strong", "", headline), element("span", "", detail), more);
 }
 
-function drawVerdict({ status, totals }) {
+function drawVerdict({ status, totals, slowdowns }) {
   const unheard = status.brokers.filter((it) => it.up && !totals.some(({ broker }) => broker === it.id));
   const names = unheard.map((it) => `broker ${it.id} at ${it.admin}`).join(", ");
-  const notes = [...status.summary, ...status.changes, ...(names ? [`figures are missing here, since there was no answer from ${names}`] : [])];
+  const notes = [...status.summary, ...status.changes, ...slowdowns.map((it) => it.words), ...(names ? [`figures are missing here, since there was no answer from ${names}`] : [])];
   const thin = status.shards.filter((log) => log.in_sync.length < log.replicas.length).length;
   const replicas = thin ? `${plural(thin, "shard")} ${thin === 1 ? "is" : "are"} short of a replica.` : "";
 
@@ -36,6 +37,8 @@ function drawVerdict({ status, totals }) {
     say("bad", "Producers are being held back.", "A log is filling faster than it is sealed.", notes);
   } else if (status.troubles.length || thin) {
     say("warn", "Needs attention.", `Every shard has a leader. ${replicas}`, notes);
+  } else if (slowdowns.some((it) => it.is_flood)) {
+    say("warn", "Heavy users are being slowed.", "They send more than the cluster takes. Nothing has failed.", notes);
   } else {
     say("good", "All is well.", "Every shard has a leader, and all its replicas are in sync.", notes);
   }
@@ -44,7 +47,7 @@ function drawVerdict({ status, totals }) {
 function drawFrame(name) {
   const tab = (to, title, number) => element("a", { href: address(to), "aria-current": (TAB_OF[name] ?? name) === to ? "page" : "" },
     title, number != null && element("small", "", count(number)));
-  fill("#tabs", tab("", "Cluster"), tab("topics", "Topics", overview.topic_count), tab("groups", "Groups", overview.group_count), tab("bucket", "Bucket"));
+  fill("#tabs", tab("", "Cluster"), tab("topics", "Topics", overview.topic_count), tab("groups", "Groups", overview.group_count), tab("users", "Users"), tab("bucket", "Bucket"));
   fill("#source", `Weir ${overview.version} · ${plural(overview.partition_count, "partition")} · as broker ${overview.me} sees it`);
   if (find("#search") !== document.activeElement) find("#search").value = here().query.get("for") ?? "";
 }

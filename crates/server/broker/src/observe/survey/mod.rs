@@ -1,5 +1,5 @@
 //! The whole cluster's readings, and the status page's questions about them. Only the page may rely
-//! on the shape of the answers.
+//! on the shape of the answers, except that of `top`.
 //!
 //! Invariant: searching and sorting never reach a shard. All who look share one survey, which is
 //! taken about once a second, and less often where that is costly. A list gives one screenful.
@@ -7,6 +7,7 @@
 mod groups;
 mod listing;
 mod overview;
+mod top;
 mod topics;
 
 use std::collections::HashMap;
@@ -24,6 +25,7 @@ use weir_node::View;
 use weir_types::{BrokerId, PartitionId, TopicId};
 
 use self::listing::Asked;
+pub use self::top::{Top, TopicUse};
 use super::lag::Ends;
 use super::membership::Membership;
 use super::reading::{Detail, Reading};
@@ -53,11 +55,14 @@ struct Rates {
     records: HashMap<PartitionId, f64>,
     produced_bytes: HashMap<TopicId, f64>,
     fetched_bytes: HashMap<TopicId, f64>,
+    cold_bytes: HashMap<TopicId, f64>,
 }
 
 pub(super) fn routes() -> Router<Arc<Observer>> {
     Router::new()
         .route("/page/overview", get(overview))
+        .route("/v1/top", answer(Survey::top))
+        .route("/page/top", answer(Survey::top))
         .route("/page/topics", answer(Survey::topics))
         .route("/page/topic", answer(Survey::topic))
         .route("/page/partitions", answer(Survey::partitions))
@@ -141,6 +146,7 @@ impl Rates {
                 };
                 *rates.produced_bytes.entry(id).or_default() += rate(|it| it.produced_bytes);
                 *rates.fetched_bytes.entry(id).or_default() += rate(TopicTotals::fetched_bytes);
+                *rates.cold_bytes.entry(id).or_default() += rate(|it| it.cold_bytes);
             }
         }
         Some(rates)

@@ -9,6 +9,7 @@ use super::Survey;
 use crate::Status;
 use crate::observe::Parts;
 use crate::observe::reading::{Reading, Totals};
+use crate::observe::slowdown::Slowdown;
 use crate::status::summary::summarize;
 
 #[derive(Serialize)]
@@ -16,6 +17,7 @@ pub(super) struct Overview {
     me: BrokerId,
     version: &'static str,
     status: Status,
+    slowdowns: Vec<Slowdown>,
     bounds_us: &'static [u64],
     totals: Vec<BrokerFigures>,
     full_in: BTreeMap<ShardId, f64>,
@@ -70,6 +72,7 @@ impl Survey {
             me,
             version: env!("CARGO_PKG_VERSION"),
             status: Status::of(me, &view),
+            slowdowns: self.slowdowns(),
             bounds_us: &Histogram::BOUNDS_US,
             totals: self.readings.iter().map(figures).collect(),
             full_in: self.readings.iter().flat_map(|reading| &reading.full_in).copied().collect(),
