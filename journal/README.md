@@ -65,6 +65,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
 - [Serving many searches by time at once](concurrent-searches-by-time.md). Why nearly all of 200 groups got an error, and a line that costs less the longer it is.
 - [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
+- [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
 - [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
 - [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
