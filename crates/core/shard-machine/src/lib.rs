@@ -367,6 +367,8 @@ impl Machine for ShardMachine {
             self.housekeeping_at = if is_active { next_housekeeping(now) } else { Moment::NEVER };
             is_due = was_active || is_active;
         }
+        // Before the replica, so that their writes share this tick's entry. And after it, for what it has applied.
+        self.poll_transactions(now);
         self.poll_commits(now);
         self.poll_replica(now);
         if self.poll_transactions(now) {

@@ -35,7 +35,7 @@ impl ShardMachine {
         }
     }
 
-    /// False if there was nothing to do.
+    /// True if the replica has been given something to do.
     pub(super) fn poll_transactions(&mut self, now: Moment) -> bool {
         let Some(replica) = &mut self.placement.replica else { return false };
         let Some(passed) = replica.poll_transactions(&mut self.around.turn(now)) else {

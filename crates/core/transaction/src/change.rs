@@ -73,6 +73,14 @@ impl Change {
         }
     }
 
+    /// The id whose transaction it is about.
+    pub fn about(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Begin(key, _) | Self::Mark(Marker { key, .. }) => Some(&key.id),
+            _ => self.id(),
+        }
+    }
+
     /// About what it takes in an entry.
     pub fn bytes(&self) -> usize {
         let (id, participants) = match self {

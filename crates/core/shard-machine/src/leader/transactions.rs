@@ -40,7 +40,10 @@ pub(crate) struct TransactionLead {
     gate: Gate<Write>,
     settler: Settler,
     outbox: Outbox,
-    /// Those that have come since the last poll.
+    /// The next four wait for `entry_pace`, as batches do.
+    paced_until: Moment,
+    changes: Vec<(Change, Asker)>,
+    passed: Vec<Write>,
     markers: Vec<(ShardId, Marker)>,
     unasked: Vec<Question>,
     confirming: VecDeque<(Confirmation, Vec<Question>)>,
@@ -70,7 +73,8 @@ enum Confirmation {
 
 impl TransactionLead {
     pub fn new(turn: &Turn, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
-        let (outbox, markers, unasked, confirming, proposed) = Default::default();
+        let (outbox, paced_until, changes, passed, markers, unasked, confirming, proposed) =
+            Default::default();
         let (now, incarnations) = (turn.now, incarnations(turn.catalog));
         let coordinator = Coordinator::new(now, &shard.transactions().ids);
         let (gate, settler) = (Gate::new(now, term), Settler::new(now, term));
@@ -81,6 +85,9 @@ impl TransactionLead {
             gate,
             settler,
             outbox,
+            paced_until,
+            changes,
+            passed,
             markers,
             unasked,
             confirming,
@@ -112,7 +119,13 @@ impl TransactionLead {
             Write::Records(produce) => produce.partitions().map(Participant::Partition).collect(),
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
-        self.gate.arrive(now, shard, (from, participants), write)
+        let write = self.gate.arrive(now, shard, (from, participants), write)?;
+        // It must not overtake its producer's last one.
+        if self.passed.is_empty() {
+            return Some(write);
+        }
+        self.passed.push(write);
+        None
     }
 
     pub fn receive(&mut self, Notes { from, notes, .. }: Notes) {
@@ -155,36 +168,56 @@ impl TransactionLead {
         }
     }
 
-    /// Returns the writes that may now be proposed. Nothing is proposed unless the log `is_open`.
-    pub fn poll(
-        &mut self,
-        turn: &mut Turn,
-        is_open: bool,
-        shard: &Shard,
-        raft: &mut Replica,
-    ) -> Vec<Write> {
+    /// Does all that needs no entry: answers, asks, and keeps time.
+    pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, raft: &Replica) {
         while let Some((_, questions)) = self.confirming.pop_front_if(|it| it.0.has_come(raft)) {
             questions.into_iter().for_each(|it| self.answer(turn, shard, it));
         }
         let (now, routes, state) = (turn.now, &ByCatalog(turn.catalog), shard.transactions());
-        let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
-        let mut log = Log { time, raft, last: None };
-
         let incarnations = incarnations(turn.catalog);
         if std::mem::replace(&mut self.incarnations, incarnations) < incarnations {
             self.coordinator.time_out_all(now);
         }
         let expiry = turn.view.time.for_expiry();
         self.coordinator.poll((now, expiry), &state.ids, routes, &mut self.outbox);
-        let mut changes = self.coordinator.take_changes();
+        self.changes.extend(self.coordinator.take_changes());
         let leaving = self.gate.poll(now, shard, routes, &mut self.outbox);
         let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
-        let markers = std::mem::take(&mut self.markers);
+        self.changes
+            .extend(leaving.changes.into_iter().chain(settle).map(|it| (it, Asker::Nobody)));
+        self.passed.extend(leaving.passed);
+        for (write, why) in leaving.refused {
+            write.refuse(turn.out, Ok(why));
+        }
+        self.flush(turn);
+    }
+
+    /// When [`Self::propose`] next has something to do.
+    pub fn propose_at(&self) -> Moment {
+        let is_idle = self.changes.is_empty()
+            && self.markers.is_empty()
+            && self.passed.is_empty()
+            && self.unasked.is_empty();
+        if is_idle { Moment::NEVER } else { self.paced_until }
+    }
+
+    /// Returns the writes that must follow these entries. Nothing is proposed unless the log `is_open`.
+    pub fn propose(&mut self, turn: &Turn, is_open: bool, raft: &mut Replica) -> Vec<Write> {
+        let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
+        let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
+        let (mut log, mut changes) =
+            (Log { time, raft, last: None }, std::mem::take(&mut self.changes));
+
+        // A producer that is alone has nobody to share an entry with.
+        let marked = markers.iter().map(|(_, marker)| &marker.key.id);
+        let mut ids = changes.iter().filter_map(|(change, _)| change.about()).chain(marked);
+        let is_shared = ids.next().is_some_and(|first| ids.any(|it| it != first));
+        self.paced_until = if is_shared { now.next_tick(turn.config.entry_pace) } else { now };
+
+        // Markers come last, so a part that the gate let out before its marker came is ahead of it.
         let marks = markers.iter().filter_map(|(_, marker)| mark_for_groups(marker));
-        changes.extend(
-            leaving.changes.into_iter().chain(marks).chain(settle).map(|it| (it, Asker::Nobody)),
-        );
-        self.propose(now, &mut log, changes);
+        changes.extend(marks.map(|it| (it, Asker::Nobody)));
+        self.propose_changes(now, &mut log, changes);
         log.propose_markers(markers.iter().map(|(_, marker)| marker));
         self.unasked.extend(markers.into_iter().map(|(from, it)| Question::Marker(from, it)));
         if !self.unasked.is_empty() {
@@ -192,16 +225,12 @@ impl TransactionLead {
             let confirmation = log.last.map_or_else(round, Confirmation::Entry);
             self.confirming.push_back((confirmation, std::mem::take(&mut self.unasked)));
         }
-        for (write, why) in leaving.refused {
-            write.refuse(turn.out, Ok(why));
-        }
-        self.flush(turn);
-        leaving.passed
+        std::mem::take(&mut self.passed)
     }
 
-    pub fn next_wake(&self, shard: &Shard, raft: &Replica) -> Moment {
-        if !(self.markers.is_empty() && self.unasked.is_empty() && self.outbox.is_empty())
-            || self.confirming.front().is_some_and(|it| it.0.has_come(raft))
+    /// When [`Self::poll`] next has something to do.
+    pub fn poll_at(&self, shard: &Shard, raft: &Replica) -> Moment {
+        if !self.outbox.is_empty() || self.confirming.front().is_some_and(|it| it.0.has_come(raft))
         {
             return Moment::START;
         }
@@ -235,15 +264,23 @@ impl TransactionLead {
             Question::Producers(ticket, _) => Some(*ticket),
             Question::Marker(..) | Question::SealGoal(..) => None,
         });
-        let writers = self.proposed.iter().flatten().filter_map(|(_, asker)| asker.ticket());
+        let writers = self
+            .proposed
+            .iter()
+            .flatten()
+            .chain(&self.changes)
+            .filter_map(|(_, asker)| asker.ticket());
         for ticket in readers.chain(writers).chain(self.coordinator.unanswered()) {
             out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader)));
         }
-        self.gate.into_held().for_each(|write| write.refuse(out, Err(Refusal::NotLeader)));
+        self.gate
+            .into_held()
+            .chain(self.passed)
+            .for_each(|write| write.refuse(out, Err(Refusal::NotLeader)));
     }
 
     /// What ends a transaction has more of the log than what begins or widens one.
-    fn propose(&mut self, now: Moment, log: &mut Log, changes: Vec<(Change, Asker)>) {
+    fn propose_changes(&mut self, now: Moment, log: &mut Log, changes: Vec<(Change, Asker)>) {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
             let (mut taken, mut bytes, room) = (Vec::new(), 0, log.room(Room::Groups));

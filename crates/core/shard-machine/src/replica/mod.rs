@@ -249,7 +249,7 @@ impl ShardReplica {
 
     pub fn next_wake(&self, now: Moment) -> Moment {
         let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| {
-            leader.next_wake(&self.raft).min(leader.transactions.next_wake(&self.shard, &self.raft))
+            leader.next_wake(&self.raft).min(self.transactions_wake())
         });
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
         let may_sweep = self.shard.has_rows_to_sweep() && !self.is_restoring();

@@ -2,6 +2,7 @@
 
 use weir_machine::TransactionReport;
 use weir_shard::Shard;
+use weir_types::Moment;
 
 use super::ShardReplica;
 use crate::leader::transactions::{TransactionLead, Write};
@@ -13,15 +14,24 @@ impl ShardReplica {
         Some((&mut self.leader.as_mut()?.transactions, &self.shard))
     }
 
-    /// Call after `poll`. Unless nothing was due, returns the writes that may go on, and needs another `poll`.
+    /// If it has proposed, it returns the writes that are to follow, and the replica needs a `poll`.
     pub fn poll_transactions(&mut self, turn: &mut Turn) -> Option<Vec<Write>> {
-        if self.leader.as_ref()?.transactions.next_wake(&self.shard, &self.raft) > turn.now {
+        let lead = &mut self.leader.as_mut()?.transactions;
+        if lead.poll_at(&self.shard, &self.raft) <= turn.now {
+            lead.poll(turn, &self.shard, &self.raft);
+        }
+        if lead.propose_at() > turn.now {
             return None;
         }
         let is_open = self.takes_records(turn) && turn.out.version.has_transactions();
-        let leader = self.leader.as_mut()?;
+        let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
         let is_open = is_open && leader.is_assigned(turn);
-        Some(leader.transactions.poll(turn, is_open, &self.shard, &mut self.raft))
+        Some(leader.transactions.propose(turn, is_open, &mut self.raft))
+    }
+
+    pub(super) fn transactions_wake(&self) -> Moment {
+        let lead = self.leader.as_ref().map(|leader| &leader.transactions);
+        lead.map_or(Moment::NEVER, |it| it.poll_at(&self.shard, &self.raft).min(it.propose_at()))
     }
 
     pub fn report_transactions(&self) -> Option<TransactionReport> {
