@@ -56,8 +56,8 @@ impl IdState {
 
     /// At least the bytes that it takes in a checkpoint, and that its parts take in others.
     pub fn weight(&self, id: &str) -> usize {
-        let participants = self.transactions().flat_map(|it| &it.participants);
-        limits::ID_OVERHEAD + id.len() + self.user.len() + weight_of(id, participants)
+        let transactions = self.transactions().map(|it| weight_of(id, it.participants.iter()));
+        limits::ID_OVERHEAD + id.len() + self.user.len() + transactions.sum::<usize>()
     }
 
     pub fn transactions(&self) -> impl Iterator<Item = &Transaction> {
@@ -248,6 +248,12 @@ fn successor(instance: ProducerEpoch, fresh: Option<ProducerId>) -> Judged<Produ
     Ok(ProducerEpoch { producer: fresh.ok_or(TransactionRefusal::Unavailable)?, epoch: 0 })
 }
 
-fn weight_of<'a>(id: &str, participants: impl Iterator<Item = &'a Participant>) -> usize {
-    participants.map(|it| limits::PARTICIPANT_OVERHEAD + id.len() + it.name().len()).sum()
+/// They must be in order. The groups then come last, and the partitions need not be looked at.
+fn weight_of<'a>(
+    id: &str,
+    participants: impl ExactSizeIterator<Item = &'a Participant> + DoubleEndedIterator,
+) -> usize {
+    let bare = participants.len() * (limits::PARTICIPANT_OVERHEAD + id.len());
+    let groups = participants.rev().take_while(|it| it.partition().is_none());
+    bare + groups.map(|it| it.name().len()).sum::<usize>()
 }

@@ -3,10 +3,11 @@
 //! Invariants: this is a pure function of the log (I1). A participant has at most one part of each
 //! producer's, and takes a transactional write only into that. Only its own marker ends a part.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use weir_group::{Charge, Committed, GroupRefusal, Shares};
 use weir_types::{Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, TransactionRefusal};
 
@@ -17,13 +18,21 @@ pub type AbortedByPartition = BTreeMap<PartitionId, Vec<Aborted>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Parts {
-    parts: BTreeMap<(Participant, ProducerId), Part>,
-    /// The first offset of each part that has one.
-    firsts: BTreeSet<(PartitionId, Offset)>,
+    /// None is empty.
+    hosts: FxHashMap<Participant, Host>,
+    count: usize,
     /// What each user's pending offsets weigh.
     pending: Shares,
     /// Those whose markers are in the open range. No checkpoint has any.
     aborted: AbortedByPartition,
+}
+
+/// One participant's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Host {
+    parts: BTreeMap<ProducerId, Box<Part>>,
+    /// The first offset of each that has one.
+    firsts: BTreeSet<Offset>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,32 +52,41 @@ pub struct MovedParts(pub Vec<Part>);
 impl Parts {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
+        self.count == 0
     }
 
+    #[inline]
     pub fn count(&self) -> usize {
-        self.parts.len()
+        self.count
     }
 
+    /// In order.
     pub fn all(&self) -> impl Iterator<Item = (&Participant, &Part)> {
-        self.parts.iter().map(|((participant, _), part)| (participant, part))
+        let hosts = BTreeMap::from_iter(&self.hosts).into_iter();
+        hosts.flat_map(|(participant, host)| {
+            host.parts.values().map(move |part| (participant, &**part))
+        })
     }
 
     pub fn get(&self, participant: &Participant, producer: ProducerId) -> Option<&Part> {
-        self.parts.get(&(participant.clone(), producer))
+        self.hosts.get(participant)?.parts.get(&producer).map(|part| &**part)
     }
 
     pub fn of(&self, participant: &Participant) -> impl Iterator<Item = &Part> + use<'_> {
-        self.parts.range(keys_of(participant)).map(|(_, part)| part)
+        self.hosts
+            .get(participant)
+            .into_iter()
+            .flat_map(|host| host.parts.values())
+            .map(|part| &**part)
     }
 
     /// Where the partition's oldest open transaction begins.
     #[inline]
     pub fn open_from(&self, id: PartitionId) -> Option<Offset> {
-        if self.firsts.is_empty() {
+        if self.is_empty() {
             return None;
         }
-        self.firsts.range((id, Offset(0))..).next().filter(|it| it.0 == id).map(|it| it.1)
+        self.hosts.get(&Participant::Partition(id))?.firsts.first().copied()
     }
 
     pub fn begin(&mut self, participant: &Participant, key: &TransactionKey) {
@@ -84,10 +102,10 @@ impl Parts {
 
     /// A batch that the part [`takes`](Self::takes) has gone to `base`.
     pub fn wrote(&mut self, id: PartitionId, producer: ProducerId, base: Offset) {
-        let part = self.parts.get_mut(&(Participant::Partition(id), producer));
-        if let first @ None = &mut part.expect("it took the batch").first {
+        let host = self.hosts.get_mut(&Participant::Partition(id)).expect("it took the batch");
+        if let first @ None = &mut host.parts.get_mut(&producer).expect("likewise").first {
             *first = Some(base);
-            self.firsts.insert((id, base));
+            host.firsts.insert(base);
         }
     }
 
@@ -102,11 +120,14 @@ impl Parts {
         producer: ProducerId,
         is_meant: impl Fn(&TransactionKey) -> bool,
     ) -> Option<Part> {
-        self.get(participant, producer).filter(|it| is_meant(&it.key))?;
-        let part = self.parts.remove(&(participant.clone(), producer))?;
-        if let (Participant::Partition(id), Some(first)) = (participant, part.first) {
-            self.firsts.remove(&(*id, first));
+        let host = self.hosts.get_mut(participant)?;
+        let Entry::Occupied(entry) = host.parts.entry(producer) else { return None };
+        let part = is_meant(&entry.get().key).then(|| *entry.remove())?;
+        part.first.inspect(|first| _ = host.firsts.remove(first));
+        if host.parts.is_empty() {
+            self.hosts.remove(participant);
         }
+        self.count -= 1;
         self.pending.replace(&part.user, part.weight(), 0);
         Some(part)
     }
@@ -151,10 +172,9 @@ impl Parts {
         Vec::from_iter(pending)
     }
 
-    /// The groups that have parts.
+    /// The groups that have parts, in any order.
     pub fn groups(&self) -> impl Iterator<Item = &str> {
-        let first = (Participant::Group("".into()), ProducerId(0));
-        self.parts.range(first..).map(|((group, _), _)| group.name())
+        self.hosts.keys().filter(|it| it.partition().is_none()).map(Participant::name)
     }
 
     pub fn aborted_in_open_range(&self, id: PartitionId) -> &[Aborted] {
@@ -193,7 +213,10 @@ impl Parts {
     }
 
     pub fn retain(&mut self, is_here: impl Fn(&Participant) -> bool) {
-        let gone = Vec::from_iter(self.parts.keys().filter(|it| !is_here(&it.0)).cloned());
+        let gone = self.hosts.iter().filter(|(participant, _)| !is_here(participant));
+        let gone = Vec::from_iter(
+            gone.flat_map(|(it, host)| host.parts.keys().map(|id| (it.clone(), *id))),
+        );
         for (participant, producer) in gone {
             self.end(&participant, producer, |_| true);
         }
@@ -209,11 +232,11 @@ impl Parts {
 
     pub(crate) fn insert(&mut self, participant: Participant, part: Part) {
         self.end(&participant, part.key.instance.producer, |_| true);
-        if let (Participant::Partition(id), Some(first)) = (&participant, part.first) {
-            self.firsts.insert((*id, first));
-        }
+        self.count += 1;
         self.pending.replace(&part.user, 0, part.weight());
-        self.parts.insert((participant, part.key.instance.producer), part);
+        let host = self.hosts.entry(participant).or_default();
+        host.firsts.extend(part.first);
+        host.parts.insert(part.key.instance.producer, Box::new(part));
     }
 }
 
@@ -222,8 +245,4 @@ impl Part {
     fn weight(&self) -> usize {
         self.offsets.values().map(Committed::weight).sum()
     }
-}
-
-fn keys_of(participant: &Participant) -> RangeInclusive<(Participant, ProducerId)> {
-    (participant.clone(), ProducerId(0))..=(participant.clone(), ProducerId(u64::MAX))
 }

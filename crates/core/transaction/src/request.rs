@@ -43,7 +43,7 @@ pub struct Init {
     pub fresh: ProducerId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Participant {
     Partition(PartitionId),
     Group(Arc<str>),
