@@ -103,6 +103,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
+- [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
 - [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).

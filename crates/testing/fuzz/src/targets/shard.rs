@@ -87,8 +87,12 @@ pub fn start(_: u64) -> Box<dyn Target> {
         change(GroupChange::Delete { group: group() }),
         Vec::new(),
     ];
+    let (opening, ending) = transaction();
+    let cut = 4 + opening.len();
+    entries.splice(4..4, opening);
+    entries.extend(ending);
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
-    assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
+    assert!(entries[..=cut].iter().all(|entry| apply(&mut shard, entry.clone())));
     let checkpoint = shard.copy_ledger().encode().to_vec();
     if let Some(Departure::Last(chunk)) = shard.depart(SCANS, &[], 0) {
         let take = ShardCommand::TakeChunks {
@@ -100,6 +104,53 @@ pub fn start(_: u64) -> Box<dyn Target> {
         entries.push(take.encode().to_vec());
     }
     Box::new(Shards { entries, checkpoint })
+}
+
+/// The entries that open a transaction and commit an offset in it, and those that end it.
+fn transaction() -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+    use weir_transaction::{Change, Changes, Init, Marker, Participant, TransactionKey};
+    let instance = ProducerEpoch { producer: ProducerId(9), epoch: 0 };
+    let key = TransactionKey { id: "t".into(), number: TransactionNumber(1), instance };
+    let transactor =
+        Transactor { id: "t".into(), instance, protocol: TransactionProtocol::EpochForEach };
+    let participants = vec![Participant::Partition(SCANS), Participant::Group("g".into())];
+    let entry = |changes| {
+        ShardCommand::Transactions(Changes { now: Timestamp(5), limit: 1 << 20, changes })
+            .encode()
+            .to_vec()
+    };
+    let (timeout, decision) = (Duration::from_secs(1), Decision::Commit);
+    let init =
+        Init { id: "t".into(), user: "u".into(), timeout, was: None, fresh: instance.producer };
+    let offsets = vec![(SCANS, Committed { offset: Offset(2), ..Committed::default() })];
+    let pending = GroupChange::CommitInTransaction {
+        group: "g".into(),
+        charge: Default::default(),
+        instance,
+        offsets,
+    };
+    let sequence = Sequence { producer: instance.producer, epoch: 0, first: 0 };
+    let records =
+        BatchBuilder::default().sequence(sequence).transactional().record(Timestamp(5), b"r");
+    let opening = vec![
+        entry(vec![
+            Change::Init(init),
+            Change::Add(transactor.clone(), participants.clone()),
+            Change::Begin(key.clone(), participants.clone()),
+        ]),
+        weir_shard::pack_markers(&[(SCANS, records.build())]).to_vec(),
+        ShardCommand::Group(pending).encode().to_vec(),
+    ];
+    let marker = Batch::marker(instance, MarkerTag::new(key.number, decision), Timestamp(6));
+    let complete = Change::Complete { id: "t".into(), number: key.number };
+    let end = Change::End { transactor, decision, fresh: None };
+    let ending = entry(vec![
+        end,
+        Change::Mark(Marker { key, decision, participants }),
+        complete,
+        Change::Settle,
+    ]);
+    (opening, vec![ending, weir_shard::pack_markers(&[(SCANS, marker)]).to_vec()])
 }
 
 /// Only a coordinator can make this change.
