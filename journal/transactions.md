@@ -39,6 +39,9 @@ The worst outcome is an offset that survives while its output is lost. Comparing
 So a group's shard keeps what its offsets were, and asks every shard for the index that it must seal. That needs no clock, and costs N² small notes for each round of seals.
 The same two generations hold the ids that have committed, which is what the reports print.
 
+A revival may lose the records of a transaction that is still open. At first the coordinator's leader aborted those when it saw the revival, but a leader elected just afterwards never saw it.
+Now each entry bears a count of the cluster's losses, and the ledger aborts what is open when that rises.
+
 ## Speed
 
 The load is `weir bench transactions`: 64 producers, 8 of 64 partitions in each transaction, KIP-890, three brokers with their logs in memory. The machine was busy with other work, so trust the processor times more than the rates.
@@ -61,8 +64,6 @@ The profile is flat. The kernel has 27% of the shard threads, the transactions' 
 - An offset below the committed one is refused, but the coordinator is not told. A client that ignored the error could still commit. No group can yet allow rewinds.
 - The fallback is cautious. It takes up to three seals to drop, so a restore of a cluster that lost nothing can still repeat minutes of input. Comparing all the checkpoints during the restore could tell which transactions are whole.
 - After a restore, a part whose marker was lost is aborted if its id has since had more than eight separate runs of commits. The group's fallback covers that, unless the marker was over half a second late.
-- An open transaction is aborted at a revival only if its coordinator's leader sees the revival happen. A leader that is elected just afterwards lets it commit without the lost records.
 - A revived coordinator aborts what it knows as open, even if another shard shows that it was committed.
-- A stand-in checkpoint rebuilds open transactions from the last records. No test covers that.
 - An application that takes a new id for every transaction reaches its user's share, since ids stay for seven days. Forgetting the idlest would be safe, but would fence a producer that is only quiet.
 - `weir group rewind` does not exist, so a revival's report names two commands.

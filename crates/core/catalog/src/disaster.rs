@@ -67,6 +67,11 @@ impl Catalog {
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
     }
 
+    /// A number that rises whenever a shard is revived or restored, and at no other time.
+    pub fn shard_losses(&self) -> u64 {
+        self.losses.keys().map(|&shard| u64::from(self.progress(shard).incarnation.0)).sum()
+    }
+
     /// Whether a restore has come after this checkpoint. A single broker's growth begins a generation too, but is none.
     pub fn is_restored_since(&self, checkpoint: &ObjectRef) -> bool {
         checkpoint.key.range.generation + u32::from(self.roles.grown_at.is_some()) < self.generation

@@ -17,6 +17,8 @@ pub struct Changes {
     pub now: Timestamp,
     /// What the shard's ids may weigh together.
     pub limit: usize,
+    /// It rises when any shard loses records, by the leader's catalog.
+    pub losses: u64,
     pub changes: Vec<Change>,
 }
 

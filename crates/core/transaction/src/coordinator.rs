@@ -41,6 +41,8 @@ pub struct Coordinator {
     stirred: BTreeSet<Arc<str>>,
     /// Those who wait for an id's transactions to end.
     held: BTreeMap<Arc<str>, Vec<Held>>,
+    /// The ledger's, at the last poll.
+    losses: u64,
     sweep_at: Moment,
     expire_at: Moment,
     expire_after: Option<Arc<str>>,
@@ -90,8 +92,19 @@ impl Coordinator {
         let busy = ids.after(None).filter(|(_, it)| it.transactions().count() > 0);
         let (changes, completed, open, ending, held, expire_after) = Default::default();
         let stirred = busy.map(|(id, _)| id.clone()).collect();
-        let (sweep_at, expire_at) = (now, now + EXPIRE_EVERY);
-        Self { changes, completed, open, ending, stirred, held, sweep_at, expire_at, expire_after }
+        let (losses, sweep_at, expire_at) = (ids.losses, now, now + EXPIRE_EVERY);
+        Self {
+            changes,
+            completed,
+            open,
+            ending,
+            stirred,
+            held,
+            losses,
+            sweep_at,
+            expire_at,
+            expire_after,
+        }
     }
 
     /// `request` must not be for a partition.
@@ -211,6 +224,9 @@ impl Coordinator {
         routes: &dyn Routes,
         out: &mut Outbox,
     ) {
+        if std::mem::replace(&mut self.losses, ids.losses) < ids.losses {
+            self.stirred.extend(self.open.keys().cloned());
+        }
         let is_sweep = now >= self.sweep_at;
         if is_sweep {
             self.sweep_at = now + SWEEP_EVERY;
@@ -245,12 +261,6 @@ impl Coordinator {
         } else {
             Moment::NEVER
         }
-    }
-
-    /// A shard has lost records, which may be theirs.
-    pub fn time_out_all(&mut self, now: Moment) {
-        self.open.values_mut().for_each(|(_, at)| *at = now);
-        self.sweep_at = now;
     }
 
     /// How many transactions are open, and how many are ending.

@@ -19,6 +19,8 @@ pub struct TransactionalIds {
     ids: immutable_chunkmap::map::Map<Arc<str>, Arc<IdState>, 32>,
     /// What each user's ids weigh.
     weights: Shares,
+    /// The highest that an entry has had.
+    pub(crate) losses: u64,
 }
 
 impl TransactionalIds {
@@ -67,6 +69,16 @@ impl TransactionalIds {
     pub fn lose_track(&mut self) {
         for id in Vec::from_iter(self.after(None).map(|(id, _)| id.clone())) {
             self.edit(&id, IdState::lose_track);
+        }
+    }
+
+    /// Call before each entry's changes. A shard that has lost records may have had those of any open transaction.
+    pub fn abort_all_after(&mut self, losses: u64) {
+        if losses > self.losses {
+            self.losses = losses;
+            let open =
+                self.after(None).filter(|(_, it)| it.open.is_some()).map(|(id, _)| id.clone());
+            Vec::from_iter(open).iter().for_each(|id| self.edit(id, IdState::time_out));
         }
     }
 

@@ -102,7 +102,7 @@ impl ShardLeader {
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
             is_seal_overdue: false,
             eviction: Eviction::default(),
-            transactions: TransactionLead::new(turn, (id, incarnation), term, shard),
+            transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
         }
     }

@@ -34,8 +34,6 @@ const MARKERS_IN_AN_ENTRY: usize = 4096;
 
 pub(crate) struct TransactionLead {
     here: (ShardId, Incarnation),
-    /// The sum of all shards' incarnations. It rises when one is revived.
-    incarnations: u64,
     coordinator: Coordinator,
     gate: Gate<Write>,
     settler: Settler,
@@ -72,15 +70,13 @@ enum Confirmation {
 }
 
 impl TransactionLead {
-    pub fn new(turn: &Turn, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
+    pub fn new(now: Moment, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
         let (outbox, paced_until, changes, passed, markers, unasked, confirming, proposed) =
             Default::default();
-        let (now, incarnations) = (turn.now, incarnations(turn.catalog));
         let coordinator = Coordinator::new(now, &shard.transactions().ids);
         let (gate, settler) = (Gate::new(now, term), Settler::new(now, term));
         Self {
             here,
-            incarnations,
             coordinator,
             gate,
             settler,
@@ -174,10 +170,6 @@ impl TransactionLead {
             questions.into_iter().for_each(|it| self.answer(turn, shard, it));
         }
         let (now, routes, state) = (turn.now, &ByCatalog(turn.catalog), shard.transactions());
-        let incarnations = incarnations(turn.catalog);
-        if std::mem::replace(&mut self.incarnations, incarnations) < incarnations {
-            self.coordinator.time_out_all(now);
-        }
         let expiry = turn.view.time.for_expiry();
         self.coordinator.poll((now, expiry), &state.ids, routes, &mut self.outbox);
         self.changes.extend(self.coordinator.take_changes());
@@ -205,8 +197,10 @@ impl TransactionLead {
     pub fn propose(&mut self, turn: &Turn, is_open: bool, raft: &mut Replica) -> Vec<Write> {
         let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
         let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
-        let (mut log, mut changes) =
-            (Log { time, raft, last: None }, std::mem::take(&mut self.changes));
+        let (mut log, mut changes) = (
+            Log { time, losses: turn.catalog.shard_losses(), raft, last: None },
+            std::mem::take(&mut self.changes),
+        );
 
         // A producer that is alone has nobody to share an entry with.
         let marked = markers.iter().map(|(_, marker)| &marker.key.id);
@@ -390,6 +384,7 @@ impl Confirmation {
 struct Log<'a> {
     /// `None` if nothing may be proposed.
     time: Option<Timestamp>,
+    losses: u64,
     raft: &'a mut Replica,
     /// The last entry that this turn has proposed.
     last: Option<LogIndex>,
@@ -403,7 +398,10 @@ impl Log<'_> {
     fn propose_changes(&mut self, changes: Vec<Change>) -> bool {
         let limit = limits::stored_bytes(self.raft.smallest_wanted_quota());
         self.time.is_some_and(|now| {
-            self.propose(ShardCommand::Transactions(Changes { now, limit, changes }).encode())
+            self.propose(
+                ShardCommand::Transactions(Changes { now, limit, losses: self.losses, changes })
+                    .encode(),
+            )
         })
     }
 
@@ -426,10 +424,6 @@ impl Log<'_> {
         self.last = position.map(|it| it.index).or(self.last);
         position.is_some()
     }
-}
-
-fn incarnations(catalog: &Catalog) -> u64 {
-    catalog.shards().values().map(|it| u64::from(it.incarnation.0)).sum()
 }
 
 fn mark_for_groups(marker: &Marker) -> Option<Change> {

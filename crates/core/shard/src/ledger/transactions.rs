@@ -76,10 +76,11 @@ impl Ledger {
     /// Returns the outcomes of the coordinator's changes among them.
     pub fn change_transactions(
         &mut self,
-        Changes { now, limit, changes }: &Changes,
+        Changes { now, limit, losses, changes }: &Changes,
     ) -> Vec<Outcome> {
         let (mut transactions, mut groups) =
             (std::mem::take(&mut self.transactions), std::mem::take(&mut self.groups));
+        transactions.ids.abort_all_after(*losses);
         let apply = |change| transactions.apply(change, (*now, *limit), &mut groups, self);
         let outcomes = changes.iter().filter_map(apply).collect();
         (self.transactions, self.groups) = (transactions, groups);

@@ -13,14 +13,20 @@ impl Format for Changes {
     type Proto = proto::Changes;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { now, limit, changes } = self;
-        proto::Changes { now_ms: now.0, limit_bytes: limit.to_proto(), changes: changes.to_proto() }
+        let Self { now, limit, losses, changes } = self;
+        proto::Changes {
+            now_ms: now.0,
+            limit_bytes: limit.to_proto(),
+            losses: *losses,
+            changes: changes.to_proto(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
             now: live(proto.now_ms)?,
             limit: live(proto.limit_bytes)?,
+            losses: proto.losses,
             changes: live(proto.changes)?,
         })
     }

@@ -75,11 +75,17 @@ fn changes() -> Vec<Change> {
 
 #[test]
 fn changes_and_state_encode_as_their_samples_do() {
-    let entry = Changes { now: Timestamp(1_800_000_000_000), limit: 1 << 20, changes: changes() };
+    let entry = Changes {
+        now: Timestamp(1_800_000_000_000),
+        limit: 1 << 20,
+        losses: 2,
+        changes: changes(),
+    };
     check_sample("transaction/changes", &entry);
     assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
 
     let (mut state, mut groups) = (Transactions::default(), Groups::default());
+    state.ids.abort_all_after(entry.losses);
     for change in &entry.changes {
         let outcome = state.apply(change, (entry.now, entry.limit), &mut groups, &Everywhere);
         assert!(outcome.is_none_or(|it| it.is_ok()), "{change:?} was {outcome:?}");

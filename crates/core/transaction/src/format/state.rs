@@ -24,6 +24,7 @@ impl Format for Transactions {
         });
         proto::State {
             ids: ids.after(None).map(|(id, state)| pack_id(id, state)).collect(),
+            losses: ids.losses,
             parts: parts.collect(),
             older_fallbacks: pack_fallbacks(older),
             newer_fallbacks: pack_fallbacks(newer),
@@ -42,6 +43,7 @@ impl Format for Transactions {
         if !proto.ids.is_sorted_by(|a, b| a.id < b.id) {
             return Err(Malformed);
         }
+        state.ids.losses = proto.losses;
         for id in proto.ids {
             state.ids.insert(id.id.as_str().into(), unpack_id(id)?);
         }

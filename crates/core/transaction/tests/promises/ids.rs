@@ -159,3 +159,17 @@ fn an_id_that_passes_to_another_user_gets_a_producer_id_of_that_users() {
     assert_ne!(stage.init(ID, "bob", None).unwrap().producer, anns.producer);
     assert_eq!(stage.ids.fullest_user(LIMIT).unwrap().0, "bob");
 }
+
+#[test]
+fn a_transaction_that_was_open_when_a_shard_lost_records_cannot_commit() {
+    let mut stage = Stage::default();
+    let first = stage.init(ID, "", None).unwrap();
+    stage.add(first, 1).unwrap();
+    stage.ids.abort_all_after(1);
+    assert_eq!(stage.end(first, EpochForEach, Commit), Err(InvalidState));
+
+    let next = stage.end(first, EpochForEach, Abort).unwrap();
+    stage.add(next, 1).unwrap();
+    stage.ids.abort_all_after(1);
+    assert!(stage.end(next, EpochForEach, Commit).is_ok());
+}

@@ -115,9 +115,14 @@ fn transaction() -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
         Transactor { id: "t".into(), instance, protocol: TransactionProtocol::EpochForEach };
     let participants = vec![Participant::Partition(SCANS), Participant::Group("g".into())];
     let entry = |changes| {
-        ShardCommand::Transactions(Changes { now: Timestamp(5), limit: 1 << 20, changes })
-            .encode()
-            .to_vec()
+        ShardCommand::Transactions(Changes {
+            now: Timestamp(5),
+            limit: 1 << 20,
+            losses: 1,
+            changes,
+        })
+        .encode()
+        .to_vec()
     };
     let (timeout, decision) = (Duration::from_secs(1), Decision::Commit);
     let init =
