@@ -2,5 +2,92 @@
 
 ## The problem
 
-The same load cost more on more brokers. A twentieth of `peak` took 9.8 cores on nine brokers with nine shards, 5.5 with three shards, and 2.6 with one.
-A producer sends a request to every leader in every linger, and each leader wakes its followers for every entry. But fewer shards give up the other brokers' capacity.
+The same load cost more on more brokers. Full `peak` took 19.5 cores on nine brokers with nine shards, and 13.4 with three shards.
+A producer sends a request to every leader in every linger, and each leader wakes its followers for every entry. But three shards give up the capacity of six brokers.
+
+## What there is to gain
+
+Fixed placements were timed first, with the planner off. Nine brokers carried a twentieth of `peak`, on 16 cores of a crowded machine, for 3 s each.
+The second column of cores is from after a broker's shards came to share a tick.
+
+| shards in use | leaders | brokers with busy replicas | thousands of produces/s | cores at b988c235 | cores with shared ticks |
+|---|---|---|---|---|---|
+| 9 | 9 | 9 | 82 | 9.8 | 9.4 |
+| **9** | **3** | **9** | 63 | 7.6 | 6.0 to 6.8 |
+| 9 | 3 | 3 | 63 | 6.6 | 6.3 |
+| 3 | 3 | 9 | 63 | 5.5 | 5.1 |
+| 9 | 1 | 3 | 37 | 3.9 | 4.3 |
+| 1 | 1 | 3 | 37 | 2.6 | 3.2 |
+
+About one core of each figure is what nine idle brokers take. So the number of leaders counts most, the number of shards next, and where the followers are least.
+One leader beats three by a third. It was not built, because every zone is to have a leader, and because the loss of that one broker would pause every partition.
+
+## Three designs
+
+| | what moves when the load rises | how long that takes | |
+|---|---|---|---|
+| **Gather the leads** | leads, to replicas that are in sync | 0.35 s to notice, and 10 to 400 ms a transfer | the default |
+| Gather the replicas too | each shard's unsealed log, two shards at a time | not done after 18 s | [a patch](patches/gathering-replicas.patch) |
+| Use few shards | partitions, 32 in a round of 5 s or more | not done after 18 s | [a patch](patches/few-shards-in-use.patch) |
+
+A load was made to jump tenfold, to 60 MB/s, on links of 70 MB/s. These are single runs on a very crowded machine, where nine leaders that never moved had a p99 of 480 ms.
+
+| design | acknowledged, MB/s | ack p99, ms | in the last second, ms |
+|---|---|---|---|
+| nine leaders all along | 57 | 480 | 385 |
+| **gather the leads** | 59 | 450 | 404 |
+| gather the replicas too | 44 | 8,155 | 8,155 and rising |
+| use few shards | 45 | 6,197 | 7,311 and rising |
+
+So the last two buy their gain with slack: what would relieve a link must go through that link. Both patches only spread, and never gather again. Each also leaves the logs of most brokers empty, so an outage of the bucket fills those in use three times as soon.
+Keeping a topic on few shards was not built apart from that: each of `peak`'s producers writes to 40 partitions that are drawn from all the topics, so it would reach every leader all the same.
+Forwarding was not built either. A stub of it had gained 10% at best, against nine leaders.
+
+A broker can lead only the shards that it has replicas of, and replicas are spread evenly so that disks are. So **leads alone cannot get below a third of the brokers.** That is three of nine, but nine of 27.
+
+## The host decides, and not the planner
+
+The first plan was for the planner to reorder each shard's replicas. But it hears of traffic in windows of 2 s, needs a commit in the catalog, whose entries wait in the same full link, and forgets everything when the catalog's leader changes.
+And all its rules for load compare a broker with the mean, so they would have undone the gathering.
+
+So the catalog still says where the leads would be if they were spread, and the planner still keeps that even. Gathering is a layer above it: one list of shards in the host's heartbeat.
+The host knows its own waits every 50 ms. If it dies, its offer dies with it. Each host decides alone, so a hot shard spreads only its own three.
+
+A new cluster starts gathered, so that a load which fits sees no transfer at all. At first the first replica of a new shard sometimes campaigned before it had heard the offer, and handed the lead over 3 s later.
+Now no first replica campaigns early in a cluster that has hosts.
+
+## The signal
+
+Nothing tells a broker what its link or its disk can carry, so the signal is a queue that lasts. Each tick of 50 ms takes the longest wait of a batch or a write, and subtracts what a typical peer would add.
+
+- **The peers' disks are subtracted.** A shard's three replicas write the same bytes whoever leads, so spreading does nothing for disks that are all slow.
+- **The peers' waits for a processor are subtracted,** six times over. That was added after a machine whose host took a quarter of its time spread all nine leads at once, and so had more work than before.
+  A peer is about 1 ms late for its ticks on an idle machine, and was 4 to 20 ms late on a crowded one.
+- **Threads for clients** first counted as full when they were awake for 90% of the time. That fired at full `peak`, which they carried: a busy thread does more in each turn. Now one must not have slept for 100 ms.
+- **A longer wait under a load that had not risen** was tried, to forgive hiccups. On links of 120 MB/s the hosts coped until their first uploads began, 4 s into the load. They then took over a second to give way, and the worst acknowledgement took 1 s. It was dropped.
+- **The usual test of a transferee failed just when it was needed.** Behind a full link the majority commits through the quicker follower, and the other is never within 100 ms. One shard of each host stayed for 2 to 3 s.
+  Under pressure it is now enough that the follower is in sync, and all six leads had moved within 0.6 s.
+
+Replay, sealing and connections have limits that no acknowledgement shows, so each has a plain threshold. Those were reasoned, and only the one for connections has been run.
+
+## What it came to
+
+These are single runs with `balance.gather` on and off, on 16 cores of a crowded machine. Trust the cores more than the latencies.
+
+| load on nine brokers | gathered | off |
+|---|---|---|
+| a twentieth of `peak`: cores | 6.0 | 9.4 |
+| a quarter, on disks of 60 MB/s: ack p99, ms | 99 | 249 |
+| a quarter, on links of 55 MB/s: p99 in each of the first four seconds, ms | 474, 766, 88, 82 | 114, 68, 80, 85 |
+| 0.4, with the busiest broker killed: longest gap, ms | 366 | 188 |
+
+In that last run the three elections ended within 7 ms of their start, and the p99 was 291 ms in the second before the kill, so the gap may be the machine's.
+
+Half of `peak` took 17.2 cores on 27 brokers with nine hosts, 13.6 with all the replicas on nine of them, and 10.2 on three brokers. That was before shards shared a tick, on a machine that lost some of its time to its host.
+So leads alone give a ratio of 1.7, and the target of 1.5 needs the replicas gathered.
+
+## What it costs
+
+- When a load outgrows a host, two thirds of its partitions change leaders at the worst moment. On thin links that is about two bad seconds, which nine leaders would not have had.
+- The loss of a host pauses three shards, for the same one election.
+- A load that was too much is tried again after an hour, then after two, and so on up to 16. Each try that fails costs those two seconds again.
