@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::thread::available_parallelism;
 
-use weir_sim::{Counts, Plan, run, run_many};
+use weir_sim::{Counts, Plan, Twist, run, run_many};
 
 const SEEDS: u64 = 400;
 
@@ -40,6 +40,24 @@ fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
     assert!(failures.is_empty(), "`weir-sim replay --reshaping SEED` shows each:\n{failures}");
     assert!(counts.groups_on_added_shards > SEEDS / 20, "{counts:?}");
     assert!(counts.partitions_moved > SEEDS && counts.brokers_replaced > SEEDS / 20, "{counts:?}");
+}
+
+#[test]
+fn every_transaction_is_read_wholly_or_not_at_all() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 5);
+    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Transactions);
+    run_many(0..seeds, threads, plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let (failures, replay) =
+        (failures.join("\n"), "weir-sim replay --reshaping --wild transactions SEED");
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
+    let it = counts.transactions;
+    let work = [it.committed, it.aborted, it.fenced, it.late_requests];
+    let reads = [it.reads_with_aborts, it.reads_held_back, it.reads_at_any_replica];
+    assert!(work.iter().chain(&reads).all(|&done| done > seeds * 5), "little was tried: {it:?}");
 }
 
 #[test]

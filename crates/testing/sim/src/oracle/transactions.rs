@@ -3,6 +3,7 @@
 //! The oracle first learns a transaction's *outcome* from whoever shows it first: the answer to EndTxn,
 //! a reader of any of its writes, or a fetch of its offset. All that is shown later must agree.
 //! A disaster may tear a transaction that began before it, but may show nothing that was not committed.
+//! After a restore a group may repeat input, but may skip none whose output is lost.
 
 use std::collections::BTreeMap;
 
@@ -27,10 +28,14 @@ pub struct Transactions {
     writes: Vec<Write>,
     /// The highest last stable offset that has been shown in this era.
     stable: BTreeMap<PartitionId, Offset>,
-    /// The committed transaction that took each group on from each position, in each era.
-    consumers: BTreeMap<(Era, &'static str, Offset), TransactionId>,
+    /// The committed transaction that took each group on from each position in this era.
+    consumers: BTreeMap<(&'static str, Offset), TransactionId>,
     /// The highest offset that each group is known to have committed in this era.
     positions: BTreeMap<&'static str, Offset>,
+    /// Groups may have fallen back past the offsets of so many of the first transactions.
+    may_be_undone: usize,
+    /// A revival lowers no live offset, so from then on a group may be past input whose output is lost.
+    has_had_a_revival: bool,
 }
 
 struct Transaction {
@@ -38,6 +43,8 @@ struct Transaction {
     is_commit_asked: bool,
     outcome: Option<Decision>,
     consumes: Option<Consumption>,
+    /// A restore has left its group past its input.
+    is_restored: bool,
 }
 
 /// A transaction's producer has read its group's input from one offset, and commits another.
@@ -74,8 +81,13 @@ pub struct CommittedRead<'a> {
 
 impl Transactions {
     pub fn begin(&mut self, era: Era) -> TransactionId {
-        let transaction =
-            Transaction { era, is_commit_asked: false, outcome: None, consumes: None };
+        let transaction = Transaction {
+            era,
+            is_commit_asked: false,
+            outcome: None,
+            consumes: None,
+            is_restored: false,
+        };
         self.transactions.push(transaction);
         TransactionId(self.transactions.len() - 1)
     }
@@ -148,6 +160,9 @@ impl Transactions {
             let sent = self.transactions[id.0].consumes.map(|it| it.to);
             assert_eq!(sent, Some(offset), "{id:?} never committed that offset");
             self.learn(id, Decision::Commit, "its offset was fetched");
+            if !self.is_current(id) && !self.has_had_a_revival {
+                self.note_restored_up_to(id);
+            }
         }
     }
 
@@ -198,8 +213,9 @@ impl Transactions {
     /// Call once every partition has been read from its start to its end.
     pub fn check_nothing_is_lost(&mut self) {
         for (id, write) in self.writes.iter().enumerate() {
-            let Some(of) = write.of.filter(|&of| self.is_current(of)) else { continue };
-            let is_owed = self.transactions[of.0].outcome == Some(Decision::Commit);
+            let Some(of) = write.of else { continue };
+            let Transaction { outcome, is_restored, .. } = self.transactions[of.0];
+            let is_owed = is_restored || (self.is_current(of) && outcome == Some(Decision::Commit));
             let (partition, at) = (write.partition, write.seen_at);
             assert!(
                 write.is_read || !is_owed,
@@ -213,8 +229,26 @@ impl Transactions {
         self.writes.iter_mut().for_each(|write| write.is_read = false);
     }
 
-    pub(super) fn begin_era(&mut self, era: Era) {
-        (self.era, self.stable, self.positions) = (era, BTreeMap::new(), BTreeMap::new());
+    /// Even if all was sealed, since a group's shard learns that only a little later.
+    pub fn groups_may_fall_back(&mut self) {
+        (self.positions, self.consumers) = Default::default();
+        self.may_be_undone = self.transactions.len();
+    }
+
+    pub(super) fn begin_era(&mut self, era: Era, is_a_revival: bool) {
+        (self.era, self.stable) = (era, BTreeMap::new());
+        self.has_had_a_revival |= is_a_revival;
+        self.groups_may_fall_back();
+    }
+
+    fn note_restored_up_to(&mut self, last: TransactionId) {
+        let Transaction { era, consumes, .. } = self.transactions[last.0];
+        let Consumption { group, to, .. } = consumes.expect("its offset was fetched");
+        for earlier in &mut self.transactions {
+            earlier.is_restored |= (earlier.era, earlier.outcome) == (era, Some(Decision::Commit))
+                && earlier.consumes.is_some_and(|it| it.group == group && it.to <= to);
+        }
+        self.transactions[last.0].is_restored = true;
     }
 
     fn read_write(&mut self, partition: PartitionId, batch: BatchView, is_aborted: bool) {
@@ -253,8 +287,9 @@ impl Transactions {
         );
         if let (Decision::Commit, Some(Consumption { group, from, to })) =
             (outcome, transaction.consumes)
+            && id.0 >= self.may_be_undone
         {
-            let first = *self.consumers.entry((self.era, group, from)).or_insert(id);
+            let first = *self.consumers.entry((group, from)).or_insert(id);
             assert_eq!(first, id, "repeated: two transactions took {group} on from {from}");
             self.positions.insert(group, to.max(self.position(group)));
         }
