@@ -55,6 +55,7 @@ def parse():
     whole.add_argument("--crowded", action="store_true", help="with thousands of producers on one partition")
     whole.add_argument("--sarama", action="store_true", help="with sarama's idempotent producer too; not with --secure")
     whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
+    whole.add_argument("--transactions", action="store_true", help="with transactional producers, zombies and committed readers")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 

@@ -61,6 +61,8 @@ def records_summary(history):
     yield f"{operations} requests answered"
     yield f"{len(acknowledged)} records acknowledged, {read} read"
     yield from freight_summary(history)
+    if outcomes := collections.Counter(event["outcome"] for event in history.of("transaction")):
+        yield f"  transactions: {tally(outcomes)}"
     for op in filter(history.by_op.get, RETRIABLE):
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"

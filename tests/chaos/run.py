@@ -3,7 +3,7 @@
 import dataclasses
 import time
 
-from chaos import crowd, leavers, one_by_one
+from chaos import crowd, leavers, one_by_one, transactions
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
@@ -37,6 +37,7 @@ class Options:
     crowded: bool = False
     sarama: bool = False
     kafkajs: bool = False
+    transactions: bool = False
 
     def more_writers(self):
         wanted = [
@@ -44,6 +45,7 @@ class Options:
             (self.harsh and self.secure, "leavers", leavers.clients),
             (self.sarama, "sarama", one_by_one.sarama),
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
+            (self.transactions, "transactions", transactions.clients),
         ]
         return {name: clients for is_wanted, name, clients in wanted if is_wanted}
 
@@ -51,6 +53,8 @@ class Options:
 def run(folder, port, options):
     """Leaves the history in `folder`/history, for `check`."""
     recorder, settings, brokers = Recorder(folder / "history", "nemesis"), dict(options.settings), options.brokers
+    if options.transactions:
+        settings["producers.transactions"] = True
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
     with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR) as stage:
         # Beyond three, the last broker is a stranger until it joins under load.

@@ -18,7 +18,11 @@ PINNED = """
     tempt_stale_majority interrupt_copying vouch isolate cut_one_way cut_one_link cut_at_random slow_network
     limping_link move_partitions drain add_shard cut_from_bucket sicken_bucket kill_bucket fill_log
 """.split()
-RUNS = {"pinned": Options(minutes=1, seed=1, faults=PINNED, era=2), "freight": Options(minutes=1, seed=1, rate=2000)}
+RUNS = {
+    "pinned": Options(minutes=1, seed=1, faults=PINNED, era=2),
+    "freight": Options(minutes=1, seed=1, rate=2000),
+    "transactions": Options(minutes=1, seed=1, faults=PINNED, transactions=True),
+}
 
 
 @pytest.mark.weir_only

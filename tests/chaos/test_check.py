@@ -86,7 +86,24 @@ REVIVAL = event("disaster", 10, how="revive", sealed_ends={})
 ACKS = event("acks", 10, rank=0, count=5, digest=100)
 FREIGHT = [ACKS, *freight(11, [(0, 2, 30), (2, 3, 70)])]
 
+def transaction(outcome, *keys):
+    return event("transaction", 10, keys=keys, outcome=outcome)
+
+
+def swept(*keys, held_back=()):
+    read = event("committed_read", 20, client="sweeper", keys=["paid", *keys])
+    return [transaction("committed", "paid"), read, event("transactions_swept", 20, held_back=held_back)]
+
+
 BROKEN = {
+    "a_transaction_is_read_wholly_once_and_only_if_committed": {
+        "lost": [transaction("committed", "a"), *swept()],
+        "torn": [transaction("unknown", "a", "b"), *swept("a")],
+        "repeated": [transaction("committed", "a"), *swept("a", "a")],
+        "aborted": [transaction("aborted", "a"), *swept("a")],
+        "a zombie's": [transaction("committed by a zombie", "a"), *swept()],
+    },
+    "no_transaction_hangs": {"readers are held back": swept(held_back=[2]), "none commits": [transaction("unknown", "a")]},
     "freight_is_kept_as_it_was_acknowledged": {
         "the last are lost": [ACKS, *freight(11, [(0, 2, 30)])],
         "all are lost": [ACKS, *freight(11, [])],

@@ -9,17 +9,18 @@ import shutil
 import subprocess
 import threading
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
 
 import raw_kafka
-from cluster import ROOT, SMALL_LOG, Cluster, wait_until, weir
+from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
 from kits.single_links import relays_between
+from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, LIBRDKAFKA
+from survivors import replace_disks, revive
 from topic import PARTITIONS, Topic
 
 # Much of what is read then comes from the bucket.
@@ -159,7 +160,7 @@ def test_the_metrics_show_a_transaction_that_stays_open(topic, shared_cluster):
     begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
 
     def highest(name):
-        pages = "".join(urllib.request.urlopen(f"{it.admin}/metrics").read().decode() for it in shared_cluster.brokers)
+        pages = "".join(http(f"{it.admin}/metrics") for it in shared_cluster.brokers)
         return max(map(float, re.findall(rf"^{name}{{.*}} (.*)$", pages, re.MULTILINE)), default=0)
 
     names = ["transactional_ids", "open_transactions", "oldest_transaction_seconds"]
@@ -393,3 +394,62 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         writing.result()
         wait_for_progress()
         assert sorted(followed) == sorted(topic.given) == keys_in(output)
+
+
+# --- Disasters
+
+
+def copy_then_leave_one_open(cluster, topic, output):
+    """Returns the committed keys. Those and their copies are sealed, and so is a transaction that is still open."""
+    producer = topic.start(LIBRDKAFKA, "transactions", id="stuck")
+    committed = transact(topic, producer, "commit")
+    copier = topic.start(LIBRDKAFKA, "copy", id="copier", output=output.name)
+    wait_for_exactly(committed, output)
+    copier.finish()
+    begin(topic, producer)
+    cluster.wait_sealed()
+    return committed, producer
+
+
+def check_that_it_goes_on(topic, output, committed):
+    committed = committed + transact(topic, topic.start(LIBRDKAFKA, "transactions", id="next"), "commit")
+    wait_for_exactly(committed, topic)
+    topic.start(LIBRDKAFKA, "copy", id="copier", output=output.name)
+    # A group that has fallen back copies some records again, and skips none.
+    wait_until(lambda: set(keys_in(output)) == set(committed), "the copies")
+
+
+@pytest.mark.weir_only
+def test_a_restore_names_and_aborts_the_open_transaction_and_no_group_skips_input(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with Topic(cluster.bootstrap).create() as topic, Topic(cluster.bootstrap).create() as output:
+        committed, stuck = copy_then_leave_one_open(cluster, topic, output)
+        stuck.kill()
+        for broker in cluster.brokers:
+            broker.kill()
+        report = weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
+        assert re.search(r'may be torn.*\n(  .*\n)*  "stuck"', report), report
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+        check_that_it_goes_on(topic, output, committed)
+
+
+@pytest.mark.weir_only
+def test_a_revival_names_and_aborts_the_open_transaction(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with Topic(cluster.bootstrap).create() as topic, Topic(cluster.bootstrap).create() as output:
+        committed, stuck = copy_then_leave_one_open(cluster, topic, output)
+        *lost, survivor = cluster.brokers
+        replace_disks(*lost)
+
+        def dry_run():
+            line = [WEIR, "revive", "--shard=0,1,2", "--dry-run", f"--admin={survivor.admin}"]
+            return '"stuck"' in subprocess.run(line, capture_output=True, text=True).stdout
+
+        cluster.wait_for_trouble("weir revive --catalog")
+        revive(survivor, "--catalog")
+        wait_until(dry_run, "the dry run to name the transaction")
+        revive(survivor, "--shard=0,1,2")
+        check_that_it_goes_on(topic, output, committed)
+        stuck.tell({"end": "commit"})
+        assert stuck.exit_code() != 0

@@ -297,7 +297,7 @@ def test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_kil
 
     def add_connector():
         settings = {"connector.class": "FileStreamSource", "file": str(source), "topic": "lines"}
-        settings |= {"exactly.once.support": "required", "transaction.boundary": "poll", "batch.size": "20"}
+        settings |= {"exactly.once.support": "required", "transaction.boundary": "poll"}
         with contextlib.suppress(OSError):
             return http(f"{url}/connectors/in/config", "PUT", settings)
 

@@ -157,7 +157,8 @@ async function copy(producer) {
   await consumer.subscribe({ topic, fromBeginning: true });
   async function copyBatch({ partition, messages }, offset) {
     const transaction = await producer.transaction();
-    await transaction.send({ topic: job.output, messages: messages.map(({ key, value }) => ({ key, value })) });
+    // To one partition, since a send to several can drop records without a word, on Kafka too (docs/clients.md).
+    await transaction.send({ topic: job.output, messages: messages.map(({ key, value }) => ({ key, value, partition })) });
     await transaction.sendOffsets({ consumerGroupId: job.group, topics: [{ topic, partitions: [{ partition, offset }] }] });
     await transaction.commit();
   }
