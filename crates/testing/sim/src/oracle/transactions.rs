@@ -32,6 +32,8 @@ pub struct Transactions {
     consumers: BTreeMap<(&'static str, Offset), TransactionId>,
     /// The highest offset that each group is known to have committed in this era.
     positions: BTreeMap<&'static str, Offset>,
+    /// The last transaction whose offset each group has acknowledged.
+    pending: BTreeMap<&'static str, TransactionId>,
     /// Groups may have fallen back past the offsets of so many of the first transactions.
     may_be_undone: usize,
     /// A revival lowers no live offset, so from then on a group may be past input whose output is lost.
@@ -123,6 +125,15 @@ impl Transactions {
         self.transactions[id.0].consumes = Some(consumption);
     }
 
+    pub fn offset_acknowledged(&mut self, id: TransactionId, group: &'static str) {
+        self.pending.insert(group, id);
+    }
+
+    /// What a fetch of the group's stable offset that is sent now must not fall short of.
+    pub fn expect_offset(&self, group: &str) -> (Offset, Option<TransactionId>) {
+        (self.position(group), self.pending.get(group).copied())
+    }
+
     /// Its producer has had every write and offset acknowledged.
     pub fn ask_to_commit(&mut self, id: TransactionId) {
         self.transactions[id.0].is_commit_asked = true;
@@ -144,18 +155,26 @@ impl Transactions {
         self.stable.get(&partition).copied().unwrap_or_default()
     }
 
-    pub fn position(&self, group: &str) -> Offset {
+    fn position(&self, group: &str) -> Offset {
         self.positions.get(group).copied().unwrap_or_default()
     }
 
-    /// A fetch of stable offsets found what this transaction committed, if any. The group had been at
-    /// `least` when that was sent.
-    pub fn fetched_offset(&mut self, least: Offset, found: Option<(Offset, TransactionId)>) {
+    /// A fetch of stable offsets found what this transaction committed, if any.
+    pub fn fetched_offset(
+        &mut self,
+        (least, pending): (Offset, Option<TransactionId>),
+        found: Option<(Offset, TransactionId)>,
+    ) {
         let offset = found.map_or(Offset(0), |it| it.0);
         assert!(
             offset >= least,
             "lost offset: a transaction committed {least}, and it is {found:?}"
         );
+        let is_beyond =
+            |id: &TransactionId| self.transactions[id.0].consumes.is_some_and(|it| it.to > offset);
+        if let Some(pending) = pending.filter(is_beyond) {
+            self.learn(pending, Decision::Abort, "a stable offset that lacks its own means");
+        }
         if let Some((_, id)) = found {
             let sent = self.transactions[id.0].consumes.map(|it| it.to);
             assert_eq!(sent, Some(offset), "{id:?} never committed that offset");
@@ -231,7 +250,7 @@ impl Transactions {
 
     /// Even if all was sealed, since a group's shard learns that only a little later.
     pub fn groups_may_fall_back(&mut self) {
-        (self.positions, self.consumers) = Default::default();
+        (self.positions, self.consumers, self.pending) = Default::default();
         self.may_be_undone = self.transactions.len();
     }
 

@@ -26,6 +26,7 @@ pub fn start(world: &Rc<World>) -> JoinHandle<()> {
     spawn_local(keep_the_topic(world.clone()));
     spawn_local(producer::write_plainly(world.clone()));
     spawn_local(reader::run_at_any_replica(world.clone()));
+    spawn_local(producer::watch_offsets(world.clone(), world.dice.pick(&APPLICATIONS)));
     for _ in 0..2 {
         spawn_local(reader::run(world.clone()));
     }

@@ -68,6 +68,16 @@ pub async fn run(world: Rc<World>, application: Application) {
     }
 }
 
+/// As a member does that takes over in a rebalance, while a marker may be on its way.
+pub async fn watch_offsets(world: Rc<World>, application: Application) {
+    while next_turn(&world).await {
+        let Some(mut watcher) = Instance::new(&world, application) else { continue };
+        while !world.is_closing.get() && watcher.fetch_position().await.is_some() {
+            world.rest(0..=100).await;
+        }
+    }
+}
+
 /// Such records too must wait behind an open transaction.
 pub async fn write_plainly(world: Rc<World>) {
     while next_turn(&world).await {
@@ -82,7 +92,14 @@ pub async fn write_plainly(world: Rc<World>) {
 
 impl Instance {
     pub async fn start(world: &Rc<World>, application: Application) -> Option<Self> {
-        let mut instance = Self {
+        let mut instance = Self::new(world, application)?;
+        instance.init(None).await?;
+        instance.fetch_position().await?;
+        Some(instance)
+    }
+
+    fn new(world: &Rc<World>, application: Application) -> Option<Self> {
+        Some(Self {
             client: Client::new(world),
             application,
             partitions: partitions(world)?,
@@ -91,10 +108,7 @@ impl Instance {
             position: Offset(0),
             coordinators: [None, None],
             is_in_doubt: false,
-        };
-        instance.init(None).await?;
-        instance.fetch_position().await?;
-        Some(instance)
+        })
     }
 
     /// Writes to every partition, and has no mishap of its own making.
@@ -189,14 +203,14 @@ impl Instance {
             .with_group_id(self.name())
             .with_topics(Some(vec![input]))
             .with_require_stable(true);
-        let least = world.oracle.borrow().transactions.position(self.application.name);
+        let expected = world.oracle.borrow().transactions.expect_offset(self.application.name);
         let response =
             self.ask(GROUP, 7, &request, |it| it.topics[0].partitions[0].error_code).await?;
         let found = &response.topics[0].partitions[0];
         // The leader epoch has room for the transaction's number.
         let by = TransactionId(found.committed_leader_epoch as usize);
         let found = u64::try_from(found.committed_offset).ok().map(|offset| (Offset(offset), by));
-        world.oracle.borrow_mut().transactions.fetched_offset(least, found);
+        world.oracle.borrow_mut().transactions.fetched_offset(expected, found);
         self.position = found.map_or(Offset(0), |it| it.0);
         Some(())
     }
@@ -266,6 +280,7 @@ impl Instance {
         let version = if self.is_classic() { 3 } else { 5 };
         self.repeat_later(GROUP, version, &request);
         self.ask(GROUP, version, &request, |it| it.topics[0].partitions[0].error_code).await?;
+        world.oracle.borrow_mut().transactions.offset_acknowledged(of, self.application.name);
         self.position = to;
         Some(())
     }
