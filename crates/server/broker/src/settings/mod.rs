@@ -177,8 +177,8 @@ pub struct Producers {
     /// shard could take writes counts. Keep it above the clients' `delivery.timeout.ms`.
     #[serde(with = "duration")]
     pub retry_window: Duration,
-    /// Offer transactions. Set it alike on every broker. It is off while they are being finished:
-    /// `journal/transactions-at-the-wire.md` says what is missing.
+    /// Offer transactions, which exactly-once applications need. Set it alike on every broker. It is off
+    /// until the gaps in `journal/transactions-at-the-wire.md` are closed. Turn it on if none concerns you.
     pub transactions: bool,
 }
 
