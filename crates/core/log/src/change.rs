@@ -70,9 +70,15 @@ pub struct Entry {
     pub position: Position,
     pub kind: EntryKind,
     pub data: Bytes,
+    /// The CRC32C of `data`. It is worked out once, where the entry is made or received.
+    pub checksum: u32,
 }
 
 impl Entry {
+    pub fn new(position: Position, kind: EntryKind, data: Bytes) -> Self {
+        Self { position, kind, checksum: weir_types::crc32c(&data), data }
+    }
+
     /// What it counts against its replica's quota.
     pub fn footprint(&self) -> u64 {
         footprint(self.data.len())

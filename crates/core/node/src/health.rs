@@ -56,7 +56,7 @@ impl HealthMonitor {
         if now < self.tick_at {
             return;
         }
-        self.tick_at = now + TICK;
+        self.tick_at = now.next_tick(TICK);
         let shared = juries(catalog, peers).filter(|jury| jury.voters.contains(&self.me));
         let can_answer = |&it: &BrokerId| peers.is_ready(it);
         let watched = shared.flat_map(|jury| jury.members).filter(|&it| it != self.me);

@@ -89,8 +89,7 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
 }
 
 fn apply(shard: &mut Shard, data: &Bytes) {
-    let entry =
-        Entry { position: Position::default(), kind: EntryKind::Command, data: data.clone() };
+    let entry = Entry::new(Position::default(), EntryKind::Command, data.clone());
     let check = |_, _: &Header, outcome| assert!(matches!(outcome, AppendOutcome::Appended(..)));
     shard.follow(&entry, check).expect("the entry is well formed");
 }

@@ -110,7 +110,7 @@ mod tests {
         spoiled[10..100].fill(0xff);
         for (data, fifth) in [(sound, Ok(sent[4].strip())), (spoiled, Err(Malformed))] {
             let (position, kind) = (Default::default(), weir_log::EntryKind::Command);
-            let entry = weir_log::Entry { position, kind, data: data.into() };
+            let entry = weir_log::Entry::new(position, kind, data.into());
             let mut rows = Body::parse(entry.data[0], &entry.data[1..]).unwrap().rows();
             let mut records = crate::LazyRecords::new(&entry, None);
             (0..4).for_each(|_| records.skip(&rows.next().unwrap().header));

@@ -179,8 +179,11 @@ impl Shard {
             self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
-        self.ledger.log_digest =
-            self.log_digest().map(|it| it.followed_by(entry.position, &entry.data));
+        // The table of producers marks the place in the log at which cluster version 5 begins.
+        self.ledger.log_digest = self.log_digest().map(|it| match self.has_producer_table() {
+            true => it.followed_by(entry.position, entry.data.len(), entry.checksum),
+            false => it.followed_in_version_4_by(entry.position, &entry.data),
+        });
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;

@@ -8,6 +8,7 @@ mod arrival_time;
 mod bad_batch;
 mod batch;
 mod builder;
+mod checksum;
 pub mod codec;
 mod compression;
 mod flow;
@@ -40,6 +41,7 @@ pub use batch::{
     stamp,
 };
 pub use builder::BatchBuilder;
+pub use checksum::{Crc32c, crc32c};
 pub use compression::{Compression, Effort};
 pub use flow::Flow;
 pub use histogram::Histogram;
@@ -59,11 +61,6 @@ pub use transaction::{
 pub use user_key::UserKey;
 pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE, TooOld};
-
-/// The checksum of record batches, and of everything that Weir itself stores or sends.
-pub fn crc32c(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
-}
 
 /// The target of messages that every read of a failing disk would repeat. Only some are written.
 pub const DAMAGE: &str = "weir::damage";

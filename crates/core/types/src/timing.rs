@@ -14,9 +14,11 @@ pub const ELECTION_MAX: Duration = RAFT_HEARTBEAT.saturating_mul(9);
 
 /// How often a broker tells every other what it holds and leads.
 pub const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
+/// The same, once it has more than a dozen peers. Their heartbeats would be most of what a quiet broker does.
+pub const BROKER_HEARTBEAT_IN_A_CROWD: Duration = Duration::from_millis(400);
 /// A broker that has been silent for so long is down, and its last heartbeat counts no more.
 pub const BROKER_DOWN_AFTER: Duration = Duration::from_millis(1500);
-crate::assert_ascending!(BROKER_HEARTBEAT_EVERY.saturating_mul(3), BROKER_DOWN_AFTER);
+crate::assert_ascending!(BROKER_HEARTBEAT_IN_A_CROWD.saturating_mul(3), BROKER_DOWN_AFTER);
 
 /// No client waits this long by default. A fetch that does holds memory for as long.
 pub const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);

@@ -27,7 +27,7 @@ use crate::security::RELOCKING;
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
 assert_ascending!(
-    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_IN_A_CROWD),
     LEADERLESS_BEFORE_A_REVIVAL
 );
 

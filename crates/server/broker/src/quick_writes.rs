@@ -13,7 +13,7 @@ const QUICK: Duration = Duration::from_micros(300);
 const REST_FOR: u32 = 200;
 const LONGEST_REST: Duration = Duration::from_secs(5);
 /// A share of the thread's time. Above it, work would queue behind the writes.
-const BUSY_ABOVE: f64 = 0.6;
+const BUSY_ABOVE: f64 = 0.7;
 const AVERAGED_OVER: Duration = Duration::from_millis(20);
 
 pub(crate) struct QuickWrites {

@@ -17,9 +17,15 @@ use crate::mailbox::Mailbox;
 
 /// A message takes three: a socket is read, a shard has its turn, and a socket is written.
 const PASSES_BETWEEN_LOOKS: usize = 4;
+/// A *round* is all that a thread does between two looks at its sockets. An entry waits for four, so
+/// longer ones than this delay its acknowledgement by more than the pace does.
+const LONG_ROUND: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
-pub(crate) struct RunQueue(Mailbox<Arc<Task>>);
+pub(crate) struct RunQueue {
+    tasks: Mailbox<Arc<Task>>,
+    long_rounds_nanos: AtomicU64,
+}
 
 pub(crate) struct Task {
     /// `None` once it has ended.
@@ -37,20 +43,29 @@ impl RunQueue {
     pub async fn run(&self) {
         let mut tasks = Vec::new();
         loop {
-            self.0.arrival().await;
-            let mut now = Instant::now();
+            self.tasks.arrival().await;
+            let round_began = Instant::now();
+            let mut now = round_began;
             for _ in 0..PASSES_BETWEEN_LOOKS {
-                self.0.take(&mut tasks);
+                self.tasks.take(&mut tasks);
                 for task in tasks.drain(..) {
                     task.poll();
                     let began = std::mem::replace(&mut now, Instant::now());
                     task.busy_nanos.fetch_add((now - began).as_nanos() as u64, Relaxed);
                 }
             }
-            if !self.0.is_empty() {
+            if now - round_began > LONG_ROUND {
+                self.long_rounds_nanos.fetch_add((now - round_began).as_nanos() as u64, Relaxed);
+            }
+            if !self.tasks.is_empty() {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// All the time for which work has queued behind a long round.
+    pub fn backed_up_for(&self) -> Duration {
+        Duration::from_nanos(self.long_rounds_nanos.load(Relaxed))
     }
 }
 
@@ -95,7 +110,7 @@ impl Wake for Task {
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_queued.swap(true, AcqRel) {
-            self.queues[self.thread.load(Relaxed)].0.post([self.clone()]);
+            self.queues[self.thread.load(Relaxed)].tasks.post([self.clone()]);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The threads that run the machines and the peers' sockets, and which of those runs on which.
 //!
 //! Each shard, and each connection to a peer, is a task that begins on the first thread, beside the node.
-//! There a message wakes nobody, so a small load pays nothing for the other threads. When a thread is
-//! nearly always busy, its busiest task moves to the idlest one, and it moves back when it would fit.
+//! There a message wakes nobody, so a small load pays nothing for the other threads. When work queues
+//! on a busy thread, its busiest task moves to the idlest one. It moves back once it has long fitted.
 //! Between moves a task stays where it is, because its speed depends on its processor's cache.
 //!
 //! Invariant: where a task runs changes only how fast it is.
@@ -17,10 +17,13 @@ use crate::threads::MachineThread;
 
 /// One task may move this often.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// These are shares of a thread's time. They are high because a busy thread does more in each turn, and
-/// so keeps up until it is nearly never idle. For the same reason two loads together are less than their sum.
-const SPREAD_ABOVE: f64 = 0.97;
-const GATHER_BELOW: f64 = 0.95;
+/// These are shares of a thread's time. How busy it is says little by itself, because a busier thread
+/// does more in each round. So it must also spend this much in long rounds.
+const SPREAD_ABOVE: f64 = 0.85;
+const BACKED_UP_ABOVE: f64 = 0.3;
+const GATHER_BELOW: f64 = 0.8;
+/// A task that came back in every lull would let the work pile up again before each of its moves.
+const LOOKS_BEFORE_GATHERING: u32 = 20;
 /// A move must relieve its thread by this much, and leave the new one that much less busy than the old.
 const WORTH_A_MOVE: f64 = 0.05;
 /// Loads are averaged over about this many looks, so that one slow turn moves nothing.
@@ -38,6 +41,12 @@ pub(crate) struct ShardThreads {
 struct Load {
     share: f64,
     total: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ThreadLoad {
+    busy: Load,
+    backed_up: Load,
 }
 
 #[derive(Clone, Copy)]
@@ -79,14 +88,16 @@ impl ShardThreads {
 
     /// Moves tasks between the threads for as long as the process runs.
     pub async fn balance(self: Arc<Self>) {
-        let mut threads = vec![Load::default(); self.threads.len()];
-        let mut looked_at = Instant::now();
+        let mut threads = vec![ThreadLoad::default(); self.threads.len()];
+        let (mut looked_at, mut calm_looks) = (Instant::now(), 0);
         while threads.len() > 1 {
             tokio::time::sleep(LOOK_EVERY).await;
             let now = Instant::now();
             let elapsed = now - std::mem::replace(&mut looked_at, now);
-            for (load, thread) in threads.iter_mut().zip(&self.threads) {
-                load.update(thread.awake().total(), elapsed);
+            for ((load, thread), queue) in threads.iter_mut().zip(&self.threads).zip(&*self.queues)
+            {
+                load.busy.update(thread.awake().total(), elapsed);
+                load.backed_up.update(queue.backed_up_for(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
             let place = |(_, task, load): &mut (String, Arc<Task>, Load)| {
@@ -94,12 +105,16 @@ impl ShardThreads {
                 PlacedTask { thread: task.thread.load(Relaxed), share: load.share }
             };
             let placed = Vec::from_iter(tasks.iter_mut().map(place));
-            if let Some((moving, to)) = next_move(&threads, &placed) {
+            let (leaving, returning) = (to_spread(&threads, &placed), to_gather(&threads, &placed));
+            calm_looks = if leaving.is_none() && returning.is_some() { calm_looks + 1 } else { 0 };
+            let returning = returning.filter(|_| calm_looks > LOOKS_BEFORE_GATHERING);
+            if let Some((moving, to)) = leaving.or(returning.map(|place| (place, 0))) {
                 let ((name, task, load), from) = (&tasks[moving], placed[moving].thread);
                 tracing::debug!(task = name, from, to, "moves to another thread");
                 // The averages would take several looks to show it, and more would move meanwhile.
-                threads[from].share -= load.share;
-                threads[to].share += load.share;
+                threads[from].busy.share -= load.share;
+                threads[from].backed_up.share = 0.0;
+                threads[to].busy.share += load.share;
                 task.thread.store(to, Relaxed);
             }
         }
@@ -107,20 +122,22 @@ impl ShardThreads {
 }
 
 /// The place of a task in `tasks`, and the thread that it should go to.
-fn next_move(threads: &[Load], tasks: &[PlacedTask]) -> Option<(usize, usize)> {
-    let busy = |thread: usize| threads[thread].share;
+fn to_spread(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<(usize, usize)> {
+    let busy = |thread: usize| threads[thread].busy.share;
     let idlest = (1..threads.len()).min_by(|&a, &b| busy(a).total_cmp(&busy(b)))?;
     let should_leave = |task: &PlacedTask| {
         busy(task.thread) > SPREAD_ABOVE
+            && threads[task.thread].backed_up.share > BACKED_UP_ABOVE
             && task.share > WORTH_A_MOVE
             && busy(idlest) + task.share < busy(task.thread) - WORTH_A_MOVE
     };
     let leaving = tasks.iter().enumerate().filter(|(_, task)| should_leave(task));
-    if let Some((place, _)) = leaving.max_by(|a, b| a.1.share.total_cmp(&b.1.share)) {
-        return Some((place, idlest));
-    }
-    let fits = |task: &PlacedTask| task.thread > 0 && busy(0) + task.share < GATHER_BELOW;
-    tasks.iter().position(fits).map(|place| (place, 0))
+    leaving.max_by(|a, b| a.1.share.total_cmp(&b.1.share)).map(|(place, _)| (place, idlest))
+}
+
+/// The place of a task that would fit on the first thread.
+fn to_gather(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<usize> {
+    tasks.iter().position(|it| it.thread > 0 && threads[0].busy.share + it.share < GATHER_BELOW)
 }
 
 impl Load {
@@ -138,31 +155,35 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use super::*;
 
-    /// Each task is its thread and its load. Returns the number of the task that moves, and where.
-    fn moved(threads: &[f64], tasks: &[(usize, f64)]) -> Option<(usize, usize)> {
-        let threads =
-            Vec::from_iter(threads.iter().map(|&share| Load { share, ..Load::default() }));
-        let place = |&(thread, share)| PlacedTask { thread, share };
-        next_move(&threads, &Vec::from_iter(tasks.iter().map(place)))
+    /// Each task is its thread and its load, and every thread is `backed_up` for that share of its time.
+    /// Returns the number of the task that moves, and where.
+    fn moved(backed_up: f64, threads: &[f64], tasks: &[(usize, f64)]) -> Option<(usize, usize)> {
+        let load = |share| Load { share, ..Load::default() };
+        let thread = |&busy| ThreadLoad { busy: load(busy), backed_up: load(backed_up) };
+        let threads = Vec::from_iter(threads.iter().map(thread));
+        let tasks =
+            Vec::from_iter(tasks.iter().map(|&(thread, share)| PlacedTask { thread, share }));
+        to_spread(&threads, &tasks).or(to_gather(&threads, &tasks).map(|place| (place, 0)))
     }
 
     #[test]
     fn a_small_load_stays_on_one_thread_and_comes_back_to_it() {
-        assert_eq!(moved(&[0.85, 0.0], &[(0, 0.3), (0, 0.2)]), None);
-        assert_eq!(moved(&[0.2, 0.2], &[(0, 0.1), (1, 0.2)]), Some((1, 0)));
-        assert_eq!(moved(&[0.6, 0.4], &[(0, 0.1), (1, 0.4)]), None);
+        assert_eq!(moved(0.1, &[0.95, 0.0], &[(0, 0.3), (0, 0.2)]), None);
+        assert_eq!(moved(0.5, &[0.5, 0.0], &[(0, 0.3), (0, 0.2)]), None);
+        assert_eq!(moved(0.1, &[0.2, 0.2], &[(0, 0.1), (1, 0.2)]), Some((1, 0)));
+        assert_eq!(moved(0.1, &[0.6, 0.4], &[(0, 0.1), (1, 0.4)]), None);
     }
 
     #[test]
-    fn a_busy_thread_gives_its_busiest_task_to_the_idlest() {
-        assert_eq!(moved(&[0.99, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
-        assert_eq!(moved(&[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
+    fn a_thread_on_which_work_queues_gives_its_busiest_task_to_the_idlest() {
+        assert_eq!(moved(0.5, &[0.9, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
+        assert_eq!(moved(0.5, &[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
     }
 
     #[test]
     fn a_task_does_not_move_if_it_would_be_no_better_off() {
-        assert_eq!(moved(&[0.6, 1.0, 0.0], &[(1, 0.98)]), None);
-        assert_eq!(moved(&[0.9, 0.9], &[(0, 0.4), (1, 0.9)]), None);
-        assert_eq!(moved(&[1.0], &[(0, 0.5), (0, 0.5)]), None);
+        assert_eq!(moved(0.9, &[0.6, 1.0, 0.0], &[(1, 0.98)]), None);
+        assert_eq!(moved(0.9, &[0.9, 0.9], &[(0, 0.4), (1, 0.9)]), None);
+        assert_eq!(moved(0.9, &[1.0], &[(0, 0.5), (0, 0.5)]), None);
     }
 }

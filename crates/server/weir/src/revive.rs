@@ -22,7 +22,7 @@ const WAIT_FOR_TRANSACTIONS: Duration = Duration::from_secs(5);
 /// Longer than an election, or than brokers that have just met need to say what they hold.
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
 assert_ascending!(
-    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_IN_A_CROWD),
     SETTLES_WITHIN
 );
 

@@ -96,7 +96,7 @@ fn write(mut log: Log, shards: &[u16], start: Instant) -> Vec<(u32, Duration)> {
         let batch = Vec::from_iter(std::iter::from_fn(|| all.next_if(|it| due(it) <= now)));
         let append = |&(index, shard): &(u32, u16)| {
             let position = Position { term: Term(1), index: LogIndex(index.into()) };
-            let entry = Entry { position, kind: EntryKind::Command, data: data.clone() };
+            let entry = Entry::new(position, EntryKind::Command, data.clone());
             (log_of(shard), Change::Append(vec![entry]))
         };
         log.write(&Vec::from_iter(batch.iter().map(append))).expect("the disk takes it");

@@ -66,7 +66,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut changes = Vec::new();
         for (shard, id) in (0..).zip(shards()) {
             let kind = EntryKind::Command;
-            let entry = |index| Entry { position: position(index), kind, data: data.clone() };
+            let entry = |index| Entry::new(position(index), kind, data.clone());
             changes.push((id, Change::Append(batch.clone().map(entry).collect())));
             let cut = batch.clone().find(|&index| index > RANGE && index % RANGE == shard * 100);
             changes.extend(cut.map(|index| (id, Change::Truncate(checkpoint(index - RANGE)))));

@@ -27,9 +27,9 @@ use crate::interface::message::RequestId;
 
 impl PeerMessage {
     /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.
-    pub fn encode(self, out: &mut Vec<Bytes>) {
+    pub fn encode(&self, out: &mut Vec<Bytes>) {
         let Self { version, body } = self;
-        let head = proto::PeerMessage { body: Some(head_of(&body)) };
+        let head = proto::PeerMessage { body: Some(head_of(body)) };
         let size = head.encoded_len();
         let mut bytes = Vec::with_capacity(8 + size);
         bytes.put_u32_le(version.0);
@@ -38,6 +38,14 @@ impl PeerMessage {
         out.push(bytes.into());
         if let Body::Replica(_, _, message) = body {
             message.encode(out);
+        }
+    }
+
+    /// Their data ends the frame.
+    pub fn entries(&self) -> &[weir_log::Entry] {
+        match &self.body {
+            Body::Replica(_, _, message) => message.entries(),
+            _ => &[],
         }
     }
 

@@ -22,7 +22,7 @@ const LOST_AFTER: Duration = Duration::from_secs(3);
 assert_ascending!(timing::ELECTION_MAX, LOST_AFTER);
 /// Once one broker has been heard, all that are up and in reach are within this.
 const HEARS_ALL_WITHIN: Duration = Duration::from_secs(1);
-assert_ascending!(timing::BROKER_HEARTBEAT_EVERY, HEARS_ALL_WITHIN);
+assert_ascending!(timing::BROKER_HEARTBEAT_IN_A_CROWD, HEARS_ALL_WITHIN);
 /// Time for a proposal that the leader had left to be sent again, and applied.
 const ANSWERED_WITHIN: Duration = RESEND_AFTER.saturating_mul(2);
 

@@ -24,7 +24,7 @@ assert_ascending!(timing::ELECTION_MAX.saturating_add(RESEND_AFTER), OVERDUE_AFT
 /// a cut link would have shown as one.
 const CLIENTS_DETOUR_AFTER: Duration = Duration::from_millis(2500);
 assert_ascending!(
-    timing::BROKER_DOWN_AFTER.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    timing::BROKER_DOWN_AFTER.saturating_add(timing::BROKER_HEARTBEAT_IN_A_CROWD),
     CLIENTS_DETOUR_AFTER
 );
 const MOST_PENDING: usize = 1024;

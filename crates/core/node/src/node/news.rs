@@ -13,6 +13,9 @@ use weir_types::{BrokerId, LogId, Moment, timing};
 use super::Node;
 use crate::{BrokerReport, Holding, LogReport, View};
 
+/// So many peers.
+const CROWD_ABOVE: usize = 12;
+
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
         let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
@@ -134,7 +137,10 @@ impl Node {
         self.peer_table.observe_cuts(now, self.config.me);
         self.peer_table.has_news = true;
         self.announced_leading = self.copy.leading;
-        self.announce_at = now + timing::BROKER_HEARTBEAT_EVERY;
+        self.announce_at = now.next_tick(match self.peers.len() > CROWD_ABOVE {
+            true => timing::BROKER_HEARTBEAT_IN_A_CROWD,
+            false => timing::BROKER_HEARTBEAT_EVERY,
+        });
     }
 
     /// One for each log that this broker leads.

@@ -8,21 +8,34 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, live, required};
 
 use super::{position, require, term};
-use crate::message::{AppendRequest, Offer, Piece, Rpc, Snapshot, SnapshotPart};
+use crate::message::{AppendRequest, Message, Offer, Piece, Rpc, Snapshot, SnapshotPart};
+
+impl Message {
+    /// Their data ends the frame.
+    pub fn entries(&self) -> &[Entry] {
+        self.body.entries()
+    }
+}
 
 impl Rpc {
-    pub(super) fn payload(&self) -> impl Iterator<Item = &Bytes> {
-        let (entries, state): (&[Entry], _) = match self {
+    fn entries(&self) -> &[Entry] {
+        match self {
             Self::AppendRequest(AppendRequest { piece, .. })
             | Self::CopiedEntries { piece, .. }
-            | Self::RepairEntries(piece) => (&piece.entries, None),
+            | Self::RepairEntries(piece) => &piece.entries,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn payload(&self) -> impl Iterator<Item = &Bytes> {
+        let state = match self {
             Self::InstallSnapshot { checkpoint, .. }
             | Self::CopiedCheckpoint(_, checkpoint)
-            | Self::RepairSnapshot(checkpoint) => (&[], Some(&checkpoint.state)),
-            Self::PartResponse(part) => (&[], Some(&part.bytes)),
-            _ => (&[], None),
+            | Self::RepairSnapshot(checkpoint) => Some(&checkpoint.state),
+            Self::PartResponse(part) => Some(&part.bytes),
+            _ => None,
         };
-        entries.iter().map(|entry| &entry.data).chain(state)
+        self.entries().iter().map(|entry| &entry.data).chain(state)
     }
 }
 
@@ -59,7 +72,7 @@ impl Piece {
                 require(!decode::<Membership>(&data)?.voters.is_empty())?;
             }
             let position = Position { term, index: previous.index.next() };
-            piece.entries.push(Entry { position, kind, data });
+            piece.entries.push(Entry::new(position, kind, data));
         }
         Ok(piece)
     }

@@ -36,9 +36,8 @@ fn frame(message: &Message) -> Vec<Bytes> {
 
 fn bodies() -> Vec<Rpc> {
     let (term, commit, round, nonce) = (Term(9), LogIndex(20), ReadRound(30), Nonce(40));
-    let command = |position| Entry { position, kind: EntryKind::Command, data: "data".into() };
-    let change =
-        Entry { position: at(8, 23), kind: EntryKind::Membership, data: encode(&membership()) };
+    let command = |position| Entry::new(position, EntryKind::Command, "data".into());
+    let change = Entry::new(at(8, 23), EntryKind::Membership, encode(&membership()));
     let plain = Piece { after: at(7, 21), entries: vec![command(at(7, 22)), command(at(7, 23))] };
     let mixed = Piece { after: at(7, 21), entries: vec![command(at(7, 22)), change] };
     let offer = Offer { number: 3, size: 5000 };

@@ -1,46 +1,61 @@
 //! A leader's account of the other members for one term, and what it can tell from that.
 //! It sends nothing: `replication` does.
 
-use std::collections::BTreeMap;
-
+use smallvec::SmallVec;
 use weir_types::{BrokerId, LogIndex, Moment};
 
 use super::follower::Follower;
 use crate::ReadRound;
 use crate::raft_core::RaftCore;
 
-/// Every other member, voter or learner.
+/// Every other member, voter or learner, in order. Each turn goes through these few several times.
 #[derive(Default)]
-pub(super) struct Followers(BTreeMap<BrokerId, Follower>);
+pub(super) struct Followers(Vec<Member>);
+
+struct Member {
+    id: BrokerId,
+    is_voter: bool,
+    follower: Follower,
+}
 
 impl Followers {
     /// Makes them those of the membership in force.
     pub fn enrol(&mut self, raft: &RaftCore) {
         let members = raft.store().membership();
-        self.0.retain(|&peer, _| members.includes(peer));
-        for &peer in members.voters.union(&members.learners).filter(|&&it| it != raft.config.me) {
-            self.0.entry(peer).or_insert_with(|| Follower::new(raft.now));
+        self.0.retain(|it| members.includes(it.id));
+        for &id in members.voters.union(&members.learners).filter(|&&it| it != raft.config.me) {
+            let is_voter = members.voters.contains(&id);
+            match self.0.binary_search_by_key(&id, |it| it.id) {
+                Ok(place) => self.0[place].is_voter = is_voter,
+                Err(place) => {
+                    self.0
+                        .insert(place, Member { id, is_voter, follower: Follower::new(raft.now) });
+                }
+            }
         }
     }
 
     pub fn get(&self, peer: BrokerId) -> Option<&Follower> {
-        self.0.get(&peer)
+        self.0.iter().find(|it| it.id == peer).map(|it| &it.follower)
     }
 
     pub fn get_mut(&mut self, peer: BrokerId) -> Option<&mut Follower> {
-        self.0.get_mut(&peer)
+        self.0.iter_mut().find(|it| it.id == peer).map(|it| &mut it.follower)
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = (&BrokerId, &mut Follower)> {
-        self.0.iter_mut()
+        self.0.iter_mut().map(|it| (&it.id, &mut it.follower))
     }
 
-    pub fn ids(&self) -> Vec<BrokerId> {
-        self.0.keys().copied().collect()
+    pub fn ids(&self) -> SmallVec<[BrokerId; 8]> {
+        self.0.iter().map(|it| it.id).collect()
     }
 
     pub fn voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        raft.store().voters().iter().filter_map(|&voter| Some((voter, self.get(voter)?)))
+        debug_assert!(
+            self.0.iter().all(|it| it.is_voter == raft.store().voters().contains(&it.id))
+        );
+        self.0.iter().filter(|it| it.is_voter).map(|it| (it.id, &it.follower))
     }
 
     /// It has answered lately.
@@ -50,7 +65,8 @@ impl Followers {
     }
 
     pub fn live_voters(&self, raft: &RaftCore) -> impl Iterator<Item = (BrokerId, &Follower)> {
-        self.voters(raft).filter(|&(voter, _)| self.is_live(raft, voter))
+        let (timeout, now) = (raft.config.timing.election_max, raft.now);
+        self.voters(raft).filter(move |(_, it)| it.was_heard_within(timeout, now))
     }
 
     /// One whose broker is shutting down still votes, but it will not campaign. And an operator who
@@ -89,7 +105,7 @@ impl Followers {
     /// How far every follower has the log. A silent one counts: it is most likely being restarted, and
     /// will want all that it has missed.
     pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
-        self.0.keys().map(|&peer| raft.raft_rs.matched(peer)).min()
+        self.0.iter().map(|it| raft.raft_rs.matched(it.id)).min()
     }
 
     /// Whether one that is expected is out of sync by so many `bytes`, or is about to be restarted.
@@ -98,10 +114,12 @@ impl Followers {
             let matched = raft.raft_rs.matched(peer);
             matched < raft.store().base() || raft.store().space.after(matched) >= bytes
         };
-        let mut expected = self.0.iter().filter(|(_, it)| it.is_expected(raft.now));
+        let mut expected = self.0.iter().filter(|it| it.follower.is_expected(raft.now));
         let is_late =
             |it: &Follower| !it.kept_up_within(raft.config.timing.in_sync_for(), raft.now);
-        expected.any(|(&peer, it)| it.report.is_leaving || (is_late(it) && lacks(peer)))
+        expected.any(|Member { id, follower: it, .. }| {
+            it.report.is_leaving || (is_late(it) && lacks(*id))
+        })
     }
 }
 

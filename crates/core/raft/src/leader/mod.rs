@@ -166,7 +166,7 @@ impl LeaderState {
     /// Returns when to look again.
     pub fn run(&mut self, raft: &mut RaftCore) -> Moment {
         if raft.now >= self.heartbeat_at {
-            self.heartbeat_at = raft.now + raft.config.timing.heartbeat;
+            self.heartbeat_at = raft.now.next_tick(raft.config.timing.heartbeat);
             self.replication.send_heartbeats(raft);
             if let Some(transferee) = transfer::transferee_if_stalled(raft, self.followers()) {
                 self.transfer_leadership(raft, Some(transferee), TransferReason::DiskStalled);

@@ -217,7 +217,7 @@ impl RaftCore {
     pub fn originate(&mut self, kind: EntryKind, data: Bytes) -> Position {
         assert!(self.raft_rs.is_leader(), "only a leader makes entries");
         let position = self.raft_rs.originate();
-        self.append(vec![Entry { position, kind, data }]);
+        self.append(vec![Entry::new(position, kind, data)]);
         self.obey_raft_rs(Vec::new());
         position
     }

@@ -148,7 +148,7 @@ impl RaftRs {
             return piece.entries;
         }
         // It has just won, and this is the empty entry that opens a term.
-        vec![Entry { position: last, kind: EntryKind::Command, data: Bytes::new() }]
+        vec![Entry::new(last, EntryKind::Command, Bytes::new())]
     }
 
     /// Has the leader add one entry to its log. Returns where.

@@ -18,7 +18,7 @@ fn at(term: u64, index: u64) -> Position {
 }
 
 fn entry(term: u64, index: u64) -> Entry {
-    Entry { position: at(term, index), kind: EntryKind::Command, data: vec![0; 100].into() }
+    Entry::new(at(term, index), EntryKind::Command, vec![0; 100].into())
 }
 
 fn members(voters: &[u16]) -> Membership {
@@ -27,7 +27,7 @@ fn members(voters: &[u16]) -> Membership {
 
 fn change(term: u64, index: u64, voters: &[u16]) -> Entry {
     let data = weir_types::format::encode(&members(voters));
-    Entry { position: at(term, index), kind: EntryKind::Membership, data }
+    Entry::new(at(term, index), EntryKind::Membership, data)
 }
 
 fn checkpoint(position: Position) -> Checkpoint {

@@ -169,7 +169,7 @@ impl Replica {
         wake = wake.min(self.follower_reads.run(&mut self.raft, is_follower));
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
         self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
-        self.wake = wake.min(self.raft.now + self.raft.config.timing.heartbeat);
+        self.wake = wake.min(self.raft.now.next_tick(self.raft.config.timing.heartbeat));
         self.is_stirred = self.raft.has_more_to_apply;
         self.raft.take_effects(out);
     }

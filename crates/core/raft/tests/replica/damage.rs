@@ -217,7 +217,7 @@ fn a_damaged_entry_that_outlived_another_leaders_entry_in_its_place_does_not_sto
         let term = |later| Term(alone.term.0 + later);
         for (broker, term, index) in [(B, term(1), alone.index), (A, term(2), alone.index.next())] {
             let position = Position { term, index };
-            let first = Entry { position, kind: EntryKind::Command, data: Bytes::new() };
+            let first = Entry::new(position, EntryKind::Command, Bytes::new());
             let vote = Change::Vote(Vote { term, voted_for: Some(id(broker)) });
             cluster.brokers[C].disk.change(vote.clone());
             cluster.brokers[broker].disk.change(vote);

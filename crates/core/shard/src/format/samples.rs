@@ -92,7 +92,7 @@ fn empty_shard() -> Shard {
 
 fn apply(shard: &mut Shard, index: u64, data: Bytes) -> Vec<AppendOutcome> {
     let position = Position { term: Term(1), index: LogIndex(index) };
-    let (entry, mut outcomes) = (Entry { position, kind: EntryKind::Command, data }, Vec::new());
+    let (entry, mut outcomes) = (Entry::new(position, EntryKind::Command, data), Vec::new());
     shard.apply(&entry, |_, _, outcome| outcomes.push(outcome)).unwrap();
     outcomes
 }

@@ -22,7 +22,7 @@ fn a_shard_that_takes_no_records_is_still_cut_after_many_terms() {
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
     for term in 1..=100 {
         let position = Position { term: Term(term), index: LogIndex(term) };
-        let first = Entry { position, kind: EntryKind::Command, data: Default::default() };
+        let first = Entry::new(position, EntryKind::Command, Default::default());
         shard.apply(&first, |_, _, _| {}).unwrap();
     }
     let cuts = Vec::from_iter(shard.unsealed().iter().map(|range| range.to.index.0));

@@ -138,7 +138,7 @@ const EVERYTHING: Limit = Limit { bytes: usize::MAX, at_least_one: true };
 
 fn entry(index: u64, data: Bytes) -> Entry {
     let position = Position { term: Term(1), index: LogIndex(index) };
-    Entry { position, kind: EntryKind::Command, data }
+    Entry::new(position, EntryKind::Command, data)
 }
 
 fn assignment(version: u64, floor: Offset) -> Bytes {

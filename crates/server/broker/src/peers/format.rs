@@ -183,7 +183,7 @@ mod tests {
     #[test]
     fn a_frames_header_keeps_its_encoding() {
         let parts = ["two".into(), "parts".into()];
-        check_sample_bytes("broker/frame-header", &frame::bare_header(&parts));
-        check_sample_bytes("broker/announced-frame-header", &frame::header(&parts));
+        check_sample_bytes("broker/frame-header", &frame::bare_header_of(&parts));
+        check_sample_bytes("broker/announced-frame-header", &frame::header_of(&parts));
     }
 }

@@ -10,9 +10,10 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
-use crc_fast::{CrcAlgorithm, Digest};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use weir_types::crc32c;
+use weir_log::Entry;
+use weir_node::PeerMessage;
+use weir_types::Crc32c;
 
 use super::receipts::Receipts;
 
@@ -21,18 +22,51 @@ const HEADER: usize = 8;
 const LARGEST: usize = 512 << 20;
 const READ_SIZES: std::ops::RangeInclusive<usize> = (4 << 10)..=(1 << 20);
 
-/// What comes before a message.
-pub(super) fn header(parts: &[Bytes]) -> Bytes {
-    let bare = bare_header(parts);
-    [&[0; 4], &bare[..4], &bare].concat().into()
+/// An empty frame that announces nothing, and only asks for a receipt.
+pub(super) const PING: [u8; 2 * HEADER] = [0; 2 * HEADER];
+
+/// The frame of a message, in parts. None is empty, and no entry's data is copied.
+pub(super) fn of(message: &PeerMessage) -> Vec<Bytes> {
+    let mut parts = Vec::with_capacity(3 + message.entries().len());
+    message.encode(&mut parts);
+    let size = parts.iter().map(Bytes::len).sum();
+    let header = header(size, checksum(&parts, message.entries()));
+    parts.insert(0, Bytes::copy_from_slice(&header));
+    parts
 }
 
-/// Without the announcement, as the previous release sends it until it has heard of a cluster.
-pub(super) fn bare_header(parts: &[Bytes]) -> Bytes {
-    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-    parts.iter().for_each(|part| digest.update(part));
-    let size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
-    [size.to_le_bytes(), (digest.finalize() as u32).to_le_bytes()].concat().into()
+/// What comes before a message of this size and checksum.
+fn header(size: usize, checksum: u32) -> [u8; 2 * HEADER] {
+    let words = [0, size as u32, size as u32, checksum].map(u32::to_le_bytes);
+    words.as_flattened().try_into().expect("four words")
+}
+
+/// Of a message in these `parts`, which end with the data of these `entries`. That is not read again.
+fn checksum(parts: &[Bytes], entries: &[Entry]) -> u32 {
+    let size = parts.iter().map(Bytes::len).sum::<usize>();
+    let mut head = size - entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+    let mut so_far = Crc32c::default();
+    for part in parts {
+        let len = part.len().min(head);
+        if len > 0 {
+            (so_far, head) = (so_far.followed_by(&part[..len]), head - len);
+        }
+    }
+    entries.iter().fold(so_far, |it, entry| it.followed_by_known(&entry.data, entry.checksum)).0
+}
+
+/// A message as it has arrived. Nothing may be done with what it says before it is checked.
+pub(super) struct Frame {
+    pub bytes: Bytes,
+    checksum: u32,
+}
+
+impl Frame {
+    /// `entries` are those that it seems to end with, if any.
+    pub fn checked(self, entries: &[Entry]) -> io::Result<Bytes> {
+        let is_whole = checksum(std::slice::from_ref(&self.bytes), entries) == self.checksum;
+        if is_whole { Ok(self.bytes) } else { Err(corrupted()) }
+    }
 }
 
 pub(super) struct FrameReader {
@@ -49,7 +83,7 @@ impl FrameReader {
     pub async fn next(
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<Bytes> {
+    ) -> io::Result<Frame> {
         let (mut announced, mut size, mut checksum) = (0, 0, 0);
         // An empty frame has the next one's length in place of a checksum, or only asks for a receipt.
         while size == 0 {
@@ -65,11 +99,7 @@ impl FrameReader {
         }
         self.last_size = size;
         self.fill(stream, size, announced == size).await?;
-        let frame = self.buffer.split_to(size).freeze();
-        if crc32c(&frame) != checksum {
-            return Err(corrupted());
-        }
-        Ok(frame)
+        Ok(Frame { bytes: self.buffer.split_to(size).freeze(), checksum })
     }
 
     async fn fill(
@@ -104,6 +134,17 @@ fn corrupted() -> io::Error {
 }
 
 #[cfg(test)]
+pub(super) fn header_of(parts: &[Bytes]) -> Bytes {
+    Bytes::copy_from_slice(&header(parts.iter().map(Bytes::len).sum(), checksum(parts, &[])))
+}
+
+/// Without the announcement, as the previous release sends it until it has heard of a cluster.
+#[cfg(test)]
+pub(super) fn bare_header_of(parts: &[Bytes]) -> Bytes {
+    header_of(parts).slice(HEADER..)
+}
+
+#[cfg(test)]
 mod tests {
     use std::time::Duration;
 
@@ -113,10 +154,31 @@ mod tests {
     use super::*;
     use crate::peers::receipts::watch;
 
+    #[test]
+    fn a_frame_has_the_same_checksum_whether_or_not_its_entries_are_read_again() {
+        let entry = |len| {
+            let data = Bytes::from_iter((0..len).map(|it: usize| (it * it / 7) as u8));
+            Entry::new(Default::default(), weir_log::EntryKind::Command, data)
+        };
+        let entries = [30, 0, 70_000, 9000].map(entry);
+        let mut parts = vec![Bytes::from("a head"), Bytes::from("in two parts")];
+        parts.extend(entries.iter().map(|entry| entry.data.clone()));
+        let (bytes, sent) = (Bytes::from(parts.concat()), checksum(&parts, &entries));
+        assert_eq!(sent, weir_types::crc32c(&bytes));
+
+        let arrives_with = |entries: &[Entry]| {
+            Frame { bytes: bytes.clone(), checksum: sent }.checked(entries).is_ok()
+        };
+        let mut damaged = entries.clone();
+        let flipped = Bytes::from_iter(entries[2].data.iter().map(|byte| byte ^ 1));
+        damaged[2] = Entry::new(entries[2].position, entries[2].kind, flipped);
+        assert_eq!([&entries[..], &[], &damaged].map(arrives_with), [true, true, false]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_flipped_bit_in_a_header_ends_a_busy_connection_or_does_no_harm() {
         let body = [Bytes::from_static(&[7; 30])];
-        for header in [header(&body), bare_header(&body), bare_header(&[])] {
+        for header in [header_of(&body), bare_header_of(&body), bare_header_of(&[])] {
             let is_ping = header.iter().all(|&byte| byte == 0);
             for bit in 0..8 * header.len() {
                 let mut first = [&header[..], if is_ping { &[] } else { &body[0] }].concat();
@@ -127,7 +189,7 @@ mod tests {
                     writer.write_all(&first).await.unwrap();
                     loop {
                         sleep(Duration::from_millis(500)).await;
-                        let next = [super::header(&body), body[0].clone()].concat();
+                        let next = [header_of(&body), body[0].clone()].concat();
                         writer.write_all(&next).await.unwrap();
                     }
                 };
@@ -137,6 +199,7 @@ mod tests {
                         _ = write => {}
                         _ = watch(reader,  || ()) => {}
                         read = frames.next(&mut receiver) => {
+                            let read = read.and_then(|frame| frame.checked(&[]));
                             assert!(read.ok().is_none_or(|frame| frame == body[0]));
                         }
                     }

@@ -1,7 +1,7 @@
 //! One lane to one peer: a bounded queue that any thread may send to, and a socket under it.
 //!
-//! A sender only queues its message. The checksum and the system call are a task of their own, which
-//! can move to another thread than the sender's.
+//! A sender only queues its message. The system call is a task of its own, which can move to another
+//! thread than the sender's. It carries all that has been queued since the last.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
@@ -29,8 +29,8 @@ pub(crate) struct Links(Arc<RwLock<BTreeMap<BrokerId, [Arc<Link>; 3]>>>);
 
 #[derive(Default)]
 struct Link {
-    /// Each message in its parts, without its frame's header.
-    queue: Mailbox<Vec<Bytes>>,
+    /// Whole frames, in their parts.
+    queue: Mailbox<Bytes>,
     /// Of the queue, and of what has been taken from it but not yet written.
     unsent_bytes: AtomicUsize,
     hurried: Notify,
@@ -44,10 +44,7 @@ impl Links {
             return;
         };
         if link.unsent_bytes.load(Relaxed) < QUEUE_BYTES {
-            let mut parts = Vec::new();
-            message.encode(&mut parts);
-            link.unsent_bytes.fetch_add(size(&parts), Relaxed);
-            link.queue.post([parts]);
+            link.push(frame::of(&message));
         }
     }
 
@@ -69,6 +66,11 @@ impl Links {
 }
 
 impl Link {
+    fn push(&self, parts: Vec<Bytes>) {
+        self.unsent_bytes.fetch_add(size(&parts), Relaxed);
+        self.queue.post(parts);
+    }
+
     async fn keep_connected(self: Arc<Self>, peers: Peers, to: BrokerId, lane: Lane) {
         // The first connection that is made gives the peer's own address, so every dial before it failed.
         for dials in 0.. {
@@ -90,7 +92,7 @@ impl Link {
             // What waited for this socket is stale by now, and the node sends it again.
             let mut stale = Vec::new();
             self.queue.take(&mut stale);
-            self.unsent_bytes.fetch_sub(stale.iter().map(|parts| size(parts)).sum(), Relaxed);
+            self.unsent_bytes.fetch_sub(size(&stale), Relaxed);
             let _ = timeout(REDIAL_AFTER, self.hurried.notified()).await;
         }
     }
@@ -100,7 +102,7 @@ impl Link {
         let (reader, writer) = tokio::io::split(stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
-        let ping = || self.queue.post([Vec::new()]);
+        let ping = || self.push(vec![Bytes::from_static(&frame::PING)]);
         let reading = receipts::watch(reader, ping);
         tokio::select! {
             biased;
@@ -110,15 +112,12 @@ impl Link {
     }
 
     async fn write_queue(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let (mut messages, mut parts) = (Vec::new(), VecDeque::new());
+        let (mut taken, mut parts) = (Vec::new(), VecDeque::new());
         loop {
             self.queue.arrival().await;
-            self.queue.take(&mut messages);
-            let _taken = Taken { link: self, bytes: messages.iter().map(|it| size(it)).sum() };
-            for message in messages.drain(..) {
-                parts.push_back(frame::header(&message));
-                parts.extend(message.into_iter().filter(|part| !part.is_empty()));
-            }
+            self.queue.take(&mut taken);
+            let _taken = Taken { link: self, bytes: size(&taken) };
+            parts.extend(taken.drain(..));
             while !parts.is_empty() {
                 let slices: Vec<_> =
                     parts.iter().take(PARTS_PER_WRITE).map(|part| IoSlice::new(part)).collect();

@@ -333,7 +333,10 @@ async fn receive(
 ) -> io::Result<Infallible> {
     let mut frames = FrameReader::new();
     loop {
-        let message = PeerMessage::decode(frames.next(&mut stream).await?);
+        // It is decoded first, so that each entry's own checksum can serve for the frame's too.
+        let frame = frames.next(&mut stream).await?;
+        let message = PeerMessage::decode(frame.bytes.clone());
+        frame.checked(message.as_ref().map_or(&[], PeerMessage::entries))?;
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
         match message.map_err(io::Error::other)? {
             PeerMessage { body: Body::QuotaUse(report), .. } => {

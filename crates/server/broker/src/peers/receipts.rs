@@ -65,7 +65,8 @@ mod tests {
         let (dialler, mut receiver) = tokio::io::duplex(1024);
         let (reader, mut writer) = tokio::io::split(dialler);
         let (body, began) = (Bytes::from_static(&[7; 30]), Instant::now());
-        let frames = [frame::header(&[]), frame::header(std::slice::from_ref(&body)), body.clone()];
+        let frames =
+            [frame::header_of(&[]), frame::header_of(std::slice::from_ref(&body)), body.clone()];
         let crawl = async {
             for byte in frames.concat() {
                 sleep(5 * PING_EVERY).await;
@@ -77,7 +78,7 @@ mod tests {
         let mut frames = FrameReader::new();
         let (crawled, (why, after), read) =
             tokio::join!(crawl, given_up, frames.next(&mut receiver));
-        assert_eq!((read.unwrap(), why), (body, io::ErrorKind::TimedOut));
+        assert_eq!((read.unwrap().checked(&[]).unwrap(), why), (body, io::ErrorKind::TimedOut));
         assert_eq!(after - crawled, PING_EVERY * (MOST_UNANSWERED + 1));
     }
 }

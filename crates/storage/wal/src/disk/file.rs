@@ -229,8 +229,8 @@ impl Disk for FileDisk {
 
     fn inode_of(&self, name: &str) -> io::Result<Option<Inode>> {
         let DataDir { path, directory } = &self.folder;
-        match fs::metadata(path.join(name)) {
-            Ok(found) => Ok(Some(inode(&found))),
+        match inode_at(&path.join(name)) {
+            Ok(found) => Ok(Some(found)),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             Err(_) if inode(&fs::metadata(path)?) == directory.inode()? => Ok(None),
             Err(_) => Err(io::Error::other("another directory has taken its place")),
@@ -311,6 +311,20 @@ impl Disk for FileDisk {
             store(&[0; 8]).map_err(|error| io::Error::other(format!("{path}: {error}")))
         })
     }
+}
+
+/// It asks for no times. Once those have been looked at, Linux gives the file new ones at its next write,
+/// and that is a change for the file system's journal.
+fn inode_at(path: &Path) -> io::Result<Inode> {
+    #[cfg(target_os = "linux")]
+    if let Ok(found) = {
+        use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+        statx(CWD, path, AtFlags::empty(), StatxFlags::INO)
+    } {
+        let device = rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor);
+        return Ok(Inode { device, number: found.stx_ino });
+    }
+    Ok(inode(&fs::metadata(path)?))
 }
 
 fn inode(metadata: &fs::Metadata) -> Inode {

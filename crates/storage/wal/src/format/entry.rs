@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_log::{Entry, EntryKind};
-use weir_types::{LogIndex, Position, Term, crc32c};
+use weir_types::{LogIndex, Position, Term};
 
 use crate::format::envelope;
 use crate::format::frame::StreamId;
@@ -29,14 +29,10 @@ struct EntryHeader {
 }
 
 pub fn header(secret: u64, stream: StreamId, entry: &Entry) -> [u8; HEADER] {
+    debug_assert_eq!(entry.checksum, weir_types::crc32c(&entry.data), "no entry's data changes");
     let len = u32::try_from(entry.data.len()).expect("no entry comes near 4 GiB");
-    EntryHeader {
-        position: entry.position,
-        kind: entry.kind,
-        len,
-        data_checksum: crc32c(&entry.data),
-    }
-    .encode(secret, stream)
+    EntryHeader { position: entry.position, kind: entry.kind, len, data_checksum: entry.checksum }
+        .encode(secret, stream)
 }
 
 /// For a checkpoint, whose checksum is worked out as it is written.
@@ -189,8 +185,9 @@ impl Parser {
         self.header = None;
         let run = self.advance_to(index.next(), self.parsed());
         (index >= self.wanted).then(|| {
-            if crc32c(&data) == data_checksum {
-                Parsed::Intact(Entry { position, kind, data })
+            let entry = Entry::new(position, kind, data);
+            if entry.checksum == data_checksum {
+                Parsed::Intact(entry)
             } else {
                 Parsed::Damaged(run)
             }

@@ -31,7 +31,7 @@ impl Outline {
     pub fn membership_entries(&self) -> Vec<Entry> {
         let entry = |(index, data): &(LogIndex, Bytes)| {
             let position = self.position_at(*index)?;
-            Some(Entry { position, kind: EntryKind::Membership, data: data.clone() })
+            Some(Entry::new(position, EntryKind::Membership, data.clone()))
         };
         self.memberships.iter().filter_map(entry).collect()
     }

@@ -40,7 +40,7 @@ fn live_range(offsets: std::ops::Range<u64>, first: u64, last: u64) -> LiveRange
 fn manifest() -> Manifest {
     let mut outline = Outline::at_checkpoint(encode(&membership()));
     for (position, kind) in [(at(5, 11), EntryKind::Command), (at(7, 15), EntryKind::Membership)] {
-        outline.push(&Entry { position, kind, data: encode(&membership()) });
+        outline.push(&Entry::new(position, kind, encode(&membership())));
     }
     let since = Registration { term: Term(3), count: 2, disk: DiskId(77) };
     let mut registry = Registry::default();
@@ -133,7 +133,7 @@ fn what_is_packed_by_hand_encodes_as_it_did() {
     for stored in check_sample_bytes("log/frame-header", &framing.header(&frame)) {
         assert_eq!(framing.parse(&stored, frame.at), Some(frame));
     }
-    let entry = Entry { position: at(5, 1 << 30), kind: EntryKind::Membership, data: "a".into() };
+    let entry = Entry::new(at(5, 1 << 30), EntryKind::Membership, "a".into());
     check_sample_bytes("log/entry-header", &entry::header(IDENTITY.secret, STREAM, &entry));
 }
 
@@ -169,11 +169,7 @@ fn no_change_adds_more_to_the_manifest_than_the_writer_allows_for() {
 
     let metadata = manifest.replicas.get_mut(&log).unwrap();
     let data = vec![0; 1 << 16].into();
-    metadata.outline.push(&Entry {
-        position: at(far - 1, far - 1),
-        kind: EntryKind::Membership,
-        data,
-    });
+    metadata.outline.push(&Entry::new(at(far - 1, far - 1), EntryKind::Membership, data));
     metadata.live_ranges.push(live_range);
     assert!(growth(&manifest) <= MANIFEST_GROWTH + (1 << 16));
 }

@@ -15,7 +15,7 @@ const STREAM: StreamId = StreamId { start: 1, count: 1 };
 /// item is a first index, a last one, and whether they are intact.
 fn parse(last: u64, found: u64) -> Vec<(u64, u64, bool)> {
     let position = Position { term: Term(1), index: LogIndex(found) };
-    let entry = Entry { position, kind: EntryKind::Command, data: Bytes::new() };
+    let entry = Entry::new(position, EntryKind::Command, Bytes::new());
     let lost = last * entry::HEADER as u64;
     let offsets = 0..lost + entry::HEADER as u64;
     let live_range =

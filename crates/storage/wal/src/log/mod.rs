@@ -312,7 +312,15 @@ impl Log {
         let (stream, index, offset) = (to.stream, entry.position.index, to.end);
         let header = entry::header(self.writer.volume.secret(), stream, entry);
         self.writer.put(stream, offset, &header)?;
-        to.end = self.put_data(stream, offset + entry::HEADER as u64, &entry.data)?;
+        let data_at = offset + entry::HEADER as u64;
+        if entry.data.len() <= self.slice_bytes() {
+            self.require_reserve()?;
+            self.writer.put_data_of(stream, data_at, entry)?;
+            self.require_reserve()?;
+        } else {
+            self.put_data(stream, data_at, &entry.data)?;
+        }
+        to.end = data_at + entry.data.len() as u64;
         if offset - to.last_indexed >= self.writer.volume.index_interval() {
             self.writer
                 .volume

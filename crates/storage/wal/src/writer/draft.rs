@@ -1,9 +1,10 @@
 //! The next write, built in the memory from which the disk will take it.
 
 use std::io;
+use std::ops::Range;
 
 use memmap2::MmapMut;
-use weir_types::crc32c;
+use weir_types::Crc32c;
 
 use crate::format::frame::{ALIGNMENT, CHECKSUM, Frame, Framing, HEADER, StreamId, WriteNumber};
 
@@ -15,6 +16,8 @@ pub struct WriteDraft {
     len: usize,
     /// Until the draft is closed, their places count from its own start.
     frames: Vec<Frame>,
+    /// The parts whose checksums are known, in order.
+    known: Vec<(Range<usize>, u32)>,
 }
 
 impl WriteDraft {
@@ -23,7 +26,7 @@ impl WriteDraft {
         // A disk takes only so many separate pages in one request. This is a hint, and may fail.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
-        Ok(Self { memory, len: 0, frames: Vec::new() })
+        Ok(Self { memory, len: 0, frames: Vec::new(), known: Vec::new() })
     }
 
     pub fn capacity(&self) -> usize {
@@ -62,6 +65,13 @@ impl WriteDraft {
         self.len += bytes.len();
     }
 
+    /// The last bytes that were pushed are these, and have this checksum.
+    pub fn note_checksum(&mut self, bytes: &[u8], checksum: u32) {
+        if Crc32c::skips(bytes) {
+            self.known.push((self.len - bytes.len()..self.len, checksum));
+        }
+    }
+
     /// Ends the write, which will go at `at`, with its manifest and a checksum of the whole.
     /// Returns the blocks to write and that checksum.
     pub fn close(
@@ -80,7 +90,13 @@ impl WriteDraft {
             self.memory[place].copy_from_slice(&framing.header(frame));
         }
         let (covered, rest) = self.memory[..self.len].split_at_mut(self.len - CHECKSUM);
-        let checksum = crc32c(covered);
+        let (mut so_far, mut done) = (Crc32c::default(), 0);
+        for (part, checksum) in self.known.drain(..) {
+            so_far = so_far.followed_by(&covered[done..part.start]);
+            done = part.end;
+            so_far = so_far.followed_by_known(&covered[part], checksum);
+        }
+        let Crc32c(checksum) = so_far.followed_by(&covered[done..]);
         rest.copy_from_slice(&checksum.to_le_bytes());
         self.pad_to(framing.block);
         (&self.memory[..self.len], checksum)

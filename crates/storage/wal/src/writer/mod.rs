@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_log::{CleanStop, Provenance};
+use weir_log::{CleanStop, Entry, Provenance};
 use weir_types::{ClusterVersion, LogId};
 
 use self::draft::{FRAME_OVERHEAD, WriteDraft};
@@ -250,6 +250,21 @@ impl SegmentWriter {
             self.draft.push(id, offset, now);
             offset += now.len() as u64;
             bytes = later;
+        }
+        Ok(())
+    }
+
+    /// Like `put`, but it spares the write a look at the entry's data if that fits in it whole.
+    pub fn put_data_of(
+        &mut self,
+        id: StreamId,
+        offset: u64,
+        entry: &Entry,
+    ) -> Result<(), LogError> {
+        let number = self.number;
+        self.put(id, offset, &entry.data)?;
+        if self.number == number {
+            self.draft.note_checksum(&entry.data, entry.checksum);
         }
         Ok(())
     }

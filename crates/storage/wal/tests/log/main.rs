@@ -82,10 +82,12 @@ fn vote(term: u64) -> Change {
 
 /// Each entry's data is its own label over and over, so that a test can find it on the disk.
 fn entries(log: LogId, term: u64, indexes: RangeInclusive<u64>, size: usize) -> Vec<Entry> {
-    let entry = |index| Entry {
-        position: position(term, index),
-        kind: EntryKind::Command,
-        data: repeated(&label(log, term, index), size),
+    let entry = |index| {
+        Entry::new(
+            position(term, index),
+            EntryKind::Command,
+            repeated(&label(log, term, index), size),
+        )
     };
     indexes.map(entry).collect()
 }

@@ -27,11 +27,11 @@ struct Logs {
 
 fn entry(index: u64, kind: EntryKind) -> Entry {
     let position = Position { term: Term(index / 2), index: LogIndex(index) };
-    Entry {
+    Entry::new(
         position,
         kind,
-        data: format::encode(&Membership { voters: [BrokerId(0)].into(), ..Membership::default() }),
-    }
+        format::encode(&Membership { voters: [BrokerId(0)].into(), ..Membership::default() }),
+    )
 }
 
 fn checkpoint(index: u64) -> Checkpoint {

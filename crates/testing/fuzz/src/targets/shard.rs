@@ -178,9 +178,7 @@ fn consumer_joins(catalog: &weir_catalog::Catalog) -> GroupChange {
 
 fn apply(shard: &mut Shard, data: Vec<u8>) -> bool {
     let position = Position { term: Term(1), index: LogIndex(5) };
-    shard
-        .apply(&Entry { position, kind: EntryKind::Command, data: data.into() }, |_, _, _| ())
-        .is_ok()
+    shard.apply(&Entry::new(position, EntryKind::Command, data.into()), |_, _, _| ()).is_ok()
 }
 
 impl Target for Shards {

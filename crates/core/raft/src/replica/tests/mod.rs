@@ -33,7 +33,7 @@ fn at(term: u64, index: u64) -> Position {
 }
 
 fn entry(term: u64, index: u64) -> Entry {
-    Entry { position: at(term, index), kind: EntryKind::Command, data: "data".into() }
+    Entry::new(at(term, index), EntryKind::Command, "data".into())
 }
 
 fn members(voters: &[u16]) -> Membership {

@@ -125,7 +125,7 @@ fn an_entry_that_nobody_else_has_is_given_up_unless_it_is_known_to_be_committed(
 #[test]
 fn one_of_two_voters_keeps_an_entry_that_it_may_have_committed_alone() {
     let data = weir_types::format::encode(&members(&[0]));
-    let removal = Entry { position: at(2, 4), kind: EntryKind::Membership, data };
+    let removal = Entry::new(at(2, 4), EntryKind::Membership, data);
     for (membership_entries, last) in [(vec![], at(2, 2)), (vec![removal], at(2, 4))] {
         let mut subject = Subject::open(Recovered { membership_entries, ..damaged_at(3, &[0, 1]) });
         subject.is_denied_copies_for(2000);

@@ -47,7 +47,7 @@ impl Follower {
 
     fn apply(&mut self, data: Bytes) {
         let position = Position { term: Term(1), index: self.last().next() };
-        let entry = Entry { position, kind: EntryKind::Command, data };
+        let entry = Entry::new(position, EntryKind::Command, data);
         let keep = |id, batch: &Stripped, outcome| {
             if self.tail.is_read(id) {
                 self.tail.keep(id, batch, outcome, Term(1));
