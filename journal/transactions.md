@@ -20,6 +20,11 @@ The first sketch had a command that made control batches when it was applied. Ap
 Instead the leader packs real control batches into an ordinary entry, and the ledger appends one only if it ends a part. Followers read only an entry's table, so the number and the decision ride in the fingerprint's four bytes.
 None of the four paths changed. It costs about 45 bytes for each partition.
 
+## Duplicates of aborted batches
+
+KafkaJS takes a failed batch's sequence numbers back. If the batch was stored after all, and the application aborts and sends it again, it looks like a retry. The next transaction would commit without it.
+So an abort makes the producer's row forget those batches' fingerprints. Mixing the transaction's number into every fingerprint was simpler, but would store a late copy of a committed batch twice.
+
 ## Where aborts go once they are sealed
 
 | option | why not, or why |

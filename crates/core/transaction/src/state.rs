@@ -72,17 +72,23 @@ impl Transactions {
         self.ids.names().chain(self.parts.groups())
     }
 
-    /// Ends the part that this marker is for. True if it had records, so that the marker must go to `end`.
-    pub fn mark(&mut self, id: PartitionId, by: ProducerId, tag: MarkerTag, end: Offset) -> bool {
+    /// Ends the part that this marker is for. If it had records, returns where they begin, and the marker must go to `end`.
+    pub fn mark(
+        &mut self,
+        id: PartitionId,
+        by: ProducerId,
+        tag: MarkerTag,
+        end: Offset,
+    ) -> Option<Offset> {
         let part = self.parts.end(&Participant::Partition(id), by, |key| tag.is_for(key.number));
-        let Some(Part { key, first: Some(first), .. }) = part else { return false };
+        let Some(Part { key, first: Some(first), .. }) = part else { return None };
         match tag.decision() {
             Decision::Abort => {
                 self.parts.note_abort(id, Aborted { marker: end, first, producer: by })
             }
             Decision::Commit => self.fallbacks.note_commit(&key.id),
         }
-        true
+        Some(first)
     }
 
     /// Those with a transaction here of which another shard may not have sealed its share. Some come twice.

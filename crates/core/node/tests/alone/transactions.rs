@@ -61,6 +61,7 @@ async fn ask_group(broker: &mut Broker, request: GroupRequest) -> GroupReply {
 struct Producer {
     me: Transactor,
     sequences: [i32; 2],
+    reuse: Option<Reuse>,
 }
 
 impl Producer {
@@ -78,9 +79,11 @@ impl Producer {
         let Reply::ProducerId(Ok(fresh)) = broker.ask(Request::ProducerId).await else { panic!() };
         let init = Init { id: id.into(), user: "".into(), timeout, was: None, fresh };
         match ask(broker, id, TransactionRequest::Init(init)).await {
-            TransactionReply::Producer(instance) => {
-                Self { me: Transactor { id: id.into(), instance, protocol }, sequences: [0; 2] }
-            }
+            TransactionReply::Producer(instance) => Self {
+                me: Transactor { id: id.into(), instance, protocol },
+                sequences: [0; 2],
+                reuse: None,
+            },
             other => panic!("{other:?}"),
         }
     }
@@ -105,7 +108,7 @@ impl Producer {
             epoch,
             first: *next,
         });
-        let batches = vec![(to, batch.record(Timestamp(1), b"scan").build())];
+        let batches = vec![(to, batch.record(Timestamp(1), b"scan").build().noting(self.reuse))];
         let reply = broker.ask(Request::ProduceInTransaction(self.me.clone(), batches)).await;
         let Reply::Produced(results) = reply else { panic!("{reply:?}") };
         *next += i32::from(results[0].is_ok());
@@ -352,6 +355,20 @@ async fn a_log_that_is_too_full_for_records_takes_markers() {
     }
     assert_eq!(producer.end(broker, Committing).await, Ok(()));
     assert_eq!(visible(broker, SCANS, 0).await[..2], [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_sent_again_after_its_abort_is_stored_again() {
+    let broker = &mut Broker::found().await;
+    let mut producer = Producer::start(broker, "biller", Classic).await;
+    producer.reuse = Some(Reuse::Possible);
+    let mut unaware = producer.clone();
+    producer.write(broker, SCANS).await;
+    assert_eq!(unaware.end(broker, Abort).await, Ok(()));
+
+    assert_eq!(unaware.clone().write(broker, SCANS).await, Offset(2));
+    assert_eq!(unaware.end(broker, Committing).await, Ok(()));
+    assert_eq!(visible(broker, SCANS, 0).await, [2]);
 }
 
 /// From what its catalog has archived. Also returns the restore's report.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_catalog::MoveRole;
 use weir_transaction::{Changes, MovedParts, Outcome, Participant, Partitions};
 use weir_types::{
-    Fingerprint, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
+    Decision, Fingerprint, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
     TransactionRefusal, UserKey, format,
 };
 
@@ -30,7 +30,7 @@ impl Ledger {
         let Some(sequence) = batch.sequence() else { return NO_PART };
         let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
         if batch.is_marker() {
-            let tag = fingerprint.map(MarkerTag);
+            let tag = fingerprint.map(MarkerTag).filter(|_| batch.record_count == 1);
             return tag
                 .map_or(NO_PART, |tag| self.append_marker(id, batch, instance.producer, tag));
         }
@@ -58,12 +58,16 @@ impl Ledger {
     ) -> AppendOutcome {
         let is_open =
             self.writable && !self.outgoing_moves.is_frozen(id) && self.allowance.covers_a_marker();
-        let Some(partition) = self.partitions.get_mut(&id).filter(|_| is_open) else {
+        // Its producer's row may be among the chunks that are awaited.
+        let Some(partition) =
+            self.partitions.get_mut(&id).filter(|it| is_open && it.producers.awaited_chunks == 0)
+        else {
             return NO_PART;
         };
         let (start, base) = (partition.start, partition.open.end);
-        if batch.record_count != 1 || !self.transactions.mark(id, producer, tag, base) {
-            return NO_PART;
+        let Some(first) = self.transactions.mark(id, producer, tag, base) else { return NO_PART };
+        if tag.decision() == Decision::Abort {
+            partition.producers.aborted(producer, first, self.clock, &mut self.census);
         }
         partition.open.end = base.next();
         partition.open.newest = partition.open.newest.max(batch.max_timestamp);

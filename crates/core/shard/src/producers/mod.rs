@@ -159,6 +159,15 @@ impl Producers {
         }
     }
 
+    /// Its batches from `first` on are aborted. KafkaJS sends one that failed again in its next transaction,
+    /// under the same sequence. To take that for a duplicate would commit the transaction without it.
+    pub fn aborted(&mut self, id: ProducerId, first: Offset, clock: Clock, census: &mut Census) {
+        if let Some(mut row) = self.row(id, clock) {
+            row.producers_mut().for_each(|it| it.disown(|base| base >= first));
+            self.put(id, &Row { changed: row.changed.max(clock.now), ..row }, census);
+        }
+    }
+
     /// Where its producer's next batch begins, if that is known to be past this one.
     pub fn next_past(&self, batch: Sequence, clock: Clock) -> Option<i32> {
         self.row(batch.producer, clock)?.known?.next_past(batch)

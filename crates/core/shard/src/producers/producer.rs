@@ -154,13 +154,18 @@ impl Producer {
             self.next = wrapped(self.next.wrapping_sub_unsigned(newest.count));
             self.base = Offset(self.base.0.saturating_sub(step.into()));
         }
+        self.disown(|base| !is_kept(base));
+        self.recent().next().is_some()
+    }
+
+    /// These batches keep their places, but no retry is taken for one.
+    pub fn disown(&mut self, is_gone: impl Fn(Offset) -> bool) {
         let before = self.clone();
         for (content, written) in self.batches.iter_mut().zip(before.recent()) {
-            if !is_kept(written.base) {
+            if is_gone(written.base) {
                 content.fingerprint = Some(Fingerprint::OF_NO_BATCH);
             }
         }
-        self.recent().next().is_some()
     }
 
     /// Forgets its batches before that offset. Returns whether any is left.
