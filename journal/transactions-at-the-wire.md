@@ -55,5 +55,5 @@ Wrong guesses:
 5. The simulator has no member of a group that commits in a transaction, no upgrade beside transactions, and no deleted topic in one. Stock clients cover the first.
 6. The chaos run's transactions commit no offsets, and are not read again after its disasters. Its scenarios have none.
 7. A slow committed reader gets no read-ahead for transactional batches that must be read back from the log, since the copy lacks their aborts.
-8. kafka-python, aiokafka and kafka-go are untested, and so is a revoked ACL in the middle of a transaction.
+8. kafka-python, aiokafka and kafka-go are untested, and so is an ACL that is revoked in the middle of a transaction.
 9. TxnOffsetCommit v6, ListTransactions v2 and InitProducerId v6 are not served. The status page and the alerts show nothing of transactions.

@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
@@ -19,7 +20,7 @@ from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
 from kits.single_links import relays_between
 from kits.restores import lose_every_disk_and_restore
-from stock import CLIENTS, LIBRDKAFKA
+from stock import CLIENTS, JAVA_CLIENT, LIBRDKAFKA
 from survivors import replace_disks, revive
 from topic import PARTITIONS, Topic
 
@@ -353,8 +354,10 @@ def paused(broker):
 
 
 @pytest.mark.weir_only
-@each_client
-def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cluster, ports, client):
+@pytest.mark.parametrize(
+    "client, assignor", [*(pytest.param(it, None, id=it.name) for it in TRANSACTIONAL), pytest.param(JAVA_CLIENT, "uniform", id="kip-848")]
+)
+def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cluster, ports, client, assignor):
     cluster, stop_writing, stop = start_cluster(settings=SETTINGS), threading.Event(), threading.Event()
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(relays_between(cluster, ports))
@@ -363,7 +366,7 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         stack.callback(lambda: (stop_writing.set(), stop.set()))
         writing = threads.submit(keep_writing, topic, stop_writing)
         for name in ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]:
-            threads.submit(keep_running, lambda name=name: topic.start(client, "copy", id=name, output=output.name), stop)
+            threads.submit(keep_running, partial(topic.start, client, "copy", id=name, output=output.name, assignor=assignor), stop)
 
         follower, followed = stack.enter_context(reader_of(output)), []
 

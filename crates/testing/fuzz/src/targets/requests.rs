@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Encodable, Request, StrBytes};
-use weir_types::Compression;
+use weir_types::{BatchBuilder, Compression, Sequence, Timestamp};
 
 use crate::sealed::batch;
 
@@ -23,6 +23,7 @@ pub fn every_kind() -> Vec<Vec<u8>> {
     let mut frames = Frames::default();
     frames.partitions();
     frames.groups();
+    frames.transactions();
     frames.admin();
     frames.unsupported();
     frames.0
@@ -63,6 +64,28 @@ impl Frames {
         self.add(with!(ListOffsetsRequest { topics: vec![topic] }));
         let topic = with!(OffsetForLeaderTopic { topic: name("scans"), partitions: vec![Default::default()] });
         self.add(with!(OffsetForLeaderEpochRequest { topics: vec![topic] }));
+    }
+
+    fn transactions(&mut self) {
+        use {add_partitions_to_txn_request::*, describe_producers_request::*, produce_request::*, txn_offset_commit_request::*};
+
+        self.add(with!(FindCoordinatorRequest { key: name("t"), key_type: 1 }));
+        self.add(with!(InitProducerIdRequest { transactional_id: Some(name("t")), transaction_timeout_ms: 9 }));
+        let topic = with!(AddPartitionsToTxnTopic { name: name("scans"), partitions: vec![0] });
+        self.add(with!(AddPartitionsToTxnRequest { v3_and_below_transactional_id: name("t"), v3_and_below_topics: vec![topic] }));
+        self.add(with!(AddOffsetsToTxnRequest { transactional_id: name("t"), group_id: name("g") }));
+        let sequence = Sequence { producer: weir_types::ProducerId(0), epoch: 0, first: 0 };
+        let batch = BatchBuilder::default().sequence(sequence).transactional().record(Timestamp(30), b"x").build();
+        let data = with!(PartitionProduceData { records: Some(batch.bytes().clone()) });
+        let topic = with!(TopicProduceData { name: name("scans"), partition_data: vec![data] });
+        self.add(with!(ProduceRequest { transactional_id: Some(name("t")), acks: -1, topic_data: vec![topic] }));
+        let topic = with!(TxnOffsetCommitRequestTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(TxnOffsetCommitRequest { transactional_id: name("t"), group_id: name("g"), topics: vec![topic] }));
+        self.add(with!(EndTxnRequest { transactional_id: name("t"), committed: true }));
+        self.add(with!(DescribeTransactionsRequest { transactional_ids: vec![name("t")] }));
+        self.add(with!(ListTransactionsRequest { state_filters: vec![name("Ongoing")] }));
+        let topic = with!(TopicRequest { name: name("scans"), partition_indexes: vec![0] });
+        self.add(with!(DescribeProducersRequest { topics: vec![topic] }));
     }
 
     fn groups(&mut self) {
