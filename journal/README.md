@@ -39,6 +39,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 - [The first version's performance, before any tuning](baseline.md). Beside Kafka, and how little tuning added.
 - [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
+- [A produce that stays in the processor's cache](a-produce-that-stays-in-the-cache.md). Misses and not instructions; phases, threads and naps that lost.
 - [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
 - [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.

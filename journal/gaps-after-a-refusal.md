@@ -59,3 +59,6 @@ to a write: the ledger knows where a producer's fifth-last batch lies, and the l
 **What remains:** a new producer that looks forgotten, and overtakes its own first batch more than 3 s after the takeover, starts a
 new epoch. One that really was forgotten, and writes within those 3 s, stops with an error. That is the better side to
 err on: without the excuse the price is a silent duplicate, and such a producer stops anyway if its first attempt goes to the old leader.
+
+**One module for all three rules.** The excuses, the leader's list of refused batches and the ledger's count of attempts now lie together in `shard/gaps/`. We looked for one rule to replace them, and found none.
+The ledger never sees a batch that was refused before it was proposed. The leader forgets its refusals at an election, and never sees one for an unknown topic. Only the connection sees those, and it cannot decide what is stored.

@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use weir_types::{Batch, ShardId, prefetch};
 
 const BLOCK_BYTES: usize = 32 << 10;
-/// A larger batch would leave too much of a block unused, so it gets memory of its own.
+/// A larger batch would leave too much of a block unused.
 const LARGEST_IN_A_BLOCK: usize = BLOCK_BYTES / 8;
 
 const PREFETCH_AHEAD: usize = 2 << 10;
@@ -18,13 +18,15 @@ const PREFETCH_AHEAD: usize = 2 << 10;
 pub(super) struct Blocks(Vec<BytesMut>);
 
 impl Blocks {
+    /// Whether a batch goes into a block. One that gives way may wait far longer than its neighbours would.
+    #[inline]
+    pub fn takes(batch: &Batch) -> bool {
+        batch.bytes().len() <= LARGEST_IN_A_BLOCK && !batch.flow().gives_way()
+    }
+
     #[inline]
     pub fn copy(&mut self, shard: ShardId, batch: Batch) -> Batch {
         let (place, size) = (usize::from(shard.0), batch.bytes().len());
-        // One that gives way may wait far longer than its neighbours would.
-        if size > LARGEST_IN_A_BLOCK || batch.flow().gives_way() {
-            return batch.copied();
-        }
         if place >= self.0.len() {
             self.0.resize_with(place + 1, BytesMut::new);
         }

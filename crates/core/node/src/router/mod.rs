@@ -13,6 +13,7 @@ mod tests;
 
 use std::mem::discriminant;
 
+use bytes::BytesMut;
 use slab::Slab;
 use weir_catalog::Catalog;
 use weir_machine::interface::outbox::ReplySlot;
@@ -195,12 +196,20 @@ impl<T> Router<T> {
     ) {
         results.clear();
         results.resize(batches.len(), Err(Refusal::UnknownPartition));
-        let bytes: usize = batches.iter().map(|(_, batch)| batch.bytes().len()).sum();
+        let sizes = batches.iter().map(|(_, batch)| (batch.bytes().len(), Blocks::takes(batch)));
+        let is_copied =
+            sizes.clone().map(|(size, _)| size).sum::<usize>() <= LARGEST_COPIED_PRODUCE;
+        // Those that no block takes share one allocation.
+        let others = sizes.filter(|&(_, is_taken)| is_copied && !is_taken).map(|(size, _)| size);
+        let mut others = BytesMut::with_capacity(others.sum());
         let mut missing = 0;
         for (place, (partition, mut batch)) in batches.drain(..).enumerate() {
             let Some(shard) = catalog.shard_of(partition) else { continue };
-            if bytes <= LARGEST_COPIED_PRODUCE {
-                batch = self.blocks.copy(shard, batch);
+            if is_copied {
+                batch = match Blocks::takes(&batch) {
+                    true => self.blocks.copy(shard, batch),
+                    false => batch.copied_to(&mut others),
+                };
             }
             let slot = ReplySlot(self.id.ticket(key, place));
             self.produce_for(shard, catalog.version()).batches.push((partition, batch, slot));
