@@ -61,6 +61,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.
 - [The format of objects, with checksums in the index](object-format.md).
 - [Packing extents: a fifth of the bytes in the bucket](packing-extents.md).
+- [Fewer PUTs with a small log](fewer-puts.md). A miss: larger ranges and narrower topics both spend slack.
 - [Which topics share an object in the bucket](sharing-objects.md). A deleted topic that never left, and what it costs to let it.
 - [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
 - [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.

@@ -45,6 +45,18 @@ Each figure from a broker on this page is from one profile of five seconds, on a
 Sealing random records now takes about 2 ns a byte. The kernel's send, one copy and two checksums are about 0.5 ns of that. No SHA is computed over the records.
 The largest part of the rest is zstd on the tables of headers, which saves about 3% of the bucket, and page faults while the process still grows.
 
+## All of it together
+
+Nine brokers that each led a shard took full `peak` on a quiet machine of 32 cores, for 5 s after 4, three times on each commit. With the generator they filled the machine.
+So the time that was freed became shorter waits, and the cores did not fall. With keyed producers the difference is within the scatter.
+
+| | before | after |
+|---|---|---|
+| events: ack p99, ms | 24.4, 24.2, 21.3 | 21.8, 20.6, 19.4 |
+| events: cores | 18.7, 19.3, 19.3 | 18.9, 19.4, 19.3 |
+| keyed: ack p99, ms | 58.0, 37.7, 35.4 | 37.2, 34.6, 35.9 |
+| keyed: cores | 17.9, 18.5, 18.8 | 18.3, 18.6, 18.8 |
+
 ## Compressing once
 
 Events are compressed twice: an entry's records for the log, and a partition's for the bucket. Each took about 3 ns a byte. The second cannot reuse the first,
