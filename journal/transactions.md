@@ -57,8 +57,17 @@ The load is `weir bench transactions`: 64 producers, 8 of 64 partitions in each 
 | changes and markers wait for `entry_pace`, unless one producer is alone | 5,000 to 7,200 | 370 µs |
 | parts by hash, and weights without a walk | 6,800 | 340 µs |
 
-In the same place, Kafka 4.4 without fsync, after 25 s of warm-up, committed about 220 a second, and its p99 from write to committed read was 605 ms against 14 to 31 ms here.
-That is one run, and probably shows retries: this client waits 100 ms after an error, as Java does. A quiet machine has yet to confirm either figure.
+One run of each, two minutes apart on the same busy machine:
+
+| broker | transactions a second | p99 from write to committed read |
+|---|---|---|
+| Weir | 7,013 | 23 ms |
+| Kafka 4.4 without fsync, after 25 s of warm-up | 704 | 263 ms |
+
+An earlier run of Kafka, on a busier machine, had a p99 of 605 ms. Its times probably include retries, since this client waits 100 ms after an error, as Java does. A quiet machine has yet to confirm either row.
+
+Producers without transactions pay one test of a flag for each batch, and a few tests of empty lists for each turn and fetched partition. At 0.3 of peak, functions of transactions had under 0.3% of the brokers' samples.
+That leaves out what was inlined. No build without them was timed.
 
 Each transaction waits for three commits: the enlistment, the records and the decision. Two are possible, and were not tried: append the records while the coordinator is asked, and hold only the acknowledgement.
 A zombie's records would then reach the log before they are aborted, and a retry at a new leader would have to know that its first copy was never enlisted.
