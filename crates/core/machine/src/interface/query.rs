@@ -34,6 +34,13 @@ impl Query {
         }
     }
 
+    /// Its fetch tick is by the router's clock. However that runs, it is held for one pace at most.
+    pub fn arrive(&mut self, now: Moment) {
+        if let Self::Fetch(fetch, tick) = self {
+            *tick = (*tick).min(now + fetch.pace.period());
+        }
+    }
+
     pub fn end_wait(&mut self) {
         if let Self::Fetch(fetch, _) = self {
             fetch.max_wait = Duration::ZERO;

@@ -47,7 +47,8 @@ struct Read {
 
 impl Reads {
     /// Returns when it will first be looked at, if it is confirmed by then.
-    pub fn arrive(&mut self, now: Moment, ticket: Ticket, query: Query) -> Moment {
+    pub fn arrive(&mut self, now: Moment, ticket: Ticket, mut query: Query) -> Moment {
+        query.arrive(now);
         // A look before its fetch tick would only find too little.
         let held_until = if query.keeps_up() { query.paced_until() } else { now };
         let rests_until = held_until.clamp(now, now + query.max_wait());
