@@ -34,8 +34,8 @@ A load was made to jump tenfold, to 60 MB/s, on links of 70 MB/s. These are sing
 
 | design | acknowledged, MB/s | ack p99, ms | in the last second, ms |
 |---|---|---|---|
-| nine leaders all along | 57 | 480 | 385 |
-| **gather the leads** | 59 | 450 | 404 |
+| nine leaders all along | 57 | 480 | 236 |
+| **gather the leads** | 59 | 450 | 362 |
 | gather the replicas too | 44 | 8,155 | 8,155 and rising |
 | use few shards | 45 | 6,197 | 7,311 and rising |
 
