@@ -34,6 +34,9 @@ pub enum Remedy {
 impl View {
     /// The catalog's comes first, since no shard can be revived without it.
     pub fn advice(&self) -> Vec<Advice> {
+        if self.is_catalog_losing_its_leader() {
+            return Vec::new();
+        }
         let shards = self.catalog.shards().iter();
         let shards = shards.map(|(&id, info)| LogId::Shard(id, info.incarnation));
         [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log)).collect()
@@ -94,6 +97,16 @@ impl View {
         newest.is_some_and(|Remains { voters, .. }| {
             let whole = voters.iter().filter_map(|id| copies.get(id));
             whole.filter(|it| it.standing != Standing::Incomplete).count() > voters.len() / 2
+        })
+    }
+
+    /// Most of its voters are down and out of sync, so within an election's time it will need advice too.
+    fn is_catalog_losing_its_leader(&self) -> bool {
+        let held = self.catalog_leader().and_then(|it| self.holding(it, LogId::Catalog));
+        held.is_some_and(|Holding { remains: Remains { voters, .. }, .. }| {
+            let in_sync = &self.logs[&LogId::Catalog].in_sync;
+            let lost = voters.iter().filter(|&it| !self.is_up(*it) && !in_sync.contains(it));
+            lost.count() > voters.len().saturating_sub(1) / 2
         })
     }
 

@@ -71,3 +71,25 @@ fn a_lost_shard_gets_advice_though_a_retired_broker_never_took_its_seed() {
     let last_resort = Remedy::Revive { from: None };
     assert_eq!(view.advice(), [Advice { log, bring_back: Vec::new(), last_resort }]);
 }
+
+#[test]
+fn no_shard_gets_advice_before_a_catalog_whose_leader_has_yet_to_step_down() {
+    let mut stage = Stage::new(3, 1, 1);
+    stage.down.extend([1, 2]);
+    let (mut view, shard) = (stage.view(), LogId::Shard(ShardId(0), Incarnation(0)));
+    let remains = Remains {
+        voters: [0, 1, 2].map(BrokerId).into(),
+        standing: Standing::Current,
+        committed: Default::default(),
+        last: Some(Default::default()),
+        cut_off: 0,
+        is_beyond_repair: false,
+    };
+    let holding = Holding { remains, unsealed_bytes: 0, former_voters: Default::default() };
+    let holdings = [LogId::Catalog, shard].map(|log| (log, holding.clone()));
+    view.brokers.get_mut(&BrokerId(0)).unwrap().holdings.extend(holdings);
+    assert_eq!((view.catalog_leader(), view.advice()), (Some(BrokerId(0)), Vec::new()));
+
+    view.logs.get_mut(&LogId::Catalog).unwrap().leader = None;
+    assert!(view.advice().iter().map(|it| it.log).eq([LogId::Catalog, shard]));
+}
