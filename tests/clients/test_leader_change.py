@@ -31,6 +31,11 @@ def keep_sending(topic, client, producer, stop):
     return []
 
 
+def wait_for_its_lead(broker):
+    leaders = lambda: [shard["leader"] for shard in broker.status()["shards"]]
+    wait_until(lambda: broker.id in leaders(), "the restarted broker to lead again")
+
+
 @each_client()
 def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
     def ordeal(cluster, topic, wait_for_progress):
@@ -40,6 +45,10 @@ def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
             wait_for_progress()
             broker.restart()
             cluster.wait_in_sync()
+            if client.name == "kcat":
+                # It takes a broker for down until it needs it again, and exits once that is all of them.
+                wait_for_its_lead(broker)
+                wait_for_progress()
         if client.name == "aiokafka":
             # It never returns from `stop()` if it has yet to find a coordinator that has moved.
             wait_for_a_commit_at_the_last_coordinator(cluster, topic)
