@@ -98,7 +98,11 @@ def test_a_consumer_reads_in_its_rack_and_leaves_a_follower_that_is_cut_off_or_d
         wait_for_its_return()
         check_read_once(topic.check_stored(LIBRDKAFKA), consumer)
 
-        leader = stage.brokers[follower.status()["shards"][0]["leader"]]
+        def find_leader():
+            named = follower.status()["shards"][0]["leader"]
+            return named is not None and stage.brokers[named]
+
+        leader = wait_until(find_leader, "the shard's leader")
         leader.stop()
         began = time.monotonic()
         write_and_read()
