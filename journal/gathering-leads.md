@@ -83,6 +83,9 @@ These are single runs with `balance.gather` on and off, on 16 cores of a crowded
 
 In that last run the three elections ended within 7 ms of their start, and the p99 was 291 ms in the second before the kill, so the gap may be the machine's.
 
+One leader alone was given a jump from 5 to 300 MB/s, which is a host's share of three times `peak`. It carried that, with a p99 of 59 to 417 ms in the first second and 18 to 35 ms in the third.
+Four threads for clients in place of two made no steady difference over three pairs of runs, so `weir dev` gives a host the threads of a broker in a cluster of three.
+
 Half of `peak` took 17.2 cores on 27 brokers with nine hosts, 13.6 with all the replicas on nine of them, and 10.2 on three brokers. That was before shards shared a tick, on a machine that lost some of its time to its host.
 So leads alone give a ratio of 1.7, and the target of 1.5 needs the replicas gathered.
 
