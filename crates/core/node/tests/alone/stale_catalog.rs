@@ -92,6 +92,24 @@ async fn a_catalog_from_before_gives_the_offsets_of_a_topic_only_if_the_log_stil
     assert!(matches!(offsets[..], [(SCANS, Some(_))]), "{offsets:?}");
 }
 
+/// A consumer asks for stable offsets, so this question comes before each of its fetches of offsets.
+#[tokio::test(start_paused = true)]
+async fn a_catalog_from_before_still_says_which_offsets_are_unstable() {
+    let mut broker = Broker::found().await;
+    let before = catalog_so_far(&broker);
+    for topic in 1..=9 {
+        broker.create(&format!("topic-{topic}"), 1).await;
+    }
+    assert!(broker.commit(&[SCANS], 0).await);
+
+    let mut broker = restart_with(broker, &before).await;
+    let reply = broker.ask(fetch_of_scans_offset()).await;
+    assert!(matches!(reply, Reply::Group(Ok(GroupReply::Offsets(_)))), "{reply:?}");
+    let unstable = GroupRequest::Unstable { group: "readers".into(), partitions: None };
+    let reply = broker.ask(Request::Group(SHARD, unstable.into())).await;
+    assert!(matches!(reply, Reply::Group(Ok(GroupReply::Unstable(_)))), "{reply:?}");
+}
+
 /// Deletes the topic, and returns what would bring it back under that name.
 async fn delete_scans(broker: &mut Broker, name: &str) -> Request {
     broker.ask(Request::Catalog(Command::DeleteTopicById(SCANS.topic))).await;

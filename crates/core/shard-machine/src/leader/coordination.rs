@@ -241,6 +241,8 @@ pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard)
     // A revived catalog has a higher version, but is the older until it has been given back what it lost.
     let has_lost_some = catalog.lost_change(shard.unarchived_topics(), shard.adopted()).is_some();
     (catalog.version() >= shard.adopted() && !has_lost_some)
-        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. } | GroupRequest::Unstable { partitions: Some(asked), .. }
+        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
             if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))
+        // Its answer is in ids, and the offsets are asked for next.
+        || matches!(request, GroupRequest::Unstable { .. })
 }
