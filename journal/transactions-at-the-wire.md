@@ -48,7 +48,7 @@ Wrong guesses:
 
 `producers.transactions` stays off until the first three are done.
 
-1. [The core's gaps](transactions.md#what-is-missing), above all a refused offset whose transaction can still commit, and a revival that a new leader does not see.
+1. [The core's gaps](transactions.md#what-is-missing).
 2. A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
 3. The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
 4. To turn it on, delete `Listener::has_transactions`. Four tests expect the refusal: see `"transact"` in `tests/clients`, and `admin.rs` and `transactions.rs` among the Kafka layer's. The tour in `versions.rs` must then visit the new requests.

@@ -75,7 +75,8 @@ The profile is flat. The kernel has 27% of the shard threads, the transactions' 
 
 ## What is missing
 
-- An offset below the committed one is refused, but the coordinator is not told. A client that ignored the error could still commit. No group can yet allow rewinds.
+- In the classic protocol, a commit of offsets that is two transactions late dooms the open one. That is safe, but may end its producer.
+- No group can yet allow rewinds, so a backward offset is refused in every group.
 - The fallback is cautious. It takes up to three seals to drop, so a restore of a cluster that lost nothing can still repeat minutes of input. Comparing all the checkpoints during the restore could tell which transactions are whole.
 - After a restore, a part whose marker was lost is aborted if its id has since had more than eight separate runs of commits. The group's fallback covers that, unless the marker was over half a second late.
 - A revived coordinator aborts what it knows as open, even if another shard shows that it was committed.

@@ -28,6 +28,8 @@ pub enum Change {
     Init(Init),
     /// Opens a transaction, if the id has none.
     Add(Transactor, Vec<Participant>),
+    /// Like an enlistment, after which the transaction can only abort.
+    Doom(Transactor, Vec<Participant>),
     End {
         transactor: Transactor,
         decision: Decision,
@@ -67,6 +69,7 @@ impl Change {
         match self {
             Self::Init(Init { id, .. })
             | Self::Add(Transactor { id, .. }, _)
+            | Self::Doom(Transactor { id, .. }, _)
             | Self::End { transactor: Transactor { id, .. }, .. }
             | Self::Abort { id, .. }
             | Self::Complete { id, .. }
@@ -87,6 +90,7 @@ impl Change {
     pub fn bytes(&self) -> usize {
         let (id, participants) = match self {
             Self::Add(Transactor { id, .. }, all)
+            | Self::Doom(Transactor { id, .. }, all)
             | Self::Begin(TransactionKey { id, .. }, all)
             | Self::Mark(Marker { key: TransactionKey { id, .. }, participants: all, .. }) => {
                 (id.len(), &all[..])

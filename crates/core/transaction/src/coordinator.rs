@@ -143,6 +143,16 @@ impl Coordinator {
         None
     }
 
+    pub fn doom(
+        &mut self,
+        (from, question): (ShardId, QuestionId),
+        transactor: Transactor,
+        participants: Vec<Participant>,
+        out: &mut Outbox,
+    ) {
+        self.propose(Change::Doom(transactor, participants), Asker::Shard(from, question), out);
+    }
+
     pub fn marked(&mut self, key: &TransactionKey, participants: &[Participant]) {
         let mut endings = self.ending.get_mut(&key.id).into_iter().flatten();
         let Some(ending) = endings.find(|it| it.key == *key && !it.unmarked.is_empty()) else {
@@ -279,7 +289,7 @@ impl Coordinator {
         let refusal = match &change {
             _ if !(1..=limits::ID_BYTES).contains(&id.len()) => InvalidId,
             Change::Init(init) if !limits::TIMEOUT.contains(&init.timeout) => InvalidTimeout,
-            Change::Add(_, all) if !limits::may_add(all) => Full,
+            Change::Add(_, all) | Change::Doom(_, all) if !limits::may_add(all) => Full,
             _ => return self.changes.push((change, asker)),
         };
         tell(asker, Err(refusal), &change, out);

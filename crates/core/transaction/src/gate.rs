@@ -52,6 +52,7 @@ struct Held<W> {
     transactor: Transactor,
     /// Each with its stay when the write came.
     participants: Vec<(Participant, Option<u32>)>,
+    dooms: bool,
     serial: u64,
     until: Moment,
     asked: Option<Moment>,
@@ -98,6 +99,29 @@ impl<W> Gate<W> {
         if lacking.is_empty() && !self.lines.contains_key(&transactor.id) {
             return Some(write);
         }
+        self.hold(now, ledger, (transactor, lacking), false, write);
+        None
+    }
+
+    /// For a write that is going to be refused. It passes once its transaction can only abort.
+    pub fn arrive_doomed(
+        &mut self,
+        now: Moment,
+        ledger: &dyn Ledger,
+        to: (Transactor, Vec<Participant>),
+        write: W,
+    ) {
+        self.hold(now, ledger, to, true, write);
+    }
+
+    fn hold(
+        &mut self,
+        now: Moment,
+        ledger: &dyn Ledger,
+        (transactor, lacking): (Transactor, Vec<Participant>),
+        dooms: bool,
+        write: W,
+    ) {
         self.last_serial += 1;
         let id = transactor.id.clone();
         let held = Held {
@@ -105,6 +129,7 @@ impl<W> Gate<W> {
             participants: lacking.into_iter().map(|it| (it.clone(), ledger.stay(&it))).collect(),
             answer: (!(1..=limits::ID_BYTES).contains(&id.len())).then_some(Err(InvalidId)),
             transactor,
+            dooms,
             serial: self.last_serial,
             until: now + LONGEST_HOLD,
             asked: None,
@@ -113,7 +138,6 @@ impl<W> Gate<W> {
         self.questions.insert(held.serial, id.clone());
         self.lines.entry(id.clone()).or_default().push_back(held);
         self.stirred.insert(id);
-        None
     }
 
     pub fn enlisted(
@@ -248,7 +272,7 @@ impl<W> Held<W> {
         let has_another = |it: &&Participant| ledger.parts().get(it, instance.producer).is_some();
         match self.answer {
             Some(Err(refusal)) => Some(Err(refusal)),
-            _ if lacking.is_empty() => Some(Ok(None)),
+            _ if lacking.is_empty() && (!self.dooms || self.answer.is_some()) => Some(Ok(None)),
             // Its retry will hear from the coordinator what has happened.
             Some(Ok(number)) if self.marked >= Some(number) => Some(Err(Unavailable)),
             Some(Ok(number)) if !lacking.iter().any(has_another) => {
@@ -270,7 +294,8 @@ impl<W> Held<W> {
         }
         let question = QuestionId { term, serial: self.serial };
         let participants = self.participants.iter().map(|it| it.0.clone()).collect();
-        out.notes.push((shard, Note::Enlist(question, self.transactor.clone(), participants)));
+        let note = if self.dooms { Note::Doom } else { Note::Enlist };
+        out.notes.push((shard, note(question, self.transactor.clone(), participants)));
     }
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Transaction {
     pub instance: ProducerEpoch,
     pub began: Timestamp,
     pub participants: BTreeSet<Participant>,
+    /// It can only abort.
+    pub is_doomed: bool,
 }
 
 impl IdState {
@@ -113,10 +115,21 @@ impl IdState {
         }
         let open = self.open.get_or_insert_with(|| {
             self.number = self.number.next();
-            Transaction { number: self.number, instance, began: now, participants: BTreeSet::new() }
+            Transaction {
+                number: self.number,
+                instance,
+                began: now,
+                participants: BTreeSet::new(),
+                is_doomed: false,
+            }
         });
         open.participants.extend(new.into_iter().cloned());
         Ok(())
+    }
+
+    /// The open transaction can only abort from now on.
+    pub fn doom(&mut self) {
+        self.open.iter_mut().for_each(|open| open.is_doomed = true);
     }
 
     /// Whether the open transaction has all of these.
@@ -133,6 +146,10 @@ impl IdState {
         decision: Decision,
         fresh: Option<ProducerId>,
     ) -> Judged<()> {
+        let is_doomed = |open: &Transaction| open.is_doomed && open.instance == instance;
+        if decision == Decision::Commit && self.open.as_ref().is_some_and(is_doomed) {
+            return Err(InvalidState);
+        }
         let repeat = |last| if last == Some(decision) { Ok(()) } else { Err(InvalidState) };
         if protocol == TransactionProtocol::Classic {
             self.check(instance)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_group::{Shares, Split};
 use weir_types::TransactionRefusal::{Full, OnAnotherShard, UnknownProducer};
-use weir_types::{Timestamp, TransactionRefusal};
+use weir_types::{Timestamp, TransactionProtocol, TransactionRefusal};
 
 use crate::id_state::IdState;
 use crate::{Change, Description, Init, Outcome, limits};
@@ -47,6 +47,15 @@ impl TransactionalIds {
             match change {
                 Change::Init(init) => state.init(init)?,
                 Change::Add(from, all) => state.add((id, from.instance), all, now, room)?,
+                Change::Doom(from, all) => {
+                    match from.protocol {
+                        TransactionProtocol::Classic => state.verify(from.instance, all)?,
+                        TransactionProtocol::EpochForEach => {
+                            state.add((id, from.instance), all, now, room)?
+                        }
+                    }
+                    state.doom()
+                }
                 Change::End { transactor: from, decision, fresh } => {
                     state.end((from.instance, from.protocol), *decision, *fresh)?
                 }

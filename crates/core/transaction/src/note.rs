@@ -23,6 +23,8 @@ pub struct Notes {
 pub enum Note {
     /// To the coordinator: may this producer write to these participants?
     Enlist(QuestionId, Transactor, Vec<Participant>),
+    /// Likewise, for a write that is going to be refused. Its transaction must not commit without it.
+    Doom(QuestionId, Transactor, Vec<Participant>),
     /// It may, in the transaction with this number, which will send them its marker.
     Enlisted(QuestionId, Result<TransactionNumber, TransactionRefusal>),
     /// From the coordinator.

@@ -300,6 +300,8 @@ async fn offsets_are_pending_until_their_transaction_commits_and_never_move_back
         }
         let backward = GroupReply::Each(vec![Err(GroupRefusal::Backward)]);
         assert_eq!(producer.commit_offset(broker, 1).await, backward);
+        assert_eq!(producer.end(broker, Committing).await, Err(InvalidState));
+        assert_eq!(producer.end(broker, Abort).await, Ok(()));
         producer.commit_offset(broker, 3).await;
         commit_offset(broker, None, 4).await;
         assert_eq!(producer.end(broker, Committing).await, Ok(()));

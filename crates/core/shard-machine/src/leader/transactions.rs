@@ -115,6 +115,11 @@ impl TransactionLead {
             Write::Records(produce) => produce.partitions().map(Participant::Partition).collect(),
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
+        // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
+        if matches!(&write, Write::Offsets(_, commit) if goes_backward(commit, shard)) {
+            self.gate.arrive_doomed(now, shard, (from, participants), write);
+            return None;
+        }
         let write = self.gate.arrive(now, shard, (from, participants), write)?;
         // It must not overtake its producer's last one.
         if self.passed.is_empty() {
@@ -135,6 +140,9 @@ impl TransactionLead {
                         &mut self.outbox,
                     );
                     self.unasked.extend(read.map(Question::Coordinator));
+                }
+                Note::Doom(question, transactor, all) => {
+                    self.coordinator.doom((from, question), transactor, all, &mut self.outbox)
                 }
                 Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
                 Note::Marker(marker) => {
@@ -279,7 +287,10 @@ impl TransactionLead {
         while changes.peek().is_some() {
             let (mut taken, mut bytes, room) = (Vec::new(), 0, log.room(Room::Groups));
             while let Some(it) = changes.next_if(|_| bytes < ENTRY_BYTES) {
-                let grows = matches!(it.0, Change::Init(_) | Change::Add(..) | Change::Begin(..));
+                let grows = matches!(
+                    it.0,
+                    Change::Init(_) | Change::Add(..) | Change::Doom(..) | Change::Begin(..)
+                );
                 if grows && footprint(bytes + it.0.bytes()) > room {
                     self.conclude(now, it, || Err(Unavailable));
                 } else {
@@ -424,6 +435,11 @@ impl Log<'_> {
         self.last = position.map(|it| it.index).or(self.last);
         position.is_some()
     }
+}
+
+fn goes_backward(commit: &Commit, shard: &Shard) -> bool {
+    let stored = |partition| shard.groups().committed(&commit.group, partition).map(|it| it.offset);
+    commit.offsets.iter().any(|(partition, new)| Some(new.offset) < stored(*partition))
 }
 
 fn mark_for_groups(marker: &Marker) -> Option<Change> {

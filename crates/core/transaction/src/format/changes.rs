@@ -48,6 +48,10 @@ impl Format for Change {
                 transactor: Some(transactor.to_proto()),
                 participants: participants.to_proto(),
             }),
+            Self::Doom(transactor, participants) => Kind::Doom(change::Add {
+                transactor: Some(transactor.to_proto()),
+                participants: participants.to_proto(),
+            }),
             Self::End { transactor, decision, fresh } => Kind::End(change::End {
                 transactor: Some(transactor.to_proto()),
                 decision: decision.to_proto(),
@@ -79,6 +83,7 @@ impl Format for Change {
                 fresh: live(it.fresh_producer_id)?,
             }),
             Kind::Add(it) => Self::Add(required(it.transactor)?, live(it.participants)?),
+            Kind::Doom(it) => Self::Doom(required(it.transactor)?, live(it.participants)?),
             Kind::End(it) => Self::End {
                 transactor: required(it.transactor)?,
                 decision: live(it.decision)?,

@@ -31,6 +31,11 @@ impl Format for Note {
                 transactor: Some(transactor.to_proto()),
                 participants: participants.to_proto(),
             }),
+            Self::Doom(question, transactor, participants) => Kind::Doom(note::Enlist {
+                question: Some(question.to_proto()),
+                transactor: Some(transactor.to_proto()),
+                participants: participants.to_proto(),
+            }),
             Self::Enlisted(question, answer) => Kind::Enlisted(note::Enlisted {
                 question: Some(question.to_proto()),
                 number: answer.unwrap_or_default().0,
@@ -56,6 +61,9 @@ impl Format for Note {
                 required(it.transactor)?,
                 live(it.participants)?,
             ),
+            Kind::Doom(it) => {
+                Self::Doom(required(it.question)?, required(it.transactor)?, live(it.participants)?)
+            }
             Kind::Enlisted(it) => {
                 let (number, refusal): (_, Option<_>) = (live(it.number)?, live(it.refusal)?);
                 Self::Enlisted(required(it.question)?, refusal.map_or(Ok(number), Err))

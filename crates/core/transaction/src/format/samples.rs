@@ -66,6 +66,7 @@ fn changes() -> Vec<Change> {
     }
     all.extend([
         Change::Add(transactor(4), participants()),
+        Change::Doom(transactor(4), participants()),
         Change::Begin(key(4), participants()),
         Change::Abort { id: id.clone(), number: TransactionNumber(2) },
         Change::Expire { id, used: Timestamp(5) },
@@ -108,6 +109,7 @@ fn notes_encode_as_their_sample_does() {
         Note::Enlist(question, transactor(2), participants()),
         Note::Enlisted(question, Ok(TransactionNumber(2))),
         Note::Enlisted(question, Err(TransactionRefusal::Unavailable)),
+        Note::Doom(question, transactor(2), participants()),
         Note::Marker(marker(2)),
         Note::Marked(key(2), participants()),
         Note::Inquire(key(2), participants()),

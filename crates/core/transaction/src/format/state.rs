@@ -75,6 +75,7 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
             began_ms: it.began.0,
             participants: it.participants.to_proto(),
             decision: decision.to_proto(),
+            is_doomed: it.is_doomed,
         }
     });
     let commits = commits.iter().map(|(producer, run)| proto::id::Run {
@@ -118,6 +119,7 @@ fn unpack_id(proto: proto::Id) -> Decoded<IdState> {
             instance: required(it.instance)?,
             began: live(it.began_ms)?,
             participants: live(it.participants)?,
+            is_doomed: it.is_doomed,
         };
         match live::<Option<Decision>>(it.decision)? {
             _ if state.open.is_some() => return Err(Malformed),
