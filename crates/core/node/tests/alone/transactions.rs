@@ -373,6 +373,14 @@ async fn a_batch_that_is_sent_again_after_its_abort_is_stored_again() {
     assert_eq!(visible(broker, SCANS, 0).await, [2]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_producer_starts_in_a_cluster_that_has_no_topic_yet() {
+    let broker = &mut Broker::start(founded_disk(), BootId(2)).await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    broker.create("scans", 1).await;
+    assert_eq!(producer.write(broker, SCANS).await, Offset(0));
+}
+
 /// From what its catalog has archived. Also returns the restore's report.
 async fn restore(lost: &Broker) -> (Broker, TransactionsInDoubt) {
     let (mut catalog, bucket) = (catalog_of(lost), lost.bucket.clone().unwrap());

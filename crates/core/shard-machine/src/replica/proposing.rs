@@ -179,10 +179,13 @@ impl ShardReplica {
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
     }
 
-    pub(super) fn takes_records(&self, turn: &Turn) -> bool {
+    fn takes_records(&self, turn: &Turn) -> bool {
+        self.shard.is_writable() && self.is_fit_for_writes(turn)
+    }
+
+    pub(super) fn is_fit_for_writes(&self, turn: &Turn) -> bool {
         turn.view.own.fitness.may(Duty::Append).is_ok()
             && self.has_enough_voters(turn)
-            && self.shard.is_writable()
             && !self.has_diverged
             && self.raft.takes_proposals()
     }

@@ -2,7 +2,7 @@
 
 use weir_machine::TransactionReport;
 use weir_shard::Shard;
-use weir_types::Moment;
+use weir_types::{CatalogVersion, Moment};
 
 use super::ShardReplica;
 use crate::leader::transactions::{TransactionLead, Write};
@@ -23,7 +23,11 @@ impl ShardReplica {
         if lead.propose_at() > turn.now {
             return None;
         }
-        let is_open = self.takes_records(turn) && turn.out.version.has_transactions();
+        // A cluster that has never had a topic has made no assignment, which would say that it is writable.
+        let is_new = turn.catalog.assignment_version(self.id) == CatalogVersion(0);
+        let is_open = (self.shard.is_writable() || is_new)
+            && self.is_fit_for_writes(turn)
+            && turn.out.version.has_transactions();
         let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
         let is_open = is_open && leader.is_assigned(turn);
         Some(leader.transactions.propose(turn, is_open, &mut self.raft))
