@@ -1,7 +1,8 @@
 # Making a Raft entry cheap
 
 **Problem.** An entry cost about 500 µs over its three replicas, however small it was. The aim was 150 µs, and that shards with the same leader and followers cost about as much as one.
-**That was missed.** An entry now costs about 250 µs where three shards share their brokers.
+**That was missed.** An entry now costs about 250 µs where three shards share their brokers: that is what each entry saves when the pace is doubled.
+Three brokers that each lead one shard share no ticks. On a crowded machine they still took 500 µs an entry, with the ledger and the fetches.
 
 **How we knew.** At a twentieth of `peak`, an entry woke a thread eleven times: four on the leader's shard thread, two on each follower's, and one on each log's thread.
 The kernel's part of those wake-ups was a fifth of the profile. The rest was flat, with no function above 3%, as it is when code runs with cold caches.
@@ -39,16 +40,18 @@ At first every slow write counted, and on a crowded machine the log was then har
 
 **A cheaper write.** The manifest keeps each replica's row encoded, and encodes again only where its entries end. Readers get a copy of the rows that changed, not of all.
 The segments in use are a bitmap, where each write used to look up every segment in a tree. An open file's inode is remembered, which leaves two `statx` of three.
-Those two ask for no times: since Linux 6.13, a file whose times were looked at gets new ones at its next write. With all of it, a write of a few KiB takes about 35 µs of a processor.
+Those two ask for no times: since Linux 6.13, a file whose times were looked at gets new ones at its next write. None of these was timed by itself.
+With them, a write of a few KiB takes about 35 µs of a processor, where the log's thread took about 55.
 
 **One checksum.** Each replica read each byte for four checksums, and a leader for five. They were 11% of the shard threads and 15% of the log's thread in `bulk`.
 An entry now carries its CRC32C from where it is made or received. Those of its frame and its write are worked out from that, so both formats are unchanged.
 The log's digest takes it too, from cluster version 5. The copy into the write's aligned memory stays, because a direct write needs it.
 
 **Followers apply last, and in runs.** A follower applies only after its answer has left, and takes small entries eight at a time.
+We expected the runs to save cold code. Quiet, a twentieth of `peak` took 5.69 cores with them and 5.67 without, though the host was busier in the first. So no gain has been shown.
 
 **Spreading on queueing.** A task left its thread at 97% awake, and came back as soon as the loads summed to 95%. It now leaves when the thread is 85% busy and spends 30% of its time in rounds of over 0.5 ms.
-It comes back after a second below 80%. The first try began at 70%:
+It comes back after a second below 80%. **Those two figures were not timed on a quiet machine.** They lie between the first two columns here:
 
 | quiet: ack p99 in ms, and cores | from 97% | from 70%, with queueing | from 50%, with little queueing |
 |---|---|---|---|
@@ -61,6 +64,9 @@ So we guessed wrong that earlier is better. It is for large batches. For small o
 
 **Fewer heartbeats in a crowd.** Twenty-seven idle brokers took 1.9 cores, and nearly half of their wake-ups were for each other's heartbeats. With over a dozen peers, a broker now sends them every 400 ms. News still goes out at once.
 
+**A test that proved too little.** A system test stalled a busy leader's disk, and passed with the standing in removed. A slow write at the start had handed the log back for seconds.
+`a_shard_thread_that_is_stuck_in_a_write_has_its_tasks_run_and_nothing_flushed` stalls only a write that the shard thread makes.
+
 ## What was not kept
 
 | option | verdict |
@@ -68,6 +74,7 @@ So we guessed wrong that earlier is better. It is for large batches. For small o
 | A pace of 2 ms | Quiet, a twentieth of `peak` takes 4.49 cores instead of 5.69, and its ack p99 is 9.5 ms instead of 8.2. Latency comes first, and an operator can set `tuning.entry_pace`. |
 | The log's thread sends a follower's answer itself | It would spare one wake-up in two on a slow disk. It needs sockets that two threads write, and answers that leave Raft before their write. Reasoned only. |
 | Asynchronous writes, with AIO or io_uring | The log's code waits for each write, also in the middle of a change. Reasoned only. |
+| The program's code on huge pages | A preloaded library remapped it. In four crowded pairs the brokers took 1.02, 1.01, 0.88 and 1.05 times the cores. |
 | A mark that is mapped into memory | It would spare one to three system calls, about 1% of the shard threads. A kill could then tear it, which costs a rejoin. Reasoned only. |
 | Ticks that brokers share, by the time of day | Heartbeats would come in bursts and share wake-ups. Every burst would hold up acknowledgements. Reasoned only. |
 

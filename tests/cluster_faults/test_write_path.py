@@ -98,7 +98,7 @@ def test_nothing_is_acknowledged_before_a_majority_of_writes_has_returned(
 
 
 def test_a_busy_broker_whose_disk_stalls_goes_on_answering(disks, start_cluster):
-    """Its shard thread makes the writes of a quick disk itself, and is then the one that is stuck."""
+    """Whichever of its threads is making the write: that depends on how quick the disk has been."""
     cluster = start_cluster(brokers=3, shards=1, settings=LARGE_LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
     cluster.wait_in_sync()

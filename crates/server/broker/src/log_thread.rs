@@ -248,3 +248,120 @@ fn or_exit<T>(outcome: Result<T, LogError>) -> T {
         std::process::exit(1)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use tokio::sync::watch;
+    use weir_log::Change;
+    use weir_node::{FlushId, Machine, Node};
+    use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
+    use weir_wal::{Disk, DiskFile, Inode, LogConfig, MemoryDisk};
+
+    use super::*;
+    use crate::Settings;
+    use crate::clock::Clock;
+
+    /// The first write that a shard thread makes does not end until it is told to.
+    struct StallingDisk {
+        disk: MemoryDisk,
+        stall: Mutex<Option<(mpsc::Sender<()>, mpsc::Receiver<()>)>>,
+    }
+
+    impl Disk for StallingDisk {
+        fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
+            if std::thread::current().name() == Some("shards-0")
+                && let Some((began, end)) = self.stall.lock().unwrap().take()
+            {
+                began.send(()).unwrap();
+                end.recv().unwrap();
+            }
+            self.disk.store_mark(broker, mark)
+        }
+        fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
+            self.disk.load_mark(broker)
+        }
+        fn location(&self) -> &str {
+            self.disk.location()
+        }
+        fn block_size(&self) -> usize {
+            self.disk.block_size()
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.disk.list()
+        }
+        fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+            self.disk.open(name)
+        }
+        fn inode_of(&self, name: &str) -> io::Result<Option<Inode>> {
+            self.disk.inode_of(name)
+        }
+        fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
+            self.disk.allocate(name, size)
+        }
+        fn free_bytes(&self) -> u64 {
+            self.disk.free_bytes()
+        }
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.disk.remove(name)
+        }
+    }
+
+    fn node_handle() -> NodeHandle {
+        let (clock, config) = (Clock::start(), Settings::default().node(BootId(1)).unwrap());
+        let (me, mut node) = (config.me, Node::new(clock.now(), config, BTreeMap::new()));
+        NodeHandle::new(me, clock, watch::channel(node.poll(clock.now()).view.clone().unwrap()).1)
+    }
+
+    #[test]
+    fn a_shard_thread_that_is_stuck_in_a_write_has_its_tasks_run_and_nothing_flushed() {
+        let ((began, has_begun), (end, is_to_end)) = (mpsc::channel(), mpsc::channel());
+        let disk =
+            StallingDisk { disk: MemoryDisk::new(1), stall: Some((began, is_to_end)).into() };
+        let (broker, boot_id, knows) = (BrokerId(0), BootId(1), ClusterVersion::NEWEST);
+        let config =
+            LogConfig { broker, capacity: 8 << 20, boot_id, knows, memory: <_>::default() };
+        let (log, _) = Log::open(Arc::new(disk), config).unwrap();
+        let (first, node) = (MachineThread::new(0).unwrap(), node_handle());
+        let (hand_back, idle_log) = oneshot::channel();
+        let flushes = LogThread::spawn(log, first.clone(), node.clone(), hand_back).unwrap();
+
+        let flush_in_a_task = |id| {
+            let (flushes, (ran, has_run)) = (flushes.clone(), mpsc::channel());
+            first.handle().spawn(async move {
+                let changes = vec![(LogId::Catalog, Change::Flush)];
+                flushes.push(Address::Node, Flush { id: FlushId(id), changes });
+                flushes.start_writing();
+                ran.send(()).unwrap();
+            });
+            has_run.recv_timeout(Duration::from_secs(60)).expect("the thread's tasks are run");
+        };
+        let flushed = || {
+            let mut inputs = Vec::new();
+            node.inbox().take(&mut inputs);
+            let id_of = |input| match input {
+                Input::Event(Event::Flushed(FlushId(id))) => Some(id),
+                _ => None,
+            };
+            Vec::from_iter(inputs.into_iter().filter_map(id_of))
+        };
+        let is_stuck_after = |&id: &u64| {
+            flush_in_a_task(id);
+            loop {
+                match (has_begun.recv_timeout(WATCH_EVERY).is_ok(), flushed().contains(&id)) {
+                    (false, false) => {}
+                    (is_stuck, _) => return is_stuck,
+                }
+            }
+        };
+        let stuck = (1..20_000).find(is_stuck_after).expect("a quick disk's log is lent");
+
+        flush_in_a_task(stuck + 1);
+        assert!(flushed().is_empty());
+        end.send(()).unwrap();
+        drop(flushes);
+        idle_log.blocking_recv().unwrap();
+        assert_eq!(flushed(), [stuck, stuck + 1]);
+    }
+}
