@@ -46,9 +46,9 @@ With them, a write of a few KiB takes about 35 µs of a processor, where the log
 **One checksum.** Each replica read each byte for four checksums, and a leader for five. They were 11% of the shard threads and 15% of the log's thread in `bulk`.
 An entry now carries its CRC32C from where it is made or received. Those of its frame and its write are worked out from that, so both formats are unchanged.
 The log's digest takes it too, from cluster version 5. The copy into the write's aligned memory stays, because a direct write needs it.
+In one crowded pair at 300 MB/s of `bulk`, the shard and log threads took 1.97 cores instead of 2.07. That is less than the profile promised, probably because whatever reads a byte first pays for the cache miss.
 
-**Followers apply last, and in runs.** A follower applies only after its answer has left, and takes small entries eight at a time.
-We expected the runs to save cold code. Quiet, a twentieth of `peak` took 5.69 cores with them and 5.67 without, though the host was busier in the first. So no gain has been shown.
+**Followers apply last.** A follower already wrote before it applied. With a write that takes no time, it now also answers first.
 
 **Spreading on queueing.** A task left its thread at 97% awake, and came back as soon as the loads summed to 95%. It now leaves when the thread is 85% busy and spends 30% of its time in rounds of over 0.5 ms.
 It comes back after a second below 80%. **Those two figures were not timed on a quiet machine.** They lie between the first two columns here:
@@ -74,6 +74,7 @@ So we guessed wrong that earlier is better. It is for large batches. For small o
 | A pace of 2 ms | Quiet, a twentieth of `peak` takes 4.49 cores instead of 5.69, and its ack p99 is 9.5 ms instead of 8.2. Latency comes first, and an operator can set `tuning.entry_pace`. |
 | The log's thread sends a follower's answer itself | It would spare one wake-up in two on a slow disk. It needs sockets that two threads write, and answers that leave Raft before their write. Reasoned only. |
 | Asynchronous writes, with AIO or io_uring | The log's code waits for each write, also in the middle of a change. Reasoned only. |
+| A follower applies small entries eight at a time ([the patch](patches/applying-in-runs.patch)) | We expected it to spare cold code. Quiet, a twentieth of `peak` took 5.69 cores with it and 5.67 without. Two crowded pairs agreed, so it was removed. |
 | The program's code on huge pages | A preloaded library remapped it. In four crowded pairs the brokers took 1.02, 1.01, 0.88 and 1.05 times the cores. |
 | A mark that is mapped into memory | It would spare one to three system calls, about 1% of the shard threads. A kill could then tear it, which costs a rejoin. Reasoned only. |
 | Ticks that brokers share, by the time of day | Heartbeats would come in bursts and share wake-ups. Every burst would hold up acknowledgements. Reasoned only. |

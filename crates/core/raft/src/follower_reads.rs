@@ -36,10 +36,6 @@ impl FollowerReads {
         self.confirmed
     }
 
-    pub fn awaits_applying(&self) -> bool {
-        !self.applying.is_empty()
-    }
-
     /// Returns the round to wait for.
     pub fn ask(&mut self) -> ReadRound {
         self.is_wanted = true;

@@ -32,13 +32,6 @@ impl EntryCache {
         Some(self.entries.range(self.place_of(from)?..).take_while(fits).cloned().collect())
     }
 
-    /// Whether it has all the entries after `index`, and they take less than `bytes`.
-    pub fn is_less_after(&self, index: LogIndex, bytes: u64) -> bool {
-        let take = |left: u64, entry: &Entry| left.checked_sub(entry.footprint());
-        let left = |place| self.entries.range(place..).try_fold(bytes, take);
-        self.place_of(index.next()).and_then(left).is_some()
-    }
-
     pub fn push(&mut self, mut entry: Entry) {
         if entry.data.len() < COPIED_BELOW {
             entry.data = Bytes::copy_from_slice(&entry.data);

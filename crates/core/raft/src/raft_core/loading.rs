@@ -70,11 +70,6 @@ impl RaftCore {
             || self.applied < self.store().commit && (self.has_more_to_apply || is_on_disk())
     }
 
-    /// Counts what is not yet committed too.
-    pub fn has_less_to_apply_than(&self, bytes: u64) -> bool {
-        self.store().cache.is_less_after(self.applied, bytes)
-    }
-
     /// Starts the state machine again from the checkpoint.
     pub fn restore(&mut self) {
         let checkpoint = self.store().checkpoint.clone();

@@ -3,7 +3,6 @@
 //! Its methods are the crate's interface. What happens to it is in `events`, what the node wants of
 //! it in `requests`, and what the node can ask in `status`.
 
-mod apply_pace;
 mod damage;
 mod events;
 mod remains;
@@ -13,8 +12,6 @@ mod superseding;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_types::{LogIndex, Moment, Position, Term};
@@ -22,7 +19,6 @@ use weir_types::{LogIndex, Moment, Position, Term};
 pub use self::damage::DamageNews;
 pub use self::remains::Remains;
 
-use self::apply_pace::ApplyPace;
 use self::damage::DamageCount;
 use crate::election::{Election, OusterStep};
 use crate::follower_reads::FollowerReads;
@@ -57,7 +53,7 @@ pub struct Replica {
     is_stirred: bool,
     wake: Moment,
     overslept: bool,
-    apply_pace: ApplyPace,
+    polls_without_applying: u8,
 }
 
 enum Role {
@@ -138,7 +134,7 @@ impl Replica {
             is_stirred: true,
             wake: raft.now,
             overslept: false,
-            apply_pace: ApplyPace::default(),
+            polls_without_applying: 0,
             raft,
         }
     }
@@ -158,10 +154,14 @@ impl Replica {
         self.go_mute_if_another_was_promoted();
         self.run_ouster();
         wake = wake.min(self.run_election());
-        if matches!(self.role, Role::Follower) {
-            wake = wake
-                .min(self.apply_pace.run(&mut self.raft, self.follower_reads.awaits_applying()));
-        } else {
+        // The leader waits for a follower's write and its answer, and nobody for its applying. So that
+        // comes a poll later than either.
+        let is_put_off = matches!(self.role, Role::Follower)
+            && self.raft.applied() < self.raft.store().commit
+            && self.raft.has_urgent_effects()
+            && self.polls_without_applying < 2;
+        self.polls_without_applying = if is_put_off { self.polls_without_applying + 1 } else { 0 };
+        if !is_put_off {
             self.raft.apply_committed();
         }
         wake = wake.min(self.run_leader()).min(self.raft.hint_if_due());
@@ -170,7 +170,7 @@ impl Replica {
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
         self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
         self.wake = wake.min(self.raft.now.next_tick(self.raft.config.timing.heartbeat));
-        self.is_stirred = self.raft.has_more_to_apply;
+        self.is_stirred = self.raft.has_more_to_apply || is_put_off;
         self.raft.take_effects(out);
     }
 
@@ -178,11 +178,6 @@ impl Replica {
     pub fn set_restoring(&mut self, now: Moment, is_restoring: bool) {
         self.stir(now);
         self.raft.is_restoring = is_restoring;
-    }
-
-    /// While it follows, small entries may wait so long to be applied together.
-    pub fn set_apply_period(&mut self, period: Duration) {
-        self.apply_pace.period = period;
     }
 
     pub fn next_wake(&self) -> Moment {

@@ -39,8 +39,6 @@ use crate::uploader::Uploader;
 
 /// A shard is busy for this long after its pace has allowed the next entry.
 const BUSY_FOR: Duration = Duration::from_millis(2);
-/// On a follower that has no readers, if they are small.
-const ENTRIES_APPLIED_TOGETHER: u32 = 8;
 
 pub(crate) struct ShardReplica {
     pub id: ShardId,
@@ -207,8 +205,6 @@ impl ShardReplica {
         if let Some(follower) = &mut self.follower {
             follower.ask_if_due(turn.now, &mut self.raft);
         }
-        let entries = if self.follower.is_some() { 0 } else { ENTRIES_APPLIED_TOGETHER };
-        self.raft.set_apply_period(turn.config.entry_pace * entries);
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         if self.is_restoring() {
