@@ -41,7 +41,7 @@ At first every slow write counted, and on a crowded machine the log was then har
 **A cheaper write.** The manifest keeps each replica's row encoded, and encodes again only where its entries end. Readers get a copy of the rows that changed, not of all.
 The segments in use are a bitmap, where each write used to look up every segment in a tree. An open file's inode is remembered, which leaves two `statx` of three.
 Those two ask for no times: since Linux 6.13, a file whose times were looked at gets new ones at its next write. None of these was timed by itself.
-With them, a write of a few KiB takes about 35 µs of a processor, where the log's thread took about 55.
+With them, a write of a few KiB takes about 35 µs of a processor, where the log's thread took about 55 with its wake-up.
 
 **One checksum.** Each replica read each byte for four checksums, and a leader for five. They were 11% of the shard threads and 15% of the log's thread in `bulk`.
 An entry now carries its CRC32C from where it is made or received. Those of its frame and its write are worked out from that, so both formats are unchanged.
