@@ -79,7 +79,7 @@ def test_tools_are_told_why_a_deadline_for_compaction_and_transactions_are_refus
     ):
         assert "Weir never compacts" in tool(topic, line, succeeds=False)
     line = "producer-perf --topic TOPIC --num-records 1 --record-size 1 --throughput -1 --transactional-id t"
-    assert "Weir does not support transactions" in tool(topic, line, succeeds=False)
+    assert "transactions are off at this broker" in tool(topic, line, succeeds=False)
 
 
 @pytest.mark.parametrize("assignor, kind", [(None, "Classic"), ("uniform", "Consumer")])

@@ -17,7 +17,7 @@ use crate::api::Api;
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
 pub const NO_TRANSACTIONS_HERE: &str =
-    "Weir does not support transactions; remove transactional.id";
+    "transactions are off at this broker; set producers.transactions, or remove transactional.id";
 
 /// For a transaction, or a user's transactional ids, at their size limit. No client retries it.
 pub const TRANSACTION_FULL: Code = Code::PolicyViolation;
