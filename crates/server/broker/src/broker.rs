@@ -22,7 +22,7 @@ use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
-use crate::descriptors::{for_clients, threads_within_limit};
+use crate::descriptors::{for_clients, for_small_gets, threads_within_limit};
 use crate::driver::{Driver, Outlets};
 use crate::log_thread::LogThread;
 use crate::node_handle::NodeHandle;
@@ -75,7 +75,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let broker = Broker::new(settings, &pools, config, handle)?;
 
     let routes = broker.admin_routes(log.reader())?;
-    let files = for_clients(log.most_files());
+    let files = for_clients(log.most_files(), cold_config(settings).small_downloads);
     let (hand_back, idle_log) = oneshot::channel();
     broker.security.iter().for_each(|security| hold_readiness(&broker.node, security));
     let outlets = broker.start_machines(node, views, log, hand_back)?;
@@ -390,7 +390,8 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
 
 fn cold_config(settings: &Settings) -> ColdConfig {
     let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
-    ColdConfig { bytes_per_s, ..ColdConfig::for_process_within(settings.cold_memory()) }
+    let config = ColdConfig::for_process_within(settings.cold_memory());
+    ColdConfig { bytes_per_s, small_downloads: for_small_gets(config.small_downloads), ..config }
 }
 
 fn wire_config(settings: &Settings) -> WireConfig {

@@ -23,10 +23,15 @@ const KEPT_FOR_EACH_THREAD: u64 = 48;
 pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 /// `for_log` is how many the log may come to hold. The clients always have half of all.
-pub(crate) fn for_clients(for_log: usize) -> usize {
+pub(crate) fn for_clients(for_log: usize, for_small_gets: usize) -> usize {
     let all = weir_process::allow_many_files();
-    let kept = kept().max(kept() / 2 + for_log as u64).min(all / 2);
-    (all - kept) as usize
+    let kept = kept().max(kept() / 2 + for_log as u64) + for_small_gets as u64;
+    (all - kept.min(all / 2)) as usize
+}
+
+/// These only make some replays faster, so they come on top of what is kept, and a low limit allows none.
+pub(crate) fn for_small_gets(wanted: usize) -> usize {
+    wanted.min((weir_process::allow_many_files() / 2 - kept()) as usize / 8)
 }
 
 /// The most segments that a log may have, whatever its capacity. A small one has 64.
