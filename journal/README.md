@@ -126,6 +126,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
 - [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
+- [Counting Kafka's quotas for the whole cluster](quotas-for-the-cluster.md). Every broker keeps the whole balance.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.
 - [Admitting a storm of logins over slow links](a-storm-of-logins.md).
