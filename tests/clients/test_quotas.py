@@ -73,11 +73,13 @@ def test_an_admin_client_sets_a_quota(topic, name):
     assert listed(topic) == [{"entity": {"client-id": "van"}, "rates": {"producer_byte_rate": 1e6}}]
 
 
-def test_a_quota_on_mutations_delays_the_next_topic_and_refuses_none(topic):
-    quota(topic, "set --for-each-user controller_mutation_rate=10")
+def test_a_quota_on_mutations_delays_the_next_topic_and_refuses_none(start_cluster):
+    """On one broker, since another would hear of the first topic only a tenth of a second later."""
+    cluster = start_cluster(brokers=1, shards=1)
+    quota(cluster, "set --for-each-user controller_mutation_rate=10")
     began = time.monotonic()
     for name, partitions in [("wide", 40), ("narrow", 1)]:
-        weir("topic", "create", name, "--partitions", str(partitions), "--bootstrap", topic.bootstrap)
+        weir("topic", "create", name, "--partitions", str(partitions), "--bootstrap", cluster.bootstrap)
     assert time.monotonic() - began > 3
 
 

@@ -42,6 +42,12 @@ const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
 
+/// The last of the log's room is kept from those who give way, so that the light are refused last. Little is
+/// kept for light users who are not writing, or it would lie idle through an outage.
+const KEPT_FOR_BUSY_LIGHT: f64 = 0.03;
+const KEPT_FOR_IDLE_LIGHT: f64 = 0.005;
+const LIGHT_IS_IDLE_AFTER: Duration = Duration::from_secs(2);
+
 /// A batch waits so long for a row before it is refused. sarama would spend its three retries on
 /// instant refusals in a third of a second.
 const WAIT_FOR_A_ROW: Duration = Duration::from_secs(3);
@@ -69,6 +75,7 @@ pub struct ProposalQueue<T> {
     refused_a_row: BTreeMap<ProducerId, Moment>,
     light: Pacing,
     heavy: Pacing,
+    light_writes_until: Moment,
     refused: Refused,
     compressor: Compressor,
 }
@@ -215,6 +222,7 @@ impl<T> Default for ProposalQueue<T> {
             refused_a_row: BTreeMap::new(),
             light: Pacing::FREE,
             heavy: Pacing::FREE,
+            light_writes_until: Moment::START,
             refused,
             compressor,
         }
@@ -335,8 +343,8 @@ impl<T> ProposalQueue<T> {
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
         let is_short = fullness > Room::SLOW_FROM;
-        let heavy_room =
-            if is_short { Room::HeavyRecords.left(fullness) * quota as f64 } else { room };
+        let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
+        let heavy_room = (room - kept).max(0.0);
         let first = self.queue.next()?;
         let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
         if first.flow().gives_way() && self.window == 0 {
@@ -397,6 +405,9 @@ impl<T> ProposalQueue<T> {
         let plain_bytes = plain.len() as u64;
         let compressed = format.may_compress.then(|| self.compressor.compress(&plain)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
+        if is_light {
+            self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
+        }
         if is_short {
             let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
             self.light.slow(now, stored(size - heavy_size) / room);
@@ -413,6 +424,15 @@ impl<T> ProposalQueue<T> {
             since,
             strains_since,
         })
+    }
+
+    /// The share of the log's quota that heavy users must leave.
+    fn kept_for_the_light(&self, now: Moment) -> f64 {
+        match self.giving_way {
+            0 => 0.0,
+            _ if now < self.light_writes_until => KEPT_FOR_BUSY_LIGHT,
+            _ => KEPT_FOR_IDLE_LIGHT,
+        }
     }
 
     /// Has a batch wait for a row. Gives its reply slot back if it is refused instead.
@@ -609,6 +629,19 @@ mod tests {
         let (_, fullness, heavy_served_at) = flood_beside_a_light_user(u64::MAX);
         assert!((0.875..=0.88).contains(&fullness), "{fullness}");
         assert!((0.84..=0.85).contains(&heavy_served_at), "{heavy_served_at}");
+    }
+
+    #[test]
+    fn a_heavy_user_leaves_little_of_the_log_to_idle_light_ones_and_nothing_if_there_are_none() {
+        let alone = Flow::heavy(UserKey::of(b"backfill"), false);
+        let is_packed = |flow, fullness| {
+            let (mut queue, now) = (ProposalQueue::default(), Moment::START);
+            queue.push(now, PartitionId::default(), batch_in(flow, 1000), ()).unwrap();
+            queue.pack(now, fullness, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA)).is_some()
+        };
+        assert!(
+            is_packed(heavy(), 0.874) && !is_packed(heavy(), 0.876) && is_packed(alone, 0.8799)
+        );
     }
 
     #[test]

@@ -6,8 +6,6 @@
 
 #[derive(Clone, Copy, Debug)]
 pub enum Room {
-    /// Those of heavy users, while producers are being slowed. So the light are refused last.
-    HeavyRecords,
     Records,
     Groups,
     /// And all else that ends a transaction, which holds readers back until then.
@@ -22,7 +20,6 @@ impl Room {
     /// The share of the quota that is still free for this kind of entry.
     pub(crate) fn left(self, fullness: f64) -> f64 {
         let limit = match self {
-            Self::HeavyRecords => 0.85,
             Self::Records => 0.88,
             Self::Groups => 0.92,
             Self::Markers => 0.94,

@@ -2,14 +2,16 @@
 //!
 //! Past the proposal queue everything is first come, first served: the links, the log's thread and the
 //! disks. The time to commit shows all of those queues at once. So the window follows that time, as LEDBAT
-//! does (RFC 6817): it keeps a commit within [`SLACK`] of one that has nothing ahead of it. That is enough
+//! does (RFC 6817): it keeps a commit within a millisecond or two of one that has nothing ahead of it. That is enough
 //! to keep the slowest stage busy, whichever it is.
 
 use std::time::Duration;
 
 use weir_types::Moment;
 
-const SLACK: Duration = Duration::from_millis(2);
+const SLACK: Duration = Duration::from_micros(1250);
+/// Entries leave on ticks, so a long pipeline needs this much slack to stay full.
+const TWO_TICKS: Duration = Duration::from_millis(2);
 const LEAST: f64 = (192 << 10) as f64;
 const MOST: f64 = (16 << 20) as f64;
 /// Entries of this part of the window keep every stage at work on one. They keep to the shard's pace, or a
@@ -56,8 +58,10 @@ impl Window {
         }
     }
 
-    pub fn proposed(&mut self, now: Moment, weight: usize) -> WindowShare {
-        let is_probe = self.in_flight == 0 && (weight <= PROBE || now >= self.probe_at);
+    /// Of an entry of `bytes`, of which `weight` gives way.
+    pub fn proposed(&mut self, now: Moment, bytes: usize, weight: usize) -> WindowShare {
+        let is_small = bytes.max(weight) <= PROBE;
+        let is_probe = self.in_flight == 0 && (is_small || (weight > 0 && now >= self.probe_at));
         self.in_flight += weight;
         WindowShare { weight, is_probe }
     }
@@ -68,7 +72,7 @@ impl Window {
 
     pub fn committed(&mut self, now: Moment, share: WindowShare, took: Duration) {
         self.in_flight -= share.weight;
-        let base = *self.base.get_or_insert(took);
+        let Some(base) = self.base.or(share.is_probe.then_some(took)) else { return };
         // One with others behind it may have been sent and written together with them.
         if share.is_probe && self.in_flight == 0 {
             // `probe_at` is one period after the last probe.
@@ -80,7 +84,7 @@ impl Window {
         let part = share.weight as f64 / self.size;
         // An entry that was far from full has neither made a queue, nor shown that a full one would not.
         if part >= 1.0 / ENTRIES_IN_A_WINDOW / 3.0 {
-            let target = base + SLACK.max(base / 4);
+            let target = base + (base * 2 / 3).clamp(SLACK, TWO_TICKS).max(base / 4);
             let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
             self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
             self.size = self.size.clamp(LEAST, MOST);
@@ -109,7 +113,7 @@ mod tests {
             }
             if let weight @ 1.. = window.room(now) {
                 free_at = free_at.max(now) + Duration::from_secs_f64(weight as f64 / rate);
-                flying.push_back((window.proposed(now, weight), now, free_at + trip));
+                flying.push_back((window.proposed(now, weight, weight), now, free_at + trip));
                 if now > Moment::START + settled {
                     (sent, longest) = (sent + weight, longest.max(free_at - now));
                 }

@@ -24,6 +24,9 @@ use crate::quirks::profile::ClientProfile;
 use crate::unsent::Unsent;
 use crate::{ConnectionId, Listener};
 
+/// A connection that changes its client id more often than this stays with its last account.
+const MOST_ACCOUNTS: u8 = 4;
+
 pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
@@ -34,6 +37,7 @@ pub struct Client {
     user_key: UserKey,
     /// That of its latest request.
     account: RefCell<Option<Arc<Account>>>,
+    accounts_left: Cell<u8>,
     pub profile: Cell<ClientProfile>,
     pub dating: Dating,
     pub unsent: Unsent,
@@ -106,6 +110,7 @@ impl Client {
             pass,
             user_key,
             account: RefCell::default(),
+            accounts_left: Cell::new(MOST_ACCOUNTS),
             profile: profile.into(),
             dating: Dating::default(),
             unsent: Unsent::default(),
@@ -164,7 +169,8 @@ impl Client {
     #[inline]
     pub fn choose_account(&self, accounts: &Accounts, frame: &Frame) {
         let is_named = |it: &Arc<Account>| it.name.client_id.as_bytes() == frame.raw_client_id();
-        if !self.account.borrow().as_ref().is_some_and(is_named) {
+        if !self.account.borrow().as_ref().is_some_and(is_named) && self.accounts_left.get() > 0 {
+            self.accounts_left.update(|left| left - 1);
             let user =
                 self.pass.as_ref().filter(|it| !it.is_anonymous()).map(|it| it.user().into());
             self.account.replace(Some(accounts.open(Name { user, client_id: frame.client_id() })));

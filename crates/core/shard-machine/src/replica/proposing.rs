@@ -120,7 +120,7 @@ impl ShardReplica {
             match self.raft.propose(data) {
                 Ok(position) => {
                     self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
-                    let share = self.in_flight.window.proposed(turn.now, weight);
+                    let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
                     self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
                     self.in_flight.push(OwnEntry {
                         position,

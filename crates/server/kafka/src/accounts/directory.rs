@@ -56,20 +56,27 @@ impl Directory {
         account.set_quotas(QuotaKind::ALL.map(|kind| {
             let (key, rate) =
                 self.limits.find(kind, user.as_deref().unwrap_or(ANONYMOUS), client_id)?;
-            if let Some(shared) = self.quota(&key) {
-                shared.set_rate(rate);
-                return Some(shared);
-            }
-            if self.quotas.len() == self.quotas.capacity() {
-                self.quotas.retain(|_, quota| quota.strong_count() > 0);
-            }
-            let quota = Arc::new(Quota::new(key.clone(), rate));
-            self.quotas.insert(key, Arc::downgrade(&quota));
-            Some(quota)
+            Some(self.quota(key, rate))
         }));
     }
 
-    pub fn quota(&self, key: &QuotaKey) -> Option<Arc<Quota>> {
-        self.quotas.get(key)?.upgrade()
+    /// The quota that another broker has reported on, unless this one's catalog has none like it.
+    pub fn reported_quota(&mut self, key: &QuotaKey) -> Option<Arc<Quota>> {
+        let [user, client_id] = [&key.user, &key.client_id].map(|it| it.as_deref().unwrap_or(""));
+        let (key, rate) = self.limits.find(key.kind, user, client_id).filter(|it| it.0 == *key)?;
+        Some(self.quota(key, rate))
+    }
+
+    fn quota(&mut self, key: QuotaKey, rate: f64) -> Arc<Quota> {
+        if let Some(shared) = self.quotas.get(&key).and_then(Weak::upgrade) {
+            shared.set_rate(rate);
+            return shared;
+        }
+        if self.quotas.len() == self.quotas.capacity() {
+            self.quotas.retain(|_, quota| quota.strong_count() > 0);
+        }
+        let quota = Arc::new(Quota::new(key.clone(), rate));
+        self.quotas.insert(key, Arc::downgrade(&quota));
+        quota
     }
 }

@@ -29,6 +29,9 @@ pub use usage::Usage;
 
 /// In one report. The rest go in a later one.
 const MOST_REPORTED: usize = 2000;
+const MOST_OWED: usize = 100_000;
+/// Beyond so many, an account is closed with its last connection. So clients that make up ids fill nothing.
+const MOST_KEPT_IDLE: usize = 10_000;
 /// Rates are means over about this long.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A light user is protected for so long after its last request, and an account is kept as long.
@@ -51,6 +54,8 @@ struct Shared {
 struct Books {
     entries: Vec<Entry>,
     settled_at: Option<Instant>,
+    /// Quotas that are in debt by other brokers' reports. Their clients may come here next.
+    owed: HashMap<QuotaKey, Arc<quota::Quota>>,
     /// What each user's closed accounts had used, so that its totals never fall.
     closed: HashMap<String, Usage<u64>>,
 }
@@ -71,19 +76,23 @@ impl Accounts {
     /// Also applies the catalog's `limits`. Returns what has been charged to quotas here since the last
     /// call, which the other brokers must [`hear`](Self::hear).
     pub fn settle(&self, limits: &Arc<ClientQuotas>) -> Vec<(QuotaKey, f64)> {
-        let (Books { entries, settled_at, closed }, now) =
+        let (Books { entries, settled_at, owed, closed }, now) =
             (&mut *lock(&self.0.books), Instant::now());
         let earlier_limits = std::mem::replace(&mut self.directory().limits, limits.clone());
         self.enter_the_new(entries, now);
         if !Arc::ptr_eq(&earlier_limits, limits) {
             entries.iter().for_each(|entry| self.directory().apply_limits(&entry.account));
         }
+        owed.retain(|key, quota| {
+            !quota.delay().is_zero() && self.directory().reported_quota(key).is_some()
+        });
         let passed = settled_at.replace(now).map_or(Self::SETTLE_EVERY, |then| now - then);
         let kept = (-passed.div_duration_f64(MEMORY)).exp();
+        let is_crowded = entries.len() > MOST_KEPT_IDLE;
         entries.retain_mut(|entry| {
             entry.settle(now, kept, passed);
-            let is_idle =
-                now - entry.used_at >= IDLE_AFTER && Arc::strong_count(&entry.account) == 2;
+            let is_idle = (is_crowded || now - entry.used_at >= IDLE_AFTER)
+                && Arc::strong_count(&entry.account) == 2;
             let is_closed = is_idle && self.directory().close(&entry.account);
             if let Some(user) = entry.account.name.user.as_ref().filter(|_| is_closed) {
                 let total = closed.entry(user.clone()).or_default();
@@ -103,9 +112,13 @@ impl Accounts {
     }
 
     pub fn hear(&self, report: &[(QuotaKey, f64)]) {
+        let owed = &mut lock(&self.0.books).owed;
         for (key, amount) in report {
-            let quota = self.directory().quota(key);
-            quota.inspect(|quota| quota.charge_for_a_peer(*amount));
+            let Some(quota) = self.directory().reported_quota(key) else { continue };
+            quota.charge_for_a_peer(*amount);
+            if owed.len() < MOST_OWED {
+                owed.insert(key.clone(), quota);
+            }
         }
     }
 

@@ -47,6 +47,8 @@ pub async fn alter<B: Backend>(
     });
     let entries = each(results).await;
     wait_until_spread(call, call.view().catalog.version()).await;
+    // Every broker applies its catalog's quotas as it settles.
+    tokio::time::sleep(crate::Accounts::SETTLE_EVERY * 2).await;
     AlterClientQuotasResponse::default().with_entries(entries)
 }
 

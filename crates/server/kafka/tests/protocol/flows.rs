@@ -117,3 +117,27 @@ async fn a_connection_that_turns_light_does_not_overtake_its_own_heavy_batches()
     broker.acknowledge_one().await;
     assert_eq!(broker.flows(), [Flow::LIGHT]);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn clients_that_make_up_ids_leave_few_accounts_behind() {
+    let broker = Broker::new();
+    let wire = Wire::new(broker.fake.clone(), broker.config.clone());
+    let accounts = async || {
+        let mut count = 0;
+        broker.pass(Accounts::SETTLE_EVERY).await;
+        broker.config.accounts.for_each(|_, _, _| count += 1);
+        count
+    };
+    let mut client = Client::on(&wire);
+    for number in 0..12_000 {
+        if number == 100 {
+            assert_eq!(accounts().await, 4);
+        }
+        if number >= 100 {
+            client = Client::on(&wire);
+        }
+        client = client.named(format!("van-{number}").leak());
+        client.call(&produce(&[("scans", 0, batch(10))]), 9).await;
+    }
+    assert_eq!(accounts().await, 1);
+}

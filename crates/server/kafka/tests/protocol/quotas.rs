@@ -104,6 +104,15 @@ async fn a_quota_holds_for_the_cluster_wherever_its_clients_send_and_whatever_th
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
+    let (cluster, began) = (Cluster::with_quota(10_000.0).await, Instant::now());
+    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    sleep(Duration::from_secs(1)).await;
+    send(&mut Client::on(&cluster.brokers[1]), 100).await;
+    assert_eq!(began.elapsed().as_secs(), 5);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_default_quota_is_each_clients_own() {
     let cluster = Cluster::with_quota(RATE).await;
     let floods = ["backfill", "import"].map(|id| cluster.flood(&[0, 1], id, Manner::Ignores));
