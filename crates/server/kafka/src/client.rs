@@ -21,6 +21,7 @@ use crate::quirks::forgotten_ids::Readmission;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
+use crate::quirks::unheard_coordinators::VainLookups;
 use crate::unsent::Unsent;
 use crate::{ConnectionId, Listener};
 
@@ -75,6 +76,7 @@ pub struct MemberState {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub awaited_coordinators: AwaitedCoordinators,
+    pub vain_lookups: VainLookups,
     pub readmission: Readmission,
     pub rewinds: Rewinds,
     pub presence: Presence,

@@ -40,7 +40,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ListOffsets => run(call, offsets::list),
         Api::OffsetForLeaderEpoch => run(call, offsets::for_leader_epoch),
 
-        Api::FindCoordinator => run(call, find_coordinator::find),
+        Api::FindCoordinator => find_coordinator::find(call).boxed_local(),
         Api::ListGroups => run(call, groups::admin::list),
         Api::DescribeGroups => run(call, describe::classic_groups),
         Api::DeleteGroups => run(call, groups::admin::delete),

@@ -11,13 +11,24 @@ use crate::call::{Call, text};
 use crate::codes::{self, Code};
 use crate::quirks::stranded::coordinator_to_try;
 use crate::quirks::unheard_coordinators;
-use crate::{Backend, leaders};
+use crate::response::Response;
+use crate::{Backend, Closed, leaders};
 
 /// The kinds of key that have a coordinator.
 const GROUP: i8 = 0;
 const TRANSACTION: i8 = 1;
 
-pub async fn find<B: Backend>(
+pub async fn find<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let response = find_each(call, call.decode().await?).await;
+    let (client, code) = (call.client, response.coordinators.first().map(|it| it.error_code));
+    let code = code.unwrap_or(response.error_code);
+    if client.listener.has_transactions && client.member.vain_lookups.are_too_many(code) {
+        return Err(Closed::CoordinatorMoved);
+    }
+    call.encode(&response, call.version())
+}
+
+async fn find_each<B: Backend>(
     call: &Call<'_, B>,
     request: FindCoordinatorRequest,
 ) -> FindCoordinatorResponse {

@@ -9,7 +9,7 @@ use kafka_protocol::messages::*;
 use tokio::runtime::Handle;
 use weir_access::{Operation, Permission, ResourceKind};
 use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest};
-use weir_kafka::{Listener, Security, Wire, WireConfig};
+use weir_kafka::{Closed, Listener, Security, Wire, WireConfig};
 use weir_node::{Fetched, Found, Isolation, Records, Refusal, Reply, Request};
 use weir_transaction::{TransactionReply, TransactionRequest, limits};
 use weir_types::*;
@@ -315,4 +315,21 @@ async fn every_request_of_a_transaction_needs_an_acl_on_its_id() {
     assert_eq!(refusals().await, [false, false, true, true, true, true, true, true]);
     add(&fake, Permission::Allow, (ResourceKind::TransactionalId, Operation::Write));
     assert_eq!(refusals().await, [false; 8]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafka_is_hung_up_on_before_it_gives_up_looking_for_a_groups_coordinator() {
+    let fake = Fake::new();
+    let mut client = client(&fake);
+    let greeting = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+    client.call(&greeting.with_client_software_version("2.16.0".into()), 3).await;
+    let find = FindCoordinatorRequest::default().with_key(name("billing"));
+    for (leader, code) in
+        [(None, 14), (None, 14), (Some(weir_types::BrokerId(0)), 0), (None, 14), (None, 14)]
+    {
+        fake.move_leaders(leader, Term(8));
+        assert_eq!(client.call(&find, 2).await.error_code, code);
+    }
+    client.send(&find, 2).await;
+    assert!(matches!(client.closed().await, Closed::CoordinatorMoved));
 }
