@@ -28,7 +28,7 @@ A late EndTxn tears a classic transaction in the model, whatever the broker does
 
 ## What the checks found
 
-The tests of clients and single requests ran on Kafka 4.4 first, and then passed on Weir unchanged. They found no bug. The simulator found three in its first 200 seeds.
+The tests of clients and single requests ran on Kafka 4.4 first, and then passed on Weir unchanged. The simulator found three bugs in its first 200 seeds.
 
 | bug | cure |
 |---|---|
@@ -39,6 +39,13 @@ The tests of clients and single requests ran on Kafka 4.4 first, and then passed
 Eleven bugs are planted. The simulator catches ten within 80 seeds. A part that opens after its marker is healed by the next inquiry, so only the gate's own test sees that one.
 At first it also missed offsets that were never unstable, since markers are too quick to race. The oracle now takes a stable offset that lacks a pending one as proof of an abort.
 
+librdkafka's copier then stalled in 4 of 6 runs with faults, on a busy machine. Its log showed two causes, both inside `send_offsets_to_transaction`.
+
+| runs | cause | cure |
+|---|---|---|
+| 3 | It asks three times for the group's coordinator, within half a second, and then waits until a connection opens or closes. A broker that is cut off knows no leader for longer than that. | The broker hangs up instead of giving the third such answer. Then 6 of 6 runs passed. |
+| 1 | The coordinator that it has cached leaves Metadata, and it waits for that broker's thread, which it has ended. This looks like librdkafka's issues 5511 and 5456. | None. It was not tried on Kafka. The test is unchanged, so it can still fail that way. |
+
 Wrong guesses:
 
 - KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call.
@@ -46,14 +53,15 @@ Wrong guesses:
 
 ## What is missing
 
-`producers.transactions` stays off until the first three are done.
+`producers.transactions` stays off until the first four are done.
 
 1. [The core's gaps](transactions.md#what-is-missing).
-2. A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
-3. The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
-4. To turn it on, delete `Listener::has_transactions`. Four tests expect the refusal: see `"transact"` in `tests/clients`, and `admin.rs` and `transactions.rs` among the Kafka layer's. The tour in `versions.rs` must then visit the new requests.
-5. The simulator has no member of a group that commits in a transaction, no upgrade beside transactions, and no deleted topic in one. Stock clients cover the first.
-6. The chaos run's transactions commit no offsets, and are not read again after its disasters. Its scenarios have none.
-7. A slow committed reader gets no read-ahead for transactional batches that must be read back from the log, since the copy lacks their aborts.
-8. kafka-python, aiokafka and kafka-go are untested, and so is an ACL that is revoked in the middle of a transaction.
-9. TxnOffsetCommit v6, ListTransactions v2 and InitProducerId v6 are not served. The status page and the alerts show nothing of transactions.
+2. The second stall of librdkafka, above. To keep a silent coordinator in Metadata for longer might cure it.
+3. A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
+4. The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
+5. To turn it on, delete `Listener::has_transactions`. Four tests expect the refusal: see `"transact"` in `tests/clients`, and `admin.rs` and `transactions.rs` among the Kafka layer's. The tour in `versions.rs` must then visit the new requests.
+6. The simulator has no member of a group that commits in a transaction, no upgrade beside transactions, and no deleted topic in one. Stock clients cover the first.
+7. The chaos run's transactions commit no offsets, and are not read again after its disasters. Its scenarios have none.
+8. A slow committed reader gets no read-ahead for transactional batches that must be read back from the log, since the copy lacks their aborts.
+9. kafka-python, aiokafka and kafka-go are untested, and so is an ACL that is revoked in the middle of a transaction.
+10. TxnOffsetCommit v6, ListTransactions v2 and InitProducerId v6 are not served. The status page and the alerts show nothing of transactions.
