@@ -51,6 +51,13 @@ Not built. If a partition's small extents were joined whenever 64 ranges are fol
 quiet byte would be downloaded and uploaded once more, whether or not anybody replays it, and deletion would have to know of two copies. Compaction needs all of that
 too, and it should be built there. Until then, 320,000 ranges take about a minute, and 13 cents at S3's prices.
 
+## Replays on a machine that has no processor to spare
+
+Cold reads give way to everything else, by design. With 8 busy programs for each core, 200 replays still got 307 MB in 12 s. With 20 they got three GETs, though in that run sealing was late too.
+That is why `test_200_groups_replay_within_cold_memory_and_none_is_starved` has twice read too little to tell, at load averages over 300.
+It still checks the memory then, but gives no verdict on the shares if the broker has waited for a processor over five times as long as it had one.
+Whether each of 200 replays keeps its rate beside producers at `peak` was not measured.
+
 ## One line for the index
 
 GETs of records were shared by user, but all cursors waited for the index's pages in one line. In a simulation, one user began 3,000 cursors
