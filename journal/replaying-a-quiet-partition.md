@@ -53,7 +53,7 @@ too, and it should be built there. Until then, 320,000 ranges take about a minut
 
 ## Replays on a machine that has no processor to spare
 
-Cold reads give way to everything else, by design. With 8 busy programs for each core, 200 replays still got 307 MB in 12 s. With 20 they got three GETs, though in that run sealing was late too.
+Cold reads give way to everything else, by design. With 8 busy programs for each core, 200 replays still got 307 MB in 12 s. With 15 the slowest got a nineteenth of the mean. With 20 they got three GETs, though in that run sealing was late too.
 That is why `test_200_groups_replay_within_cold_memory_and_none_is_starved` has twice read too little to tell, at load averages over 300.
 It still checks the memory then, but gives no verdict on the shares if the broker has waited for a processor over five times as long as it had one.
 Whether each of 200 replays keeps its rate beside producers at `peak` was not measured.
