@@ -33,7 +33,8 @@ With fairness off, the tiny flood got 84 MB/s beside the light producer. So the 
 `peak` on nine brokers took 14.31, 14.02 and 13.10 cores with it on, and 14.22, 13.77 and 12.60 in the neighbouring runs with it off. That is 2% more on average, on a host that drifted by more.
 Its p99 was 14.9, 12.2 and 9.9 ms, against 15.2, 10.9 and 9.8. With a light producer beside it, so that it gave way, `peak` had 10.0 ms against 9.3, and the light one 4.4 against 4.9.
 
-After those runs the slack became 1.25 ms, and only small entries count as probes. **Neither change has been measured.** The parts were not measured one by one either.
+After those runs the slack became 1.25 ms, and only small entries count as probes. That was measured only once, for 2 s on a busy machine, where the light producer alone had 2.2 ms and 2.7 end to end.
+Beside the backfill it had 8.8 and 15.1 ms, and beside tiny records 10.0 and 14.5. The heavy users kept 104% and 96%. So **both still miss the target.** The parts were not measured one by one.
 
 ## What went wrong
 
