@@ -63,7 +63,8 @@ class Freight(contextlib.AbstractContextManager):
 
     def start(self, **more):
         addresses, login = self.target.addresses, self.target.settings
-        plan = {"Addresses": addresses, "Racks": list(map(rack_of, range(len(addresses)))), "Zero": self.recorder.zero}
+        racks = [rack_of(broker, self.target.zones) for broker in range(len(addresses))]
+        plan = {"Addresses": addresses, "Racks": racks, "Zero": self.recorder.zero}
         plan |= {"CA": login.get("ssl.ca.location"), "User": login.get("sasl.username"), "Password": login.get("sasl.password")}
         plan |= {"Partitions": FREIGHT_PARTITIONS, "Producers": PRODUCERS, "Rate": self.rate, **more}
         with open(self.file, "a") as events, open(self.file.with_suffix(".log"), "a") as log:

@@ -28,7 +28,7 @@ def consumers(target, recorder, stop):
 
 
 def kip_848_consumers(target, recorder, stop):
-    return [partial(consume, target, recorder, stop, "consumer", f"client.rack={rack_of(2)}")]
+    return [partial(consume, target, recorder, stop, "consumer", f"client.rack={rack_of(2, target.zones)}")]
 
 
 def login(target):

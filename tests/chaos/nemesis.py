@@ -9,7 +9,7 @@ import random
 import threading
 import time
 
-from chaos.faults import FAULTS, HARSH, OF_SCENARIOS, Unavailable
+from chaos.faults import BY_NAME, FAULTS, HARSH, OF_SCENARIOS, Unavailable
 from chaos.plan import FREIGHT_BYTES, LEDGERS, SCANS
 from chaos.probe import Router, new_records
 
@@ -23,7 +23,7 @@ class Nemesis:
     def __init__(self, stage, seed, names=None, rate=0, harsh=False):
         self.stage, self.recorder = stage, stage.recorder
         self.random = random.Random(seed)
-        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS.keys() - OF_SCENARIOS - (set() if harsh else HARSH))}
+        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS.keys() - OF_SCENARIOS - BY_NAME - (set() if harsh else HARSH))}
         # A `Tempest` strikes from several threads.
         self.lock, self.current = threading.RLock(), threading.local()
         self.seal_seconds = float(stage.settings["seal.interval"].replace("ms", "e-3").removesuffix("s"))

@@ -27,6 +27,6 @@ def split(partition: str) -> tuple[str, int]:
     return topic, int(index)
 
 
-def rack_of(broker):
-    """Each broker has a rack to itself, which puts no constraint on where replicas go."""
-    return f"rack-{broker}"
+def rack_of(broker, zones=0):
+    """Without zones each broker has a rack to itself. Replicas may then go anywhere, and no leads are gathered."""
+    return f"rack-{broker % zones if zones else broker}"

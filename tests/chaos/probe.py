@@ -326,7 +326,8 @@ class Probe:
 class Target:
     """Where the brokers are, and librdkafka's settings. Of those, probes heed TLS and SASL PLAIN."""
 
-    def __init__(self, addresses, settings=None):
+    def __init__(self, addresses, settings=None, zones=0):
+        self.zones = zones
         self.addresses = list(addresses)  # Broker i is at addresses[i].
         self.settings = {"bootstrap.servers": ",".join(self.addresses), **(settings or {})}
         self.topic_ids = {}  # As some broker last gave them.

@@ -27,7 +27,7 @@ def clients(target, recorder, stop):
         yield partial(stay, probe("tailer"), led_partitions, partial(read_tail, ends), stop)
         yield partial(stay, probe("digger"), led_partitions, partial(read_history, ends), stop)
         yield partial(stay, probe("searcher"), led_partitions, partial(search, began), stop)
-        local = partial(probe, rack=rack_of(broker))
+        local = partial(probe, rack=rack_of(broker, target.zones))
         yield partial(stay, local("neighbour"), followed_partitions, partial(follow, ends), stop)
         yield partial(stay, local("lodger"), followed_partitions, partial(read_history, ends), stop)
         yield partial(stay, probe("clerk"), coordinated_groups, partial(commit, offsets), stop)

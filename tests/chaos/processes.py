@@ -58,9 +58,10 @@ class Process:
 class Broker(Process):
     """Its `place` is the machine that it runs on. That is its id, unless it replaces another."""
 
-    def __init__(self, place, folder, network, recorder):
+    def __init__(self, place, folder, network, recorder, zones=0):
         super().__init__(f"broker {place}", None, folder / f"broker-{place}.log", recorder)
         self.id = self.place = place
+        self.zones = zones
         self.config, self.disk = folder / f"broker-{place}.toml", folder / f"disk-{place}"
         self.data_dir, self.mark_dir = self.disk / "log", folder / f"marks-{place}"
         self.old_copy, self.log_read_to = folder / f"broker-{place}-old", 0
@@ -78,7 +79,7 @@ class Broker(Process):
         self.command = [*self.wrapper, binary, "broker", "--config", self.config]
 
     def configure(self, settings):
-        own = {"id": self.id, "rack": rack_of(self.id), "data_dir": str(self.data_dir), "log.mark_dir": str(self.mark_dir)}
+        own = {"id": self.id, "rack": rack_of(self.id, self.zones), "data_dir": str(self.data_dir), "log.mark_dir": str(self.mark_dir)}
         self.settings = {**own, **self.addresses, **settings}
         self.config.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in self.settings.items()))
 

@@ -3,7 +3,7 @@
 import dataclasses
 import time
 
-from chaos import crowd, leavers, one_by_one, transactions
+from chaos import crowd, flooders, leavers, one_by_one, transactions
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
@@ -38,6 +38,8 @@ class Options:
     sarama: bool = False
     kafkajs: bool = False
     transactions: bool = False
+    zones: int = 0
+    flood: bool = False
 
     def more_writers(self):
         wanted = [
@@ -46,6 +48,7 @@ class Options:
             (self.sarama, "sarama", one_by_one.sarama),
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
             (self.transactions, "transactions", transactions.clients),
+            (self.flood, "flooders", flooders.clients),
         ]
         return {name: clients for is_wanted, name, clients in wanted if is_wanted}
 
@@ -56,9 +59,9 @@ def run(folder, port, options):
     if options.transactions:
         settings["producers.transactions"] = True
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
-    with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR) as stage:
-        # Beyond three, the last broker is a stranger until it joins under load.
-        founders = 1 if options.grow else max(brokers - 1, min(brokers, 3))
+    with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR, options.zones) as stage:
+        # Beyond three, the last broker is a stranger until it joins under load. Zones begin alike.
+        founders = 1 if options.grow else brokers if options.zones else max(brokers - 1, min(brokers, 3))
         nemesis = Nemesis(stage, options.seed, options.faults, options.rate, options.harsh)
         if "far_clock" in nemesis.faults:
             stage.loosen_clocks()
@@ -73,6 +76,9 @@ def run(folder, port, options):
                     recorder.record("fault", name="join", brokers=[broker.id])
                 recovered = not options.grow or see_three_replicas(stage)
                 recovered = recovered and (not options.upgrade_from or upgrade(nemesis, options.upgrade_from))
+                if options.flood:
+                    done = stage.weir(*flooders.QUOTA, f"--bootstrap={stage.brokers[0].kafka}")
+                    assert done.returncode == 0, f"no quota could be set: {done.stderr}"
                 start_kip_848()
                 freight.start_kip_848()
                 recovered = recovered and (not options.tour or nemesis.tour()) and nemesis.run(options.minutes * 60)

@@ -53,9 +53,9 @@ def make_secrets(folder, hosts):
 class Stage(contextlib.AbstractContextManager):
     """`network` is `Relays` or `Machines`. One machine is spare, for a broker that replaces another."""
 
-    def __init__(self, folder, network, count, recorder, settings, secure, binary=WEIR):
+    def __init__(self, folder, network, count, recorder, settings, secure, binary=WEIR, zones=0):
         self.folder, self.network, self.recorder = folder, network, recorder
-        self.machines = [Broker(place, folder, network, recorder) for place in range(count + 1)]
+        self.machines = [Broker(place, folder, network, recorder, zones) for place in range(count + 1)]
         *self.brokers, self.spare = self.machines
         hosts = {broker.kafka.split(":")[0] for broker in self.machines}
         secured, login = make_secrets(folder / "secrets", hosts) if secure else ({"insecure": True}, {})
@@ -63,7 +63,7 @@ class Stage(contextlib.AbstractContextManager):
         self.bucket_url = f"http://{network.bucket}"
         command = [*network.on(BUCKET), WEIR, "bucket", f"--dir={folder / 'bucket'}", f"--listen={network.bucket}"]
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
-        self.target = Target([broker.kafka for broker in self.brokers], login)
+        self.target = Target([broker.kafka for broker in self.brokers], login, zones)
         slow_disk = folder / "slow_disk.so"
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", slow_disk, ROOT / "scripts/slow_disk.c"], check=True)
         self.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}

@@ -32,7 +32,7 @@ def members(groups, target, recorder, stop):
     for group, member in itertools.product(groups, range(2)):
         yield partial(consume_in_group, target, recorder, group, f"{group}-{member}", stop)
     for broker, group in enumerate(groups):
-        local = Target(target.addresses, {**target.settings, "client.rack": rack_of(broker)})
+        local = Target(target.addresses, {**target.settings, "client.rack": rack_of(broker, target.zones)})
         yield partial(consume_in_group, local, recorder, group, f"{group}-local", stop)
 
 

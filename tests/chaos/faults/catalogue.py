@@ -16,6 +16,8 @@ FAULTS = {}
 HARSH = set()
 # Drawn only by the scenarios, since they need a `Tempest`.
 OF_SCENARIOS = set()
+# Drawn only where `--fault` names them.
+BY_NAME = set()
 
 
 class Unavailable(Exception):
@@ -37,6 +39,11 @@ def fault(weight=1, alone=False, harsh=False):
 def scenario_fault(generator):
     OF_SCENARIOS.add(generator.__name__)
     return fault()(generator)
+
+
+def by_name(generator):
+    BY_NAME.add(generator.__name__)
+    return fault(3)(generator)
 
 
 def ids(brokers):
