@@ -74,3 +74,4 @@ processor's cache, spread over a dozen functions, none above 5%. So a fetch is a
   They are now counted from the process's own.
 - **The simulator's routers and machines have clocks of different rates.** Once the router chose the fetch tick, a reader that was catching up waited out every fetch, and a story failed.
   A shard now holds a fetch for one pace at most.
+  A build from before that also failed seed 7033 of `--wild transactions,full`, where it looked like a slow cold read behind a stalled disk. The trace showed that only fetches that claimed to keep up were held, each for all of its wait.

@@ -168,3 +168,36 @@ impl Reads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_machine::Fetch;
+    use weir_machine::interface::fetch_pace::FetchPace;
+
+    use super::*;
+
+    /// A reader that waits out every fetch never catches up with a busy partition.
+    #[test]
+    fn a_fetch_is_held_for_one_pace_at_most_however_far_ahead_its_routers_clock_is() {
+        let ms = Duration::from_millis;
+        let now = Moment::START + ms(48_000);
+        for (ticks, tick_in, held_for) in [(4, 5, 5), (4, 12_000, 8), (0, 12_000, 0)] {
+            let fetch = Fetch {
+                partitions: Vec::new(),
+                min_bytes: 1,
+                max_bytes: 1 << 20,
+                max_wait: ms(300),
+                pace: FetchPace { tick: ms(2), ticks },
+                keeps_up: true,
+                expects_records: true,
+                may_follow: false,
+                committed_only: false,
+            };
+            let mut reads = Reads::default();
+            reads.arrive(now, Ticket(1), Query::Fetch(fetch, now + ms(tick_in)));
+            reads.confirmed(now, Ticket(1));
+            assert_eq!(reads.next_wake(), now + ms(held_for));
+            assert_eq!(reads.reads[&Ticket(1)].query.paced_until(), now + ms(held_for));
+        }
+    }
+}
