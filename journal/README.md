@@ -107,6 +107,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
 - [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
 - [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
+- [librdkafka, and a group's coordinator that has left](librdkafka-and-a-coordinator-that-left.md).
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.

@@ -44,19 +44,20 @@ librdkafka's copier then stalled in 4 of 6 runs with faults, on a busy machine. 
 | runs | cause | cure |
 |---|---|---|
 | 3 | It asks three times for the group's coordinator, within half a second, and then waits until a connection opens or closes. A broker that is cut off knows no leader for longer than that. | The broker hangs up instead of giving the third such answer. Then 6 of 6 runs passed. |
-| 1 | The coordinator that it has cached leaves Metadata, and it waits for that broker's thread, which it has ended. This looks like librdkafka's issues 5511 and 5456. | None. It was not tried on Kafka. The test is unchanged, so it can still fail that way. |
+| 1 | The coordinator that it has cached leaves Metadata, and it waits for that broker's thread, which it has ended. These are librdkafka's issues 5511 and 5456. | [Another hang-up, and a watchdog](librdkafka-and-a-coordinator-that-left.md). |
 
 Wrong guesses:
 
-- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call.
-- Connect's file source stopped at 420 of 500 lines with `batch.size=20`, with no fault and no open transaction. On its default size it writes all.
+- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call, and a transaction makes several calls.
+- Connect's file source stopped at 420 of 500 lines with `batch.size=20`, with no fault and no open transaction. It stops at 420 on Kafka 4.4 too: what a full batch leaves in its buffer waits until the file grows.
+  The default size avoids that, but makes one transaction of 500 lines, which few faults hit. So the test keeps 20, with lines as long as that buffer.
 
 ## What is missing
 
 `producers.transactions` stays off until the first four are done.
 
 1. [The core's gaps](transactions.md#what-is-missing).
-2. The second stall of librdkafka, above. To keep a silent coordinator in Metadata for longer might cure it.
+2. [What is left](librdkafka-and-a-coordinator-that-left.md#what-is-left) of librdkafka's second stall.
 3. A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
 4. The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
 5. To turn it on, delete `Listener::has_transactions`. Four tests expect the refusal: see `"transact"` in `tests/clients`, and `admin.rs` and `transactions.rs` among the Kafka layer's. The tour in `versions.rs` must then visit the new requests.

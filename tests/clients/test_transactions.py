@@ -13,12 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 import raw_kafka
 from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
-from kits.single_links import relays_between
+from kits.single_links import relays_between, settle
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, JAVA_CLIENT, LIBRDKAFKA
 from survivors import replace_disks, revive
@@ -397,6 +397,89 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         writing.result()
         wait_for_progress()
         assert sorted(followed) == sorted(topic.given) == keys_in(output)
+
+
+def strand(cluster, topic, **settings):
+    """Returns a librdkafka producer's call that sends offsets. The group's coordinator that it remembers has left Metadata."""
+
+    def coordinator(key, kind):
+        def found():
+            it = wire.ask(topic.bootstrap.split(",")[0], "FindCoordinator", 2, Key=key, KeyType=kind)
+            return it["ErrorCode"] == 0 and cluster.brokers[it["NodeId"]]
+
+        return wait_until(found, "a coordinator")
+
+    settle(cluster)
+    writer = started(topic, kip_890=True)
+    assert (writer.write(), writer.end(commit=True), writer.write()) == (0, 0, 0)
+    doomed = coordinator(topic.group, 0)
+    name = next(it for it in map(str, range(1000)) if coordinator(it, 1) is not doomed)
+    with contextlib.closing(Consumer({"group.id": topic.group})) as member:
+        group = member.consumer_group_metadata()
+    producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": name, "transaction.timeout.ms": 900_000} | settings)
+    producer.init_transactions()
+
+    def send(offset, timeout=-1):
+        producer.begin_transaction()
+        producer.send_offsets_to_transaction([TopicPartition(topic.name, 0, offset)], group, timeout)
+
+    def is_forgotten():
+        with contextlib.suppress(KafkaException):
+            return doomed.id not in producer.list_topics(topic.name, 10).brokers
+
+    send(1)
+    producer.commit_transaction()
+    doomed.kill()
+    wait_until(is_forgotten, "the coordinator to leave Metadata")
+    return producer, send
+
+
+def in_background(call):
+    """A daemon, since nothing can interrupt the call."""
+    thread = threading.Thread(target=call, daemon=True)
+    thread.start()
+    return thread
+
+
+@pytest.mark.weir_only
+def test_librdkafka_sends_offsets_after_the_coordinator_that_it_remembers_has_left(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with Topic(cluster.bootstrap).create() as topic:
+        producer, send = strand(cluster, topic)
+        sending = in_background(lambda: send(2))
+        wait_until(lambda: not sending.is_alive(), "the offsets to be sent")
+        producer.commit_transaction()
+        wait_until(lambda: topic.committed() == {0: 2}, "the offset")
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    # It passes if the test is held up for so long that a broker hangs up before it is paused.
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="outlasts its timeout"),
+    reason="librdkafka never looks at that timeout while it waits for a group's coordinator",
+)
+def test_librdkafka_stops_sending_offsets_at_its_timeout_when_no_broker_can_wake_it(start_cluster, capfd):
+    cluster = start_cluster(settings=SETTINGS)
+    with Topic(cluster.bootstrap).create() as topic, contextlib.ExitStack() as stack:
+        producer, send = strand(cluster, topic, debug="protocol")
+
+        def try_to_send():
+            with contextlib.suppress(KafkaException):
+                send(2, timeout=4)
+
+        capfd.readouterr()
+        sending = in_background(try_to_send)
+        wait_until(lambda: "Received AddOffsetsToTxnResponse" in capfd.readouterr().err or not sending.is_alive(), "its first step")
+        for broker in cluster.brokers:
+            if broker.running():
+                stack.enter_context(paused(broker))
+        sending.join(8)
+        has_returned = not sending.is_alive()
+        stack.close()
+        wait_until(lambda: not sending.is_alive(), "a broker to wake it")
+        producer.close()
+        assert has_returned, "the call outlasts its timeout"
 
 
 # --- Disasters

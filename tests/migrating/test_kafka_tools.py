@@ -285,7 +285,8 @@ def test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_kil
     def feed():
         with source.open("a") as file:
             for _ in range(500):
-                lines.append(f"scan {len(lines)}".encode())
+                # A line fills the source's buffer. What a full batch leaves in that waits until the file grows, on Kafka too.
+                lines.append(f"scan {len(lines)}".ljust(1023).encode())
                 print(lines[-1].decode(), file=file)
 
     def wait_for_lines():
@@ -297,7 +298,7 @@ def test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_kil
 
     def add_connector():
         settings = {"connector.class": "FileStreamSource", "file": str(source), "topic": "lines"}
-        settings |= {"exactly.once.support": "required", "transaction.boundary": "poll"}
+        settings |= {"exactly.once.support": "required", "transaction.boundary": "poll", "batch.size": 20}
         with contextlib.suppress(OSError):
             return http(f"{url}/connectors/in/config", "PUT", settings)
 

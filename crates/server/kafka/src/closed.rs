@@ -23,6 +23,8 @@ pub enum Closed {
     UnacknowledgedProduceFailed,
     #[error("a group's coordinator has moved, and closing makes its member ask the new one")]
     CoordinatorMoved,
+    #[error("a transaction's offsets are overdue, and closing makes librdkafka look for its group")]
+    OffsetsOverdue,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
     #[error(
@@ -89,6 +91,7 @@ impl Closed {
             Self::UserDeleted => "user_deleted",
             Self::UnacknowledgedProduceFailed
             | Self::CoordinatorMoved
+            | Self::OffsetsOverdue
             | Self::CutOff
             | Self::Behind => "sent_elsewhere",
         }

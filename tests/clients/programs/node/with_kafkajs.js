@@ -155,10 +155,19 @@ async function copy(producer) {
   consumer.on(consumer.events.CRASH, ({ payload }) => fail(payload.error));
   await consumer.connect();
   await consumer.subscribe({ topic, fromBeginning: true });
+  const described = await using(kafka.admin(), (admin) => admin.fetchTopicMetadata({ topics: [job.output] }));
+  const partitionMetadata = described.topics[0].partitions;
   async function copyBatch({ partition, messages }, offset) {
     const transaction = await producer.transaction();
-    // To one partition, since a send to several can drop records without a word, on Kafka too (docs/clients.md).
-    await transaction.send({ topic: job.output, messages: messages.map(({ key, value }) => ({ key, value, partition })) });
+    // One partition in a call, since a send to several can drop records without a word, on Kafka too (docs/clients.md).
+    const partitioner = createPartitioner();
+    const copies = messages.map(({ key, value }) => {
+      const message = { key, value };
+      return { ...message, partition: partitioner({ topic: job.output, partitionMetadata, message }) };
+    });
+    for (const target of new Set(copies.map((it) => it.partition))) {
+      await transaction.send({ topic: job.output, messages: copies.filter((it) => it.partition === target) });
+    }
     await transaction.sendOffsets({ consumerGroupId: job.group, topics: [{ topic, partitions: [{ partition, offset }] }] });
     await transaction.commit();
   }

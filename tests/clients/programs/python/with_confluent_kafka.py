@@ -1,5 +1,6 @@
 """confluent-kafka, which is the newest librdkafka."""
 
+import faulthandler
 import json
 import sys
 
@@ -45,7 +46,8 @@ def transactions():
 
 
 def copy():
-    producer = Producer(settings | {"transactional.id": job.id, "transaction.timeout.ms": 10_000})
+    timeout_s = 10
+    producer = Producer(settings | {"transactional.id": job.id, "transaction.timeout.ms": 1000 * timeout_s})
     producer.init_transactions()
     group = {"group.id": job.group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
     consumer = Consumer(settings | group | {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000})
@@ -58,7 +60,10 @@ def copy():
         producer.begin_transaction()
         producer.produce(job.output, record.value(), record.key())
         position = TopicPartition(job.topic, record.partition(), record.offset() + 1)
+        # This call can ignore its own timeout, so the process exits once the transaction has run out (docs/transactions.md).
+        faulthandler.dump_traceback_later(timeout_s, exit=True)
         producer.send_offsets_to_transaction([position], consumer.consumer_group_metadata())
+        faulthandler.cancel_dump_traceback_later()
         producer.commit_transaction()
     consumer.close()
 

@@ -43,6 +43,7 @@ use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
 use crate::quirks::stranded::{Stranded, should_leave};
+use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::routing::route;
 use crate::{Backend, Closed, Wire};
 use inbox::Inbox;
@@ -80,6 +81,7 @@ struct Connection<'a, B: Backend, S> {
     response_queue: ResponseQueue,
     belongs_here: &'a dyn Fn(Role) -> bool,
     stranded: Stranded,
+    unsent_offsets: UnsentOffsets,
     old_rules: OldRules,
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
@@ -124,6 +126,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             response_queue: ResponseQueue::default(),
             belongs_here,
             stranded: Stranded::default(),
+            unsent_offsets: UnsentOffsets::default(),
             old_rules: OldRules::default(),
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
@@ -258,6 +261,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 self.book_memory();
                 return Poll::Ready(Ok(Pause::TurnIsOver));
             }
+        }
+        if self.machine.oldest().is_none()
+            && self.machine.is_all_sent()
+            && self.unsent_offsets.are_overdue(cx)
+        {
+            return Poll::Ready(Err(Closed::OffsetsOverdue));
         }
         self.inbox.keep();
         self.book_memory();
@@ -395,6 +404,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Queued::Other(..) if busy && turn_is_over() => break,
                 Queued::Other(running) => running.poll_unpin(cx)?.map(|response| {
                     self.client.member.awaited_coordinators.note_answered(api);
+                    self.unsent_offsets.note_answered(api, self.client.profile.get());
                     self.response_queue.push(response, api == Api::Fetch);
                 }),
             };

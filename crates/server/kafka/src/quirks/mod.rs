@@ -11,6 +11,7 @@
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
+//! | `unsent_offsets` | librdkafka | wait for good to send a transaction's offsets to a broker that has left Metadata |
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod awaited_coordinators;
@@ -22,4 +23,5 @@ pub mod pipelining;
 pub mod profile;
 pub mod stranded;
 pub mod unheard_coordinators;
+pub mod unsent_offsets;
 pub mod unstable_offsets;

@@ -98,6 +98,11 @@ impl ClientProfile {
         self.0 == Library::Librdkafka
     }
 
+    /// With a transaction's offsets: see `unsent_offsets`.
+    pub fn waits_for_a_coordinator_that_is_gone(self) -> bool {
+        self.0 == Library::Librdkafka
+    }
+
     /// To the broker that it tries next, after a hang-up.
     pub fn ends_if_it_cannot_connect(self) -> bool {
         self.0 == Library::KafkaPython

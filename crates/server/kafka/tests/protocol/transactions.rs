@@ -333,3 +333,29 @@ async fn librdkafka_is_hung_up_on_before_it_gives_up_looking_for_a_groups_coordi
     client.send(&find, 2).await;
     assert!(matches!(client.closed().await, Closed::CoordinatorMoved));
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn only_librdkafka_is_hung_up_on_and_only_if_no_end_follows_the_offsets_it_announced() {
+    let fake = Fake::new();
+    let announce = AddOffsetsToTxnRequest::default().with_transactional_id(name("payments"));
+    for (library, ends) in
+        [("apache-kafka-java", false), ("librdkafka", true), ("librdkafka", false)]
+    {
+        let mut client = client(&fake);
+        let greeting = ApiVersionsRequest::default().with_client_software_name(library.into());
+        client.call(&greeting.with_client_software_version("2.16.0".into()), 3).await;
+        client.call(&announce, 0).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        client.call(&add_partitions(&[0]), 0).await;
+        if ends {
+            client.call(&end(3), 1).await;
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        match (library, ends) {
+            ("librdkafka", false) => {
+                assert!(matches!(client.closed().await, Closed::OffsetsOverdue))
+            }
+            _ => client.assert_silence().await,
+        }
+    }
+}
