@@ -28,3 +28,8 @@ Only the second and the last were built.
 
 The one hang-up is lost if the transaction's coordinator fails just then. It is in vain if the lookup that follows still names the old broker.
 The producer then has only connections that look idle. A test pauses the brokers at that moment, and is expected to fail.
+
+## A second cause of the same timeout
+
+The copier made a transaction of each record, while 30 records a second kept coming. With a load average of 500 on 32 cores, three runs of three timed out.
+Their brokers were starved too, and held dozens of elections. It now takes up to 50 records, as the Java copier does, and drops them at a rebalance.

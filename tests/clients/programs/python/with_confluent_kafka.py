@@ -51,18 +51,25 @@ def copy():
     producer.init_transactions()
     group = {"group.id": job.group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
     consumer = Consumer(settings | group | {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000})
-    consumer.subscribe([job.topic])
+    records = []
+    # A rebalance takes all its partitions, and whoever gets them starts at the committed offsets.
+    consumer.subscribe([job.topic], on_revoke=lambda *_: records.clear())
     input_open = watch_input()
     while input_open():
-        # One at a time, since a rebalance within a longer poll would leave it with others' records.
-        if (record := consumer.poll(0.1)) is None or record.error():
+        while len(records) < 50 and (record := consumer.poll(0 if records else 0.1)) is not None:
+            if not record.error():
+                records.append(record)
+        if not records:
             continue
         producer.begin_transaction()
-        producer.produce(job.output, record.value(), record.key())
-        position = TopicPartition(job.topic, record.partition(), record.offset() + 1)
+        for record in records:
+            producer.produce(job.output, record.value(), record.key())
+        ends = {record.partition(): record.offset() + 1 for record in records}
+        records.clear()
+        positions = [TopicPartition(job.topic, partition, end) for partition, end in ends.items()]
         # This call can ignore its own timeout, so the process exits once the transaction has run out (docs/transactions.md).
         faulthandler.dump_traceback_later(timeout_s, exit=True)
-        producer.send_offsets_to_transaction([position], consumer.consumer_group_metadata())
+        producer.send_offsets_to_transaction(positions, consumer.consumer_group_metadata())
         faulthandler.cancel_dump_traceback_later()
         producer.commit_transaction()
     consumer.close()
