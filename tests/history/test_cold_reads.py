@@ -5,122 +5,168 @@ Replay takes only the memory that it is given, and shares it.
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import re
-import subprocess
+import selectors
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from statistics import fmean
 
 import pytest
 from confluent_kafka import KafkaException
 from confluent_kafka import TopicPartition as KafkaPythonPartition
 from kafka import KafkaConsumer, TopicPartition
 
-from cluster import SMALL_LOG, WEIR, http
+from cluster import SMALL_LOG, http, wait_until
 from kits import record_requests as wire
+from raw_kafka import RETRIABLE, crc32c
 from traffic import MB, Topic, value_of
 
-WARMUP_S = 20
-REST_S = 6
-REPLAY_S = 12
-WANTED_MB_PER_S = 80
+NOISE = random.Random(0).randbytes(1 << 20)
 
-# The producers stop first. On a busy machine their backlog comes and goes by more than is measured here.
-WORKLOAD = f"""
-warmup = "{WARMUP_S}s"
-duration = "{REST_S + REPLAY_S}s"
-only_reads = true
-
-[topics]
-count = 40
-partitions = 2
-
-[producers.hubs]
-count = 8
-records_per_s = 16_000
-record_bytes = 1000
-linger = "5ms"
-
-[consumers.replay]
-groups = 200
-topics_each = 1
-replay = {{ pace = 1.0, seek_within = {0.4 * WARMUP_S / (WARMUP_S + REST_S)}, after = "{REST_S}s" }}
-"""
+# The replays are measured in batches and never in seconds, so a slow machine only makes them take longer.
+REPLAYED_TOPICS = [f"replayed-{n}" for n in range(40)]
+REPLAYED_PARTITIONS = list(itertools.product(REPLAYED_TOPICS, range(2)))
+REPLAYS = 200
+BATCH_BYTES = 4000
+HISTORY_BATCHES = 1000
+REPLAYED_BATCHES = 600
+HANG_S = 120
 
 
-def start_behind_a_slow_bucket(start_cluster, memory):
+def write_a_round(connection):
+    """One batch for each partition. One that is sent again may be stored twice."""
+    parts = []
+    for topic, index in REPLAYED_PARTITIONS:
+        start = random.randrange(len(NOISE) - BATCH_BYTES)
+        value = NOISE[start : start + BATCH_BYTES] + f"{topic}/{index}".encode()
+        parts.append((topic, index, wire.batch(wire.record(value))))
+
+    def is_written():
+        connection.send_produce(parts)
+        errors = {result.error for result in connection.receive_produce()} - {0}
+        assert errors <= RETRIABLE
+        return not errors
+
+    wait_until(is_written, "a round of batches to be taken")
+
+
+def start_with_history_in_a_slow_bucket(start_cluster, memory):
     settings = {"log.capacity": "256MiB", "seal.size": "8MiB", "seal.interval": "2s"}
     cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": memory})
+    for topic in REPLAYED_TOPICS:
+        wire.create_topic(cluster.brokers[0].kafka, topic, 2)
+    connection = wire.Connection(cluster.brokers[0].kafka)
+    for _ in range(HISTORY_BATCHES):
+        write_a_round(connection)
+    cluster.wait_sealed()
     cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
     return cluster
 
 
-def crowding(broker):
-    """How many times as long its threads have waited for a processor as they have had one."""
-    ran = waited = 0
-    for stat in Path(f"/proc/{broker.pid}/task").glob("*/schedstat"):
-        with contextlib.suppress(OSError):
-            ran_ns, waited_ns, _ = map(int, stat.read_text().split())
-            ran, waited = ran + ran_ns, waited + waited_ns
-    return waited / max(ran, 1)
+class Replay:
+    """Reads as much of a topic as every other does, from a place of its own, as fast as it is served."""
+
+    def __init__(self, address, number):
+        self.connection, self.topic = wire.Connection(address), REPLAYED_TOPICS[number % len(REPLAYED_TOPICS)]
+        self.start = (HISTORY_BATCHES - REPLAYED_BATCHES) * number // REPLAYS
+        self.counts = [0, 0]
+
+    def fileno(self):
+        return self.connection.socket.fileno()
+
+    def ask(self):
+        """Returns whether it still wants anything."""
+        unfinished = [(index, count) for index, count in enumerate(self.counts) if count < REPLAYED_BATCHES]
+        if parts := [(self.topic, index, self.start + count, 1 << 20) for index, count in unfinished]:
+            self.connection.send_fetch(parts, wait=500)
+        return bool(parts)
+
+    def take_answer(self):
+        error, _, parts = self.connection.receive_fetch()
+        assert not error
+        for (topic, index), part in parts.items():
+            assert not part.error or part.error in RETRIABLE
+            for batch in itertools.islice(wire.batches(part.records), REPLAYED_BATCHES - self.counts[index]):
+                assert batch.base == self.start + self.counts[index]
+                assert batch.data.endswith(f"{topic}/{index}\0".encode())
+                assert crc32c(batch.data[21:]) == int.from_bytes(batch.data[17:21], "big")
+                self.counts[index] += 1
 
 
-def assert_shared(report, allowed, broker):
-    is_enough = report["bucket"]["get_bytes"] > 2 * allowed
-    # The groups are alike, so a starved one falls far below the mean.
-    mean_pace = report["replay"]["mb_per_s"] * (REST_S + REPLAY_S) / REPLAY_S / WANTED_MB_PER_S
-    is_shared = report["replay"]["slowest_pace"] > mean_pace / 4
-    # The replay has a fixed time, and its threads give way to every other program on the machine.
-    if not (is_enough and is_shared) and (times := crowding(broker)) > 5:
-        pytest.skip(f"the broker waited for a processor {times:.0f} times as long as it had one")
-    assert is_enough, f"too little came from the bucket to tell: {report['bucket']}"
-    assert is_shared, report["replay"]
+def replay_and_check_shares(cluster, allowed):
+    """Runs every replay to its end. Once they are half done on average, none may be under a quarter of the mean.
+
+    One thread reads for all, in the order of the answers, so that the machine cannot favour one of them.
+    """
+    replays = [Replay(cluster.brokers[0].kafka, number) for number in range(REPLAYS)]
+    downloaded_before = cluster.bucket.stats()["get_bytes"]
+    mean, advanced_at, lowest = 0, time.monotonic(), 1
+    with selectors.DefaultSelector() as waiting:
+        for replay in replays:
+            replay.ask()
+            waiting.register(replay, selectors.EVENT_READ)
+        while waiting.get_map():
+            for key, _ in waiting.select(1):
+                key.fileobj.take_answer()
+                if not key.fileobj.ask():
+                    waiting.unregister(key.fileobj)
+            done = [count / REPLAYED_BATCHES for replay in replays for count in replay.counts]
+            if fmean(done) > mean:
+                mean, advanced_at = fmean(done), time.monotonic()
+            assert time.monotonic() - advanced_at < HANG_S, "no replay gets anything"
+            if mean >= 0.5:
+                lowest = min(lowest, min(done) / mean)
+                assert lowest > 1 / 4, f"a partition's replay is {min(done):.0%} done, and the mean is {mean:.0%}"
+    downloaded = cluster.bucket.stats()["get_bytes"] - downloaded_before
+    print(f"the slowest had {lowest:.2f} of the mean, and {downloaded // MB} MB came from the bucket")
+    assert downloaded > 2 * allowed, "too little came from the bucket to tell"
 
 
 # 128 MB is the least that has room for all that the allocator keeps. With 32 the groups must queue.
 @pytest.mark.parametrize(("memory", "allowed"), [(32 * MB, 67 * MB), (128 * MB, 128 * MB)])
-def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, tmp_path, memory, allowed):
-    cluster = start_behind_a_slow_bucket(start_cluster, memory)
-    (tmp_path / "replay.toml").write_text(WORKLOAD)
-    bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
+def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, memory, allowed):
+    cluster = start_with_history_in_a_slow_bucket(start_cluster, memory)
     (broker,) = cluster.brokers
-    with subprocess.Popen(bench, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
-        next(line for line in load.stderr if line.split()[0] == f"{WARMUP_S + 1}s")
-        cluster.wait_sealed()
-        # A new process has nothing left over from the producers that the replay could use unseen.
-        broker.kill()
-        broker.restart()
-        cluster.wait_in_sync()
-        before_the_replay = broker.peak_memory()
-        report, complaint = load.communicate(timeout=300)
-    assert load.returncode == 0, complaint
-    report, grown = json.loads(report), broker.peak_memory() - before_the_replay
-
+    # A new process has nothing left over from the producers that the replay could use unseen.
+    broker.kill()
+    broker.restart()
+    cluster.wait_in_sync()
+    before_the_replay = broker.peak_memory()
+    replay_and_check_shares(cluster, allowed)
+    grown = broker.peak_memory() - before_the_replay
+    print(f"the broker grew by {grown // MB} MB")
     assert grown < allowed
-    assert_shared(report, allowed, broker)
 
 
-def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluster, tmp_path):
-    cluster = start_behind_a_slow_bucket(start_cluster, 32 * MB)
-    workload = WORKLOAD.replace("only_reads = true", "")
-    (tmp_path / "replay.toml").write_text(workload)
-    bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
-    held = []
-    with subprocess.Popen(bench, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
-        for _ in load.stderr:
-            metrics = http(f"{cluster.brokers[0].admin}/metrics")
+def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluster):
+    cluster = start_with_history_in_a_slow_bucket(start_cluster, 32 * MB)
+    (broker,) = cluster.brokers
+    stop, held = threading.Event(), []
+
+    def produce():
+        connection, due = wire.Connection(broker.kafka), time.monotonic()
+        while not stop.wait(due - time.monotonic()):
+            write_a_round(connection)
+            due += len(REPLAYED_PARTITIONS) * BATCH_BYTES / (16 * MB)
+
+    def watch_memory():
+        while not stop.wait(0.2):
+            metrics = http(f"{broker.admin}/metrics", timeout=HANG_S)
             held.append(float(re.search("^weir_cold_memory_bytes (.*)$", metrics, re.MULTILINE)[1]))
-        report = json.load(load.stdout)
-    assert load.returncode == 0
+
+    with ThreadPoolExecutor() as threads:
+        jobs = [threads.submit(produce), threads.submit(watch_memory)]
+        try:
+            replay_and_check_shares(cluster, 67 * MB)
+        finally:
+            stop.set()
+    [job.result() for job in jobs]
     assert 0 < max(held) <= 32 * MB
-    assert_shared(report, 67 * MB, cluster.brokers[0])
 
 
-NOISE = random.Random(0).randbytes(1 << 20)
 STARVATION_WATCHED_FOR = 30
 BUSY, LAGGING, CONTROL = range(3)
 
