@@ -24,6 +24,7 @@ use crate::connection_slots::ConnectionSlot;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
+use crate::short_pauses::{ShortPauses, Watch};
 use crate::socket::Socket;
 use crate::threads;
 use crate::threads_in_use::ThreadsInUse;
@@ -72,7 +73,7 @@ impl ClientThreads {
     pub fn spawn(&self, of_each_role: usize) -> io::Result<Arc<Dealer>> {
         let (admin, requests) = mpsc::unbounded_channel();
         let name = "admin-requests".into();
-        self.spawn_one(name, Routes::default(), Arc::default(), async move |wire| {
+        self.spawn_one(name, Routes::default(), Arc::default(), async move |wire, _| {
             weir_process::lower_thread_priority(OTHERS_NICER);
             answer_forwarded(wire, requests).await;
         })?;
@@ -87,13 +88,15 @@ impl ClientThreads {
 
             let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
             let (name, at) = (format!("producers-{number}"), here(Role::Producer));
-            self.spawn_one(name, both_routes, at.awake(), |wire| at.serve_all(wire, producing))?;
+            self.spawn_one(name, both_routes, at.awake(), |wire, pauses| {
+                at.serve_all(wire, pauses, producing)
+            })?;
 
             let (name, at) = (format!("consumers-{number}"), here(Role::Consumer));
-            self.spawn_one(name, routes.clone(), at.awake(), async move |wire| {
+            self.spawn_one(name, routes.clone(), at.awake(), async move |wire, pauses| {
                 weir_process::lower_thread_priority(OTHERS_NICER);
                 spawn_local(answer_forwarded(wire.clone(), requests));
-                at.serve_all(wire, consuming).await;
+                at.serve_all(wire, pauses, consuming).await;
             })?;
         }
         Ok(dealer)
@@ -104,14 +107,15 @@ impl ClientThreads {
         name: String,
         routes: Routes,
         awake: Arc<AwakeTime>,
-        main: impl AsyncFnOnce(Rc<Wire<NodeClient>>) + Send + 'static,
+        main: impl AsyncFnOnce(Rc<Wire<NodeClient>>, Rc<ShortPauses>) + Send + 'static,
     ) -> io::Result<()> {
         let Self { node, cold, wire, nap } = self.clone();
         let (router, answers) = node.add_router();
         let coalescing = PollCoalescing { nap, answers: answers.clone(), awake };
         threads::dedicated(name, Some(coalescing), move || {
-            let client = NodeClient::open(node, cold, router, answers);
-            main(Wire::new(client, WireConfig { routes, ..wire }))
+            let pauses = Rc::new(ShortPauses::new());
+            let client = NodeClient::open(node, cold, router, answers, pauses.clone());
+            main(Wire::new(client, WireConfig { routes, ..wire }), pauses)
         })
     }
 }
@@ -148,14 +152,21 @@ impl Threads {
 }
 
 impl Here {
-    async fn serve_all(self, wire: Rc<Wire<NodeClient>>, mut arrivals: mpsc::Receiver<LoggedIn>) {
+    async fn serve_all(
+        self,
+        wire: Rc<Wire<NodeClient>>,
+        pauses: Rc<ShortPauses>,
+        mut arrivals: mpsc::Receiver<LoggedIn>,
+    ) {
+        // A watch that has just begun shows a pause. Only a busy broker uses its other threads.
+        let _always = (self.number == 0).then(|| pauses.watch());
         while let Some(connection) = arrivals.recv().await {
-            spawn_local(self.clone().serve(wire.clone(), connection));
+            spawn_local(self.clone().serve(wire.clone(), connection, pauses.watch()));
         }
     }
 
     /// Serves a connection until it ends, or belongs on another thread and is sent on.
-    async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn) {
+    async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn, _watch: Rc<Watch>) {
         let LoggedIn { arrival, from, mut slot, counted } = connection;
         let id = arrival.id();
         let here = self.clone();

@@ -36,7 +36,7 @@ pub(crate) struct NodeClient {
     view: RefCell<OwnView>,
     cold: ColdReader,
     pauses: PauseWatch,
-    short_pauses: ShortPauses,
+    short_pauses: Rc<ShortPauses>,
     read_through: ReadThrough,
 }
 
@@ -75,12 +75,11 @@ impl NodeClient {
         cold: ColdReader,
         router: Router<usize>,
         answers: Arc<Mailbox<Answers>>,
+        short_pauses: Rc<ShortPauses>,
     ) -> Self {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
         let (awaited, has_mail, is_due) = Default::default();
         let pauses = PauseWatch::start(&Handle::current(), node.clone());
-        let short_pauses = ShortPauses::default();
-        tokio::spawn(short_pauses.clone().watch());
         let read_through = ReadThrough::start(node.clone());
         let shared =
             Rc::new(Shared { node, router: RefCell::new(router), awaited, has_mail, is_due });
