@@ -25,7 +25,7 @@ Now only a produce or a consumer's request moves a connection while a pause show
 A client that did only that, with those stops, was refused 86 times in 413, and before never in 371. On two cores that the brokers shared with 48 busy loops, none of about 2,100 tries of eight kinds was refused, before or after.
 librdkafka hands that 41 to its caller. With those stops, two admin clients that took turns to alter a topic, each with a DescribeConfigs right behind, got it 61 times in 940. One that so altered a topic that another had just created got it 23 times in 207.
 Neither did before, nor without the stops. Nor did a single client, even one that four threads shared. The fix stays, since the bug deleted records.
-Each client thread wakes a hundred times a second, which took about 0.004 of a core for each on a busy virtual machine. Those answers take one more system call, which was not measured.
+A client thread that watches for pauses wakes a hundred times a second, which took about 0.004 of a core for each on a busy virtual machine. Those answers take one more system call, which was not measured.
 
 ## In a stall of under 40 ms
 

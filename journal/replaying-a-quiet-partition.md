@@ -54,8 +54,19 @@ too, and it should be built there. Until then, 320,000 ranges take about a minut
 ## Replays on a machine that has no processor to spare
 
 Cold reads give way to everything else, by design. With 8 busy programs for each core, 200 replays still got 307 MB in 12 s. With 15 the slowest got a nineteenth of the mean. With 20 they got three GETs, though in that run sealing was late too.
-That is why `test_200_groups_replay_within_cold_memory_and_none_is_starved` has twice read too little to tell, at load averages over 300.
-It still checks the memory then, but gives no verdict on the shares if the broker has waited for a processor over five times as long as it had one.
+`test_200_groups_replay_within_cold_memory_and_none_is_starved` judged such a window of 12 s, and twice read too little to tell, at load averages over 300.
+It was first made to skip when the broker had waited for a processor. That was wrong, since it could hide a real failure.
+
+It now writes a fixed history of 320 MB, and each replay reads 4.8 MB of it, however long that takes. From the moment when they are half done on average, no partition's replay may be under a quarter of the mean.
+The bounds on memory and on the bytes from the bucket are as before. The replays are plain connections now, which join no group and keep no pace.
+
+| the slowest over the mean, at its lowest, with a debug build | 32 MB | 128 MB | 32 MB, beside producers |
+|---|---|---|---|
+| 32 cores at a load average of about 200 | 0.81 | 0.41 | 0.79 |
+| 4 cores with 60 busy loops, on a machine at about 500; the tests took 2 to 3 minutes | 0.75 | 0.41 | 0.73 |
+| a planted bug, which serves the line by the consumers' ids | 0, and fails | 0.25, and just passes | 0, and fails |
+
+So a crowded machine makes the replays slow, but does not starve one beside the others. The nineteenth was probably a window that ended before every replay had begun.
 Whether each of 200 replays keeps its rate beside producers at `peak` was not measured.
 
 ## One line for the index

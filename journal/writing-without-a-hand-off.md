@@ -82,6 +82,8 @@ So we guessed wrong that earlier is better. It is for large batches. For small o
 ## What is left
 
 At a twentieth of `peak`, the shard threads' time goes to the kernel's sockets and wake-ups (22%), the log's write (15%), the ledger and fetches (17%), and encoding and decoding messages (5%). The rest is the turns themselves, and is flat.
-A leader has four or five turns for each entry, and each polls its sealer, its mover and its coordinator. Polling those once in a tick is the next thing to try.
+A leader has four or five turns for each entry, and each polls its sealer, its mover and its coordinator. Polling those once in a tick was not built: in one crowded profile, their own functions took under 2% of the brokers.
 
-Every client thread wakes a hundred times a second to notice pauses, even with no connection. That is a fifth of what an idle broker takes.
+Every client thread used to wake a hundred times a second to notice pauses. Now only the first thread of each role does, and any other while it has a connection.
+With five client threads, an idle broker's woke 269 times a second instead of 551, and took 0.012 cores instead of 0.017. That is one crowded pair of debug builds, and it was not timed under load.
+A thread that begins to watch shows a pause for 50 ms, which errs on the safe side. The first threads watch always, so that a quiet broker's first client does not meet that.
