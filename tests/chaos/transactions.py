@@ -78,12 +78,23 @@ def read(target: Any, recorder: Recorder, stop: threading.Event, have_stopped: t
     began, deadline = recorder.now(), time.monotonic() + SWEEP_SECONDS
     with contextlib.closing(reader(target)) as sweeper, contextlib.closing(reader(target, "read_uncommitted")) as looker:
         # An open transaction would keep a committed reader short of these.
-        ends = {index: looker.get_watermark_offsets(TopicPartition(TOPIC, index), 30)[1] for index in range(PARTITIONS)}
+        ends = {index: end_of(looker, index, deadline) for index in range(PARTITIONS)}
         while ends and time.monotonic() < deadline:
             for index, offset in take(sweeper, recorder, "sweeper").items():
                 if offset >= ends.get(index, 0):
                     ends.pop(index, None)
     recorder.record("transactions_swept", began, held_back=sorted(ends))
+
+
+def end_of(looker: Consumer, index: int, deadline: float) -> int:
+    """librdkafka asks only once, and a lead may move at any time."""
+    while True:
+        try:
+            return looker.get_watermark_offsets(TopicPartition(TOPIC, index), 30)[1]
+        except KafkaException as error:
+            if error.args[0].code() != KafkaError.NOT_LEADER_FOR_PARTITION or time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
 
 
 def reader(target: Any, isolation: str = "read_committed") -> Consumer:
