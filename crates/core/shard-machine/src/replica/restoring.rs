@@ -7,7 +7,7 @@
 
 use weir_log::{Checkpoint, Entry};
 use weir_machine::interface::job::BlockingJob;
-use weir_shard::Shard;
+use weir_shard::{RecentEntries, Shard};
 use weir_types::Position;
 
 use super::ShardReplica;
@@ -58,6 +58,8 @@ impl ShardReplica {
             return Vec::new();
         };
         std::mem::swap(&mut self.shard, &mut shard);
+        // The entries that the checkpoint skips may have aborted these, and it does not say so.
+        self.recent = RecentEntries::default();
         if shard.census().rows() > 0 {
             turn.out.start(BlockingJob::Free(shard));
         }
