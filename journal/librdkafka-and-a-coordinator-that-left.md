@@ -33,3 +33,7 @@ The producer then has only connections that look idle. A test pauses the brokers
 
 The copier made a transaction of each record, while 30 records a second kept coming. With a load average of 500 on 32 cores, three runs of three timed out.
 Their brokers were starved too, and held dozens of elections. It now takes up to 50 records, as the Java copier does, and drops them at a rebalance.
+Eleven runs of eleven then passed, with a load average of 400 or more, and the watchdog never fired.
+
+KafkaJS's copier timed out once under that load. Its copies were an exact prefix of each partition. With no fault in force, the brokers held an election every few seconds,
+and it exits whenever it has to join again. All links went silent together, which points at the relays, a thread of the test's own process. That is not cured.
