@@ -63,7 +63,7 @@ Nothing tells a broker what its link or its disk can carry, so the signal is a q
 - **The peers' disks are subtracted.** A shard's three replicas write the same bytes whoever leads, so spreading does nothing for disks that are all slow.
 - **The peers' waits for a processor are subtracted,** six times over. That was added after a machine whose host took a quarter of its time spread all nine leads at once, and so had more work than before.
   A peer is about 1 ms late for its ticks on an idle machine, and was 4 to 20 ms late on a crowded one.
-- **Threads for clients** first counted as full when they were awake for 90% of the time. That fired at full `peak`, which they carried: a busy thread does more in each turn. Now one must not have slept for 100 ms.
+- **Threads for clients** first counted as full when they were awake for 90% of the time. That fired at full `peak`, which they carried: a busy thread does more in each turn. Then one must not have slept for 100 ms, which was [still too soon](#false-alarms-at-three-times-peak). Now it is 500 ms.
 - **A longer wait under a load that had not risen** was tried, to forgive hiccups. On links of 120 MB/s the hosts coped until their first uploads began, 4 s into the load. They then took over a second to give way, and the worst acknowledgement took 1 s. It was dropped.
 - **The usual test of a transferee failed just when it was needed.** Behind a full link the majority commits through the quicker follower, and the other is never within 100 ms. One shard of each host stayed for 2 to 3 s.
   Under pressure it is now enough that the follower is in sync, and all six leads had moved within 0.6 s.
@@ -88,6 +88,38 @@ Four threads for clients in place of two made no steady difference over three pa
 
 Half of `peak` took 17.2 cores on 27 brokers with nine hosts, 13.6 with all the replicas on nine of them, and 10.2 on three brokers. That was before shards shared a tick, on a machine that lost some of its time to its host.
 So leads alone give a ratio of 1.7, and the target of 1.5 needs the replicas gathered.
+
+## False alarms at three times peak
+
+On a quiet machine of 32 cores, `peak-thrice` had a p99 of 60, 87 and 372 ms, with single seconds of up to 595 ms, where b988c235 had a steady 90 to 103.
+`peak-jump` had a longest gap of 215 to 318 ms, against 106 to 123. We laid the brokers' logs beside each second's latency, with logs and bucket in memory. The jumps here were measured for 5 s, and not for 12.
+
+| variant | three times `peak`: p99, and longest gap, in ms | the jump: the same |
+|---|---|---|
+| a thread is full after 100 ms awake | 130 and 319, 68 and 215; both spread | 53 and 90, 62 and 92; neither spread |
+| the same, and shard threads are balanced every 15 ms | 127 and 248; it spread | 70 and 226, 69 and 104; both spread, the last as the load ended |
+| hosts never spread | 53 and 78 | 58 and 83 |
+| `balance.gather=false` | 59 and 76 | |
+| **a thread is full after 500 ms awake** | 79 and 114, 54 and 79, 51 and 67; none spread | 61 and 89; it did not spread |
+| 100 ms, and three client threads in place of two | 44 and 64, 45 and 64; 72 and 215 in one that spread | 65 and 104, 47 and 67 |
+
+**Every gap of over 200 ms was in a run that spread,** and nearly every spread was for "a producers' thread is full". The hosts were keeping up.
+Their threads had been awake for over 100 ms at 54 to 74 of 170 looks, but for over 500 ms at two at most. With one client thread, which is really too few, that was 11 to 20 looks, and up to 1.5 s.
+
+A transfer took 10 to 20 ms. But thousands of produces were refused and sent again, and the requests doubled on a machine that had no processor to spare. Unsealed bytes rose to 3 GB for some seconds after a spread, so sealing was an effect and not the cause.
+We had also suspected that shard threads spread too slowly after a jump. Balancing them more often gained nothing.
+
+The longer limit notices a full thread 0.4 s later. With one client thread, the jump spread after 1.4 s in place of 1.0 to 1.4 s, and its p99 was 209 ms in place of 232, in one run each.
+A third client thread is quicker than two, but takes 1.3 more cores and leaves the signal as it was, so `weir dev` keeps two.
+
+**The first run on a fresh virtual machine proves nothing.** Both such runs had a p99 of 12 s, one with gathering and one without, and over 20 cores in the kernel. Probably the machine's own host was supplying its pages.
+
+These are still open:
+
+- A spread that is needed still costs a gap of 200 to 470 ms. We did not find where that goes beyond the transfer.
+- One run spread for "history is being replayed", though nothing replayed it. Its consumers had probably fallen behind the log. Another host spread for a queue, in a machine's second run.
+- Killing the busiest broker at `peak` gave a gap of 173 ms and a p99 of 29 ms, against 114 and 19 with gathering off, in one run each. The elections took under 10 ms, and one follower won all three shards.
+- Thin links were not timed again.
 
 ## What it costs
 
