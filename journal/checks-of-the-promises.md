@@ -2,6 +2,33 @@
 
 What each check found, newest first. [tests/PROMISES.md](../tests/PROMISES.md) numbers the promises, and has their present verdicts.
 
+## After the hot path was rewritten
+
+| commit | runs | faults | records acknowledged |
+|---|---|---|---|
+| 3951c9dd | all 21 scenarios, of 40 s | 203 | 58 million |
+| 3951c9dd | 4 plain runs with `--machines`: nine brokers in three zones; `--flood --transactions`; an upgrade from b988c235 with TLS and Java; `--harsh --secure --transactions` | 122 | 19 million |
+| 3c927aa5 | 2 plain runs with `--machines --flood`: full logs and a crowd; nine brokers in three zones with transactions | 56 | 11.6 million |
+| 29f53d88 | 19 scenarios, of 25 s: all but the two controls | 178 | 53 million |
+| 29f53d88 | the last of those plain runs again, with its seed | 38 | 7.6 million |
+
+The machine was shared, and often starved. None found a record lost, altered, reordered or repeated, or an offset reused.
+
+**One finding was Weir's.** A reader at `read_committed` got two aborted records (seed 81105, at 3c927aa5). The stored log was right.
+A leader was paused just before the abort marker, got a snapshot from beyond it, and led again within a second. It still had its last entries in memory, and served them. But a shard knows only of the aborts that it has applied since its last snapshot.
+A snapshot now drops those entries. We could have kept them, and sent every committed reader below the snapshot to the bucket, but that adds a rule to save a few stale records.
+`test_aborts_in_a_snapshot.py` fails without the fix. Its first draft did not, since the snapshot came from before the marker. The simulator had not found this, and has no story for it yet.
+
+**Two were the check's own.**
+
+- Each broker had a rack to itself, and leads are gathered on at least one broker in each rack. So no run had ever gathered any. `--zones` and four faults of hosts now do.
+- The reader of transactions asked once for each partition's end, and died when a lead had just moved (the same run). It now asks again after that error alone, within the same minute.
+
+**Planted bugs.** We planted 33 at 3951c9dd, in the path of an acknowledgement, the ledger, reads and transactions. All were caught.
+The simulator's seeds caught 20. They missed seven in 75 s on three threads, which the crates' tests then caught. Among those were `leader-counts-itself-before-fsync` and `vote-leaves-before-fsync`.
+The other six went straight to the tests of the log or to `test_write_path.py`.
+With no bug planted, the story `a_clean_reboot_needs_only_a_majority` failed at that commit. Its reader was still advancing, seven records behind a partition that was being written.
+
 ## Cluster version 5
 
 | commit | runs | faults | records acknowledged |
