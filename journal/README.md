@@ -301,6 +301,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
 - [What version 5's cures cost the main job](what-version-5-costs.md). Timed in turn with the last build of version 4.
+- [Halfway to twice the speed](halfway-to-twice-the-speed.md). Every run beside b988c235, where the gain came from, and what is left.
 - [Suspicions that were refuted](suspicions-that-were-refuted.md), or had been cured.
 - [`weir bench --delete-topics` deleted nothing](a-benchmark-that-left-its-topics.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
