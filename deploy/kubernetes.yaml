@@ -1,4 +1,5 @@
-# Nine brokers, for Kubernetes 1.28 or later. docs/operations.md says how to use it.
+# Nine brokers, for Kubernetes 1.35 or later, or 1.28 if you label the pods with their zones.
+# docs/install.md says how to use it.
 # It has not met a real Kubernetes: tests/operating/test_stateful_set.py plays its part with processes.
 apiVersion: v1
 kind: ConfigMap
@@ -13,6 +14,7 @@ data:
     kafka.listen = "0.0.0.0:9092"
     peer.listen = "0.0.0.0:9117"
     admin.listen = "0.0.0.0:9142"
+    admin_requires_tls = true
     log.capacity = "400GB"
     logging.json = true
 
@@ -87,6 +89,7 @@ spec:
         runAsUser: 65534
         fsGroup: 65534
         fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -102,7 +105,11 @@ spec:
       initContainers:
         # It runs before every start, and founds only if the bucket has no cluster.
         - name: found
-          image: &image weir:latest
+          # Give each build a tag of its own. With `latest`, any restart could be an upgrade.
+          image: &image weir:YOUR-BUILD
+          securityContext: &restricted
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           command:
             - sh
             - -c
@@ -133,6 +140,7 @@ spec:
       containers:
         - name: broker
           image: *image
+          securityContext: *restricted
           command:
             - sh
             - -c

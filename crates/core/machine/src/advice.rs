@@ -32,14 +32,19 @@ pub enum Remedy {
 }
 
 impl View {
-    /// The catalog's comes first, since no shard can be revived without it.
+    /// The catalog's comes first, since no shard can be revived without it. That of a shard which must
+    /// wait for another comes last.
     pub fn advice(&self) -> Vec<Advice> {
         if self.is_catalog_losing_its_leader() {
             return Vec::new();
         }
         let shards = self.catalog.shards().iter();
         let shards = shards.map(|(&id, info)| LogId::Shard(id, info.incarnation));
-        [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log)).collect()
+        let all = [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log));
+        let (later, first): (Vec<_>, Vec<_>) = all.partition(
+            |it| matches!(it.log, LogId::Shard(id, _) if self.catalog.awaited_target(id).is_some()),
+        );
+        [first, later].concat()
     }
 
     /// The broker, of those that are up, that has most of the log.
@@ -100,14 +105,11 @@ impl View {
         })
     }
 
-    /// Most of its voters are down and out of sync, so within an election's time it will need advice too.
+    /// Most of its voters are down or have lost their copies, so within an election's time it will need advice
+    /// too. Its leader counts them as in sync for a while yet.
     fn is_catalog_losing_its_leader(&self) -> bool {
         let held = self.catalog_leader().and_then(|it| self.holding(it, LogId::Catalog));
-        held.is_some_and(|Holding { remains: Remains { voters, .. }, .. }| {
-            let in_sync = &self.logs[&LogId::Catalog].in_sync;
-            let lost = voters.iter().filter(|&it| !self.is_up(*it) && !in_sync.contains(it));
-            lost.count() > voters.len().saturating_sub(1) / 2
-        })
+        held.is_some() && !self.is_majority_up(LogId::Catalog)
     }
 
     fn advise(&self, log: LogId) -> Option<Advice> {

@@ -34,6 +34,7 @@ pub(crate) struct PeerTable {
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
     pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
     last_heard: BTreeMap<BrokerId, Moment>,
+    revivers: BTreeSet<BrokerId>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
@@ -41,7 +42,17 @@ pub(crate) struct PeerTable {
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
         self.last_heard.insert(from, now);
-        self.awaited_by.insert(from, heartbeat.awaited);
+        // Every turn goes through these two, so they must not grow with the cluster.
+        if heartbeat.awaited.is_empty() {
+            self.awaited_by.remove(&from);
+        } else {
+            self.awaited_by.insert(from, heartbeat.awaited);
+        }
+        if heartbeat.broker.reviving.is_empty() {
+            self.revivers.remove(&from);
+        } else {
+            self.revivers.insert(from);
+        }
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
         if !heartbeat.broker.ready {
@@ -145,7 +156,7 @@ impl PeerTable {
     }
 
     pub fn is_anybody_reviving(&self, log: LogId) -> bool {
-        self.brokers.keys().any(|&broker| self.is_reviving(broker, log))
+        self.revivers.iter().any(|&broker| self.is_reviving(broker, log))
     }
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {

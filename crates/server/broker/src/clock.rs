@@ -15,7 +15,11 @@ impl Clock {
     }
 
     pub fn now(self) -> Moment {
-        Moment::START + self.start.elapsed()
+        self.moment(Instant::now())
+    }
+
+    pub fn moment(self, instant: Instant) -> Moment {
+        Moment::START + (instant - self.start)
     }
 
     pub fn instant(self, moment: Moment) -> Instant {

@@ -2,6 +2,7 @@
 //! bucket.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -73,6 +74,10 @@ impl LocalBroker for ThisBroker {
 
     fn latest_wall(&self) -> Option<Timestamp> {
         self.node.view().time.at_the_latest()
+    }
+
+    fn count_rewritten(&self, bytes: u64) {
+        self.node.rewritten_bytes.fetch_add(bytes, Relaxed);
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {

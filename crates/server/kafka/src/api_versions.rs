@@ -13,10 +13,9 @@ use crate::response::Response;
 pub fn api_versions(
     frame: &Frame,
     is_secured: bool,
-    has_transactions: bool,
     profile: &mut ClientProfile,
 ) -> Result<Response, Closed> {
-    let advertised = Api::advertise(is_secured, has_transactions);
+    let advertised = Api::advertise(is_secured);
     if Api::ApiVersions.serves(frame.version) {
         *profile = ClientProfile::of(frame.version, &frame.decode::<ApiVersionsRequest>()?);
         return frame.encode_response(&advertised, frame.version);

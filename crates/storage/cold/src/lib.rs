@@ -40,6 +40,7 @@ mod eviction;
 mod pages;
 mod read_ahead;
 mod reader;
+mod remnants;
 mod retry;
 mod schedule;
 mod shared;

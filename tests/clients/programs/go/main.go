@@ -17,9 +17,10 @@ var job struct {
 	Partitions, Partition                                                         int32
 	ID, Output                                                                    string
 	Idempotent                                                                    bool
+	Flush                                                                         *bool
 	Timestamp                                                                     int64
 	Count                                                                         int
-	Login                                                                         *struct{ User, Password, Mechanism, CA string }
+	Login                                                                         *struct{ User, Password, Mechanism, CA, Certificate, Endpoint string }
 }
 
 type record struct {

@@ -10,7 +10,12 @@ use crate::stage::*;
 const SPLIT: GroupChange = GroupChange::Split { shard: ShardId(0), shards: 1024 };
 
 fn fetch() -> GroupRequest {
-    GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller: None }
+    GroupRequest::FetchOffsets {
+        group: GROUP.into(),
+        partitions: None,
+        caller: None,
+        only_stable: false,
+    }
 }
 
 #[test]

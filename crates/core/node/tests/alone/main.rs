@@ -2,6 +2,8 @@
 
 mod broker;
 mod checkpoints;
+mod compaction;
+mod crowd;
 mod forks;
 mod gaps;
 mod large_groups;
@@ -11,8 +13,10 @@ mod placement;
 mod producers;
 mod reading;
 mod restores;
+mod revocations;
 mod room;
 mod stale_catalog;
+mod subscriptions;
 mod survivor;
 mod transactions;
 mod unanswered;

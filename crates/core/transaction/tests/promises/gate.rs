@@ -38,6 +38,10 @@ impl Routes for Shard {
         Vec::new()
     }
 
+    fn losses(&self) -> u64 {
+        0
+    }
+
     fn sealed(&self, _: ShardId, _: Incarnation) -> Option<LogIndex> {
         None
     }

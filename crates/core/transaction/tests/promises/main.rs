@@ -1,4 +1,5 @@
 //! What the coordinator's ledger and a participant's gate promise, each by itself.
 
+mod disasters;
 mod gate;
 mod ids;

@@ -52,10 +52,10 @@ pub use self::slowdown::Slowdown;
 use self::slowdown::Slowdowns;
 use self::survey::Survey;
 pub use self::survey::{Top, TopicUse};
+use crate::AdminCaller;
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 use crate::security::Expiries;
-use crate::send_signed;
 
 const SAMPLE_LASTS: Duration = Duration::from_millis(250);
 const LARGEST_READING: u64 = 64 << 20;
@@ -79,6 +79,8 @@ pub(crate) struct Parts {
     pub cold_bucket: Arc<S3Bucket>,
     pub bucket_name: String,
     pub cold: ColdReader,
+    pub compaction_bucket: Arc<S3Bucket>,
+    pub compaction: Arc<std::sync::Mutex<weir_archive::CompactionStats>>,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
     pub accounts: Accounts,
@@ -86,12 +88,13 @@ pub(crate) struct Parts {
     pub expiries: Expiries,
     /// For asking the other brokers.
     pub secret: Option<Secret>,
+    pub requires_tls: bool,
 }
 
 struct Observer {
     parts: Parts,
     started: Instant,
-    client: reqwest::Client,
+    client: AdminCaller,
     latest: Mutex<Option<(Instant, Arc<Reading>)>>,
     sealed: SealedCache,
     slowdowns: Slowdowns,
@@ -116,7 +119,8 @@ struct Named {
 type Shared = State<Arc<Observer>>;
 
 pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
-    let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+    let client = AdminCaller::new(parts.secret.clone(), Duration::from_secs(1))?
+        .with_only_tls(parts.requires_tls);
     pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
     let slowdowns = Slowdowns::default();
     pool.spawn(slowdowns.clone().watch(parts.node.clone(), parts.accounts.clone()));
@@ -245,7 +249,7 @@ impl Observer {
         for (name, value) in query {
             url.query_pairs_mut().append_pair(name, value);
         }
-        let response = send_signed(self.client.get(url), self.parts.secret.as_ref()).await.ok()?;
+        let response = self.client.send(self.client.get(url)).await.ok()?;
         if response.content_length()? > LARGEST_READING {
             return None;
         }

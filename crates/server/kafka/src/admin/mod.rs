@@ -6,6 +6,7 @@ pub mod acls;
 mod broker_settings;
 pub mod cluster;
 pub mod configs;
+mod group_settings;
 pub mod quorum;
 pub mod quotas;
 pub mod records;

@@ -18,6 +18,7 @@ mod moving;
 mod offsets;
 mod pauses;
 mod produce;
+mod quiet_sessions;
 mod quotas;
 mod racks;
 mod reused_sequences;

@@ -3,6 +3,7 @@
 mod aborts;
 mod answers;
 mod packed;
+mod remnants;
 mod replays;
 mod sealed;
 mod searches;

@@ -4,6 +4,7 @@ mod answer;
 mod archive;
 mod batch;
 mod catalog;
+mod identity;
 mod kafka;
 mod log;
 mod login;
@@ -11,12 +12,14 @@ mod object;
 mod peer;
 mod requests;
 mod shard;
+mod sparse;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 11] = [
+pub const TARGETS: [(&str, Start); 13] = [
     ("kafka", kafka::start),
     ("login", login::start),
+    ("identity", identity::start),
     ("batch", batch::start),
     ("peer", peer::start),
     ("log", log::start),
@@ -26,4 +29,5 @@ pub const TARGETS: [(&str, Start); 11] = [
     ("archive", archive::start),
     ("catalog", catalog::start),
     ("shard", shard::start),
+    ("sparse", sparse::start),
 ];

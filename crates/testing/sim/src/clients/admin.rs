@@ -13,9 +13,10 @@ use super::{any_broker, next_turn, patiently, some_partitions};
 use crate::oracle::Era;
 use crate::world::{Cluster, Process, World};
 
-const FIRST_TOPIC: &str = "kept";
+pub const FIRST_TOPIC: &str = "kept";
 /// Only `kafka::transactions` writes and reads it, and it has an oracle of its own.
 pub const TRANSACTIONAL_TOPIC: &str = "payments";
+pub const COMPACTED_TOPIC: &str = "whereabouts";
 const MOST_TOPICS: usize = 4;
 
 /// The other topics come and go.
@@ -25,7 +26,7 @@ pub fn is_kept(topic: &Topic) -> bool {
 
 /// The topics that any client may use.
 pub fn common_topics(catalog: &Catalog) -> impl Iterator<Item = &Topic> {
-    catalog.topics().filter(|topic| topic.name != TRANSACTIONAL_TOPIC)
+    catalog.topics().filter(|topic| ![TRANSACTIONAL_TOPIC, COMPACTED_TOPIC].contains(&&*topic.name))
 }
 
 pub async fn run(world: Rc<World>) {
