@@ -1,5 +1,5 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t weir .
-# docs/install.md says how to run it.
+# docs/operations.md says how to run it.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

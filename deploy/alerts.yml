@@ -128,7 +128,7 @@ groups:
           runbook: Clients that are turned away
 
       - alert: WeirLoginsFail
-        expr: sum by (reason) (rate(weir_failed_logins_total{reason=~"wrong_password|bad_token|no_keys|no_login|tls"}[5m])) > 1
+        expr: sum by (reason) (rate(weir_failed_logins_total{reason=~"wrong_password|no_login|tls"}[5m])) > 1
         for: 10m
         labels: {severity: warn}
         annotations:
@@ -142,14 +142,6 @@ groups:
         annotations:
           summary: Users keep asking for a {{ $labels.resource }} that their ACLs do not allow.
           runbook: Clients that are turned away
-
-      - alert: WeirRackHoldsAMajority
-        expr: max(weir_racks_with_a_majority) > 0
-        for: 30m
-        labels: {severity: warn}
-        annotations:
-          summary: Losing one rack would stop a shard or the catalog.
-          runbook: More or fewer brokers
 
       - alert: WeirReadOnly
         expr: min(weir_writable) == 0
@@ -165,4 +157,4 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: The broker at {{ $labels.instance }} reports a trouble, which `weir status` explains.
-          runbook: Runbooks
+          runbook: Watching it

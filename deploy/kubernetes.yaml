@@ -1,5 +1,4 @@
-# Nine brokers, for Kubernetes 1.35 or later, or 1.28 if you label the pods with their zones.
-# docs/install.md says how to use it.
+# Nine brokers, for Kubernetes 1.28 or later. docs/operations.md says how to use it.
 # It has not met a real Kubernetes: tests/operating/test_stateful_set.py plays its part with processes.
 apiVersion: v1
 kind: ConfigMap
@@ -14,7 +13,6 @@ data:
     kafka.listen = "0.0.0.0:9092"
     peer.listen = "0.0.0.0:9117"
     admin.listen = "0.0.0.0:9142"
-    admin_requires_tls = true
     log.capacity = "400GB"
     logging.json = true
 
@@ -89,7 +87,6 @@ spec:
         runAsUser: 65534
         fsGroup: 65534
         fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -105,11 +102,7 @@ spec:
       initContainers:
         # It runs before every start, and founds only if the bucket has no cluster.
         - name: found
-          # Give each build a tag of its own. With `latest`, any restart could be an upgrade.
-          image: &image weir:YOUR-BUILD
-          securityContext: &restricted
-            allowPrivilegeEscalation: false
-            capabilities: {drop: [ALL]}
+          image: &image weir:latest
           command:
             - sh
             - -c
@@ -140,7 +133,6 @@ spec:
       containers:
         - name: broker
           image: *image
-          securityContext: *restricted
           command:
             - sh
             - -c

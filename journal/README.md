@@ -4,77 +4,49 @@ Why Weir is as it is. Each entry gives a problem, the options with their numbers
 options were measured and which only reasoned about. Entries tell what was true when they were written;
 [ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now, and [the known issues](../docs/known-issues.md) which bugs are open. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
 
-The key decisions come first, and the others follow by subject. The entries on single bugs are in [bugs/](bugs/README.md), and the
-code of designs that lost is in [patches/](patches).
+If you read only five, read [the workload](job-and-target.md), [the first design](a-broker-as-a-state-machine.md), [large ranges](big-ranges.md),
+[rejoining](rejoining.md) and [the simulator](simulator.md).
 
-## The key decisions
+## The shape
 
 - [The workload and the latency target](job-and-target.md).
 - [The first design: a broker as one state machine on one thread](a-broker-as-a-state-machine.md). The leader's tail, confirmed reads, seeds and shard assignments.
 - [A state machine for each shard](a-state-machine-for-each-shard.md). What leaned on the one thread, credit for the log's space, and fetches that span shards.
 - [Spreading a broker's shards over several threads](threads-for-shards.md). Sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
-- [Choosing raft-rs, and how little of it is used](raft-library.md).
-- [Rejoining Raft with an old or empty disk](rejoining.md).
-- [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
-- [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
-- [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
-- [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
-- [Making a Raft entry cheap](writing-without-a-hand-off.md). One tick for all shards, a shard thread that writes quick disks itself, one checksum for each byte, and spreading on queueing.
-- [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
-- [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
-- [A guided build by default](a-guided-build-by-default.md). A checked-in profile, and symbols that do not change with every library.
-- [Shorter waits on busy brokers](shorter-waits-on-busy-brokers.md). A pace of 1.5 ms, more client threads, and a spare thread and a prompt read for light users.
-- [Thin links](thin-links.md). Uploads give way to replication, and a host tries its link before it gathers.
-- [What small loads and quiet topics still cost](small-loads-and-quiet-topics.md). Three misses, with their profiles.
-- [What a byte costs, with leads gathered](the-cost-of-a-byte.md). A guided build, a log that is compressed only where that pays, and the cliff at a second shard thread.
-- [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
-- [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
-- [Packing extents: a fifth of the bytes in the bucket](packing-extents.md).
-- [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
-- [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
-- [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
-- [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
-- [Restoring from the bucket without reusing an offset](restore.md). Skipping what the archive never heard of.
-- [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
-- [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
-- [Compacting a tiered partition: a prefix with revisions](compacted-prefixes.md). No leases, one rule for deletion, what the simulator found, and ten planted bugs.
-- [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
-- [Placement: repair, joining, draining and even load](placement.md).
-- [The cluster version](the-cluster-version.md). It spreads with every message, as a term does.
-- [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
-- [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
-- [Checking the promises from outside, with real clients and faults](chaos.md).
+- [Keeping I/O libraries out of the core's crates](a-core-that-links-no-io.md). Splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
 
 ## Replication and the disk
 
+- [Choosing raft-rs, and how little of it is used](raft-library.md).
 - [Splitting the Raft replica into three layers](the-parts-of-a-replica.md).
+- [Rejoining Raft with an old or empty disk](rejoining.md).
 - [Fencing a replaced disk](fencing-a-replaced-disk.md). Disk ids that spread with every message, and two live processes with one id.
 - [Proving after a clean reboot that a disk is current](a-clean-reboot.md). A proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
 - [A single broker, or three voters](a-single-broker-or-three-voters.md). Why three voters alone do not stop a fork, and growth as a new generation on the same logs.
 - [Catching up a follower without delaying acknowledgements](catching-up.md). How a laggard was sent its log ten times over, and bad disks timed.
+- [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.
 - [Handing a lead back over a full link](handing-back-over-a-full-link.md). A transfer waits while entries are still being committed.
+- [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
 - [Restarts and backlogs on a disk of limited bandwidth](recovery-that-does-not-feed-on-itself.md). Why they never ended, and one setting for memory.
 - [Keeping the log short for a replica that must catch up](keeping-the-log-short.md). A laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.
 - [Long runs that failed](long-runs-that-failed.md). A storm of verdicts, a restart that took minutes, and memory that stayed.
 - [Limiting reads of the log so that writes stay fast](reading-behind-the-writes.md). Four limits on the reads in flight, and the shared log against one for each replica.
 - [Recovering the log from a manifest in every write](a-manifest-in-every-write.md). Recovery that replays nothing.
 - [Repairing damaged log entries from peers](repairing-damage.md). Two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.
-- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md).
 
 ## Speed
 
-- [A million partitions and users, and large groups](large-counts.md). What each change copied or walked, what a cut costs, and an index that gains levels.
 - [The first version's performance, before any tuning](baseline.md). Beside Kafka, and how little tuning added.
+- [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [A produce that stays in the processor's cache](a-produce-that-stays-in-the-cache.md). Misses and not instructions; phases, threads and naps that lost.
+- [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
+- [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
 - [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.
 - [Counting a broker's wake-ups](wake-ups.md). What wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
-- [One beat for requests and entries](one-beat-for-requests-and-entries.md). Client threads read their sockets on the tick, and a busy broker slows its pace.
-- [A spare follower](a-spare-follower.md) gets entries in runs.
-- [Heartbeats among a hundred brokers](heartbeats-among-a-hundred.md).
+- [Making a Raft entry cheap](writing-without-a-hand-off.md). One tick for all shards, a shard thread that writes quick disks itself, one checksum for each byte, and spreading on queueing.
 - [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md). A timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
-- [Writing large entries from where they lie](writing-entries-in-place.md). Direct writes without a copy, more bytes in flight, and the ceiling on `bulk`.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
 - [Latency from page faults and new log segments](page-faults-and-new-segments.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
@@ -84,18 +56,23 @@ code of designs that lost is in [patches/](patches).
 ## The bucket
 
 - [Retention for records with no usable date](records-with-no-usable-date.md).
+- [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
 - [Seeking into history, with big ranges](seeking-into-history.md). Why a replay began late with big ranges.
 - [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.
 - [The format of objects, with checksums in the index](object-format.md).
-- [Erasing from shared objects, so that topics can share them](erasing-from-shared-objects.md). A quarter of the PUTs, and what quiet topics still cost.
+- [Packing extents: a fifth of the bytes in the bucket](packing-extents.md).
 - [Fewer PUTs with a small log](fewer-puts.md). A miss: larger ranges and narrower topics both spend slack.
 - [Which topics share an object in the bucket](sharing-objects.md). A deleted topic that never left, and what it costs to let it.
-- [A throttle of four requests a second](a-throttle-of-four-requests.md). The brokers' own checks take less of what is to spare, but still much.
+- [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
+- [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
 - [Serving many searches by time at once](concurrent-searches-by-time.md). Why nearly all of 200 groups got an error, and a line that costs less the longer it is.
 - [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
+- [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
+- [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
 - [Timestamps from the future: one wrong clock stopped deletion](timestamps-from-the-future.md).
+- [Restoring from the bucket without reusing an offset](restore.md). Skipping what the archive never heard of.
 - [Reviving a shard or the catalog from a surviving replica](going-on-from-a-survivor.md). With advice in the status, which the simulator follows.
 - [Refusing to restore over a running cluster](restoring-over-a-running-cluster.md). A roll call through the bucket, and what time a shard came back to.
 - [Eras](eras.md). Why the operator numbers each restore from a copy, and why there are fifteen.
@@ -105,15 +82,13 @@ code of designs that lost is in [patches/](patches).
 - [One uploader for leaders, drains and revivals](one-uploader.md).
 - [Draining a backlog into a throttled bucket](sealing-under-a-throttle.md). A backlog that grew with requests to spare.
 - [Searching petabytes for orphaned objects](searching-for-orphans.md). Sixteen listings, merged.
-- [Deletions that can be undone](undelete.md). Why a deleted topic stays in its shards.
-- [A rewind in one step](a-rewind-in-one-step.md). Why it names the group's last change, and why the setting is in the catalog.
-- [Sending clients back to their bootstrap list](sending-clients-back-to-their-bootstrap-list.md). Why a broker that is cut off does not.
 
 ## Clients
 
 - [What to answer when a fetch's records are not ready](a-fetch-whose-records-are-not-ready.md).
 - [Answers that differed from Kafka's](answers-held-against-kafka.md). Text that is not UTF-8, the end of an epoch, and lag over a hole.
 - [Serving Kafka's protocol: pipelining, decoding by hand, and memory](the-kafka-protocol.md).
+- [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
 - [Where a follower's readers lose their time](where-a-followers-readers-lose-time.md). Verdicts, the wait before asking the leader, two cures that gained nothing, and the targets.
 - [Readers that come to a follower which has not kept their records](readers-that-come-to-a-cold-follower.md). Why a zone fell 6 s behind, and serving new readers from the recent entries.
 - [Consumer groups: what goes through the log](groups.md).
@@ -128,15 +103,14 @@ code of designs that lost is in [patches/](patches).
 - [Duplicates from an out-of-order error after a refused batch](gaps-after-a-refusal.md).
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
-- [What the rows of keyed producers cost](the-cost-of-a-row.md). Fewer allocations on the way to a row, and why a pipeline of prefetches lost.
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
+- [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
+- [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
 - [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
-- [Closing the gaps in transactions](transactions-after-a-review.md). Commits that a disaster lost track of, and ids that are used once.
 - [librdkafka, and a group's coordinator that has left](librdkafka-and-a-coordinator-that-left.md).
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
-- [Choosing and rewriting the records that compaction keeps](cleaning-records.md). The key map, transactions, and the empty batch that sent kafka-go back.
 - [What testing with stock clients found](stock-clients.md).
 
 ## Running it
@@ -145,40 +119,35 @@ code of designs that lost is in [patches/](patches).
 - [Surviving a full disk](a-disk-that-fills.md). Free space is no promise, so the log writes only into what it owns.
 - [Emptying a full log that can commit nothing](draining-without-a-commit.md).
 - [Copying a large catalog to a peer in parts](copying-a-large-catalog.md). Gigabytes in parts, beside the acknowledgements.
+- [Placement: repair, joining, draining and even load](placement.md).
 - [Spreading a lost broker's load, and relieving one that is behind](spreading-a-lost-brokers-load.md). More shards and wider placement, against moving partitions.
-- [Forwarding produces from one broker](forwarding-produces.md)
+- [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).
-- [Gathered leads on separate machines](gathered-leads-on-separate-machines.md).
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
-- [Subscriptions for quiet partitions](subscriptions-for-quiet-partitions.md). A fetch costs what its busy partitions do, and why leads still spread.
 - [Pacing fetches by their number, and making each cheaper](pacing-fetches-by-their-number.md). No pace for a lone consumer; why the shard still serves fetches.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
-- [Where a light batch waits beside a flood](where-a-light-batch-waits.md). Entries of a tick's work, probes that measured the flood, and turns that applied a whole window.
-- [A busy load is no flood](a-busy-load-is-no-flood.md). Beside a light producer, slow commits narrowed the window until a steady load queued.
+- [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
 - [Counting Kafka's quotas for the whole cluster](quotas-for-the-cluster.md). Every broker keeps the whole balance.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.
 - [Admitting a storm of logins over slow links](a-storm-of-logins.md).
 - [Securing the peer port and the admin port, and the limit on open files](ports.md). A handshake that could be relayed, a login for a browser, and who leaves a full broker.
-- [The audit log](the-audit-log.md). Why it goes to standard error, and what a flood of failures costs.
-- [TLS on the admin port](admin-port-tls.md). One port for both, and a key from the cluster's secret.
-- [Four libraries with advisories](libraries-with-advisories.md).
 - [Logins and ACLs, with one secret for the cluster](security.md). A login comes before the request loop.
-- [Client certificates and OAUTHBEARER](certificates-and-tokens.md). Sessions that end from outside, super users for each method, and logins that wait for keys.
 - [Changing the cluster's secret](changing-the-secret.md). Two rolling restarts, and passwords that are encrypted under both secrets meanwhile.
 - [Protobuf formats, apart from the live types](tagged-formats.md). Why `.proto` files, and what they cost.
+- [The cluster version](the-cluster-version.md). It spreads with every message, as a term does.
 - [The command line: topics, groups, users and records without Java](the-command-line.md). Kafka's protocol, which client, and where it differs from rpk.
 - [Making `weir found` safe to run again, as Kubernetes needs](founding-twice.md). A note on the disk, an emptied broker 0, and a StatefulSet.
 - [Verifying a bucket of petabytes](verifying-petabytes.md). Listings in place of reads, pieces for workers, and progress that survives folds.
 - [Measuring latency and lag without slowing the broker](observability.md).
 - [Metrics for each API, topic and connection](metrics-for-apis-and-topics.md). In memory that each thread keeps to itself.
 - [The status page](the-status-page.md). Searching one shared survey, saying a trouble once, and what looking at it found.
-- [A build runs at two cluster versions](running-at-two-versions.md).
 
 ## Testing and measuring
 
-- [Keeping I/O libraries out of the core's crates](a-core-that-links-no-io.md). Splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
+- [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
+- [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
 - [Running the Kafka layer in the simulator](simulating-the-kafka-layer.md). Real frames over sockets that stall and break, and the connection as a state machine.
 - [Reading what people type](reading-what-people-type.md). One crate for durations, addresses and text, and signals in a container.
 - [What the oracles excused](what-the-oracles-excused.md). Tolerances that hid bugs, and what is left of them.
@@ -189,31 +158,357 @@ code of designs that lost is in [patches/](patches).
 - [Mutation testing of Raft, rejoining, the log, placement and the ledger](mutation-testing.md). 4,358 mutants, the guards that no test would have missed, and why the rest may live.
 - [Fuzzing the decoders](fuzzing.md).
 - [Testing the whole on real processes](real-process-tests.md). What the binary showed that no crate had.
+- [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
 - [One check of the promises](one-check-of-the-promises.md). Two checks became one stage with two loads.
 - [Checks of the promises](checks-of-the-promises.md). What each check found.
 - [Halving the test run](halving-the-test-run.md). Where the time went, and three tests that failed by chance.
-- [The tests that went with version 5](tests-that-went.md). What became of 276 tests, and which cases have none now.
 - [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
 - [A dead member lasted three sessions](a-dead-member-and-three-sessions.md).
 - [The load generator](load-generator.md). Two million checked records a second.
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).
-- [Suspicions that were refuted](suspicions-that-were-refuted.md), or had been cured.
-- [Which faults Apache Kafka shares](controls-on-kafka.md).
 
-## Past runs
+## Bugs
 
-- [Version 5 beside version 4](runs-of-version-5.md). Every run behind the manual's comparison.
-- [Runs of earlier commits](runs-of-earlier-commits.md). The first targets, logs on a disk, faults at `peak`, stock producers, and Kafka.
-- [The fleet, and larger clusters](runs-of-the-fleet.md). Up to 27 brokers on separate machines, and bad neighbours.
-- [History in the bucket, and reading in one's zone](runs-of-history-and-zones.md).
-- [Compaction and transactions](runs-of-compaction-and-transactions.md), beside Kafka.
-- [How the code grew from version 4 to version 5](the-size-of-the-code.md). Lines, fields, gates, constants and assertions.
+One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
+
+- [The removal of a voter was taken to be on disk, and was not](a-hint-that-was-never-written.md).
+- [A broker was retired while only one disk showed its removal](a-removal-on-one-disk.md).
+- [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
+- [The runbook for a full log stopped at the first broker](the-gate-in-an-outage.md).
+- [A rolling restart went on past a broker that alone uploaded too slowly](the-gate-and-one-slow-broker.md).
+- [A broker whose large PUTs alone failed kept its leads](a-broker-whose-large-puts-fail.md).
+- [A thin link lost a limping broker's resets](a-reset-that-a-thin-link-lost.md).
+- [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
+- [A cluster that shrank kept a fourth voter](a-fourth-voter.md).
+- [Drains that were accepted never ended](drains-that-never-ended.md).
+- [A lead swung every 7 s while a broker was down](counts-against-load.md).
+- [The last broker died as it joined, and no shard started](the-last-broker-died-as-it-joined.md).
+- [After a power cut, shards waited for a retired broker](a-power-cut-after-a-drain.md).
+- [Shards that could not start took room from those that served](shards-that-could-not-start-took-room.md).
+- [A deleted user read the status page of a broker that lagged](the-status-page-by-old-rules.md).
+- [New passwords took the room that lets producers start](revocations-took-the-producers-room.md).
+- [Revoking in bulk stopped every user at a broker that lagged](revoking-in-bulk-at-a-lagging-broker.md).
+- [A user with Alter on the cluster could put off the ACL that stops it](putting-off-a-lockout.md).
+- [One user's changes outgrew small logs](changes-that-outgrew-small-logs.md).
+- [Users' changes that waited kept the archive from catching up](waiting-changes-took-every-place.md).
+- [Early builds that name themselves were not refused](early-builds-that-name-themselves.md).
+- [The reason for an exit was not the last line](the-last-line-of-a-log.md).
+- [Honest wide fetches were still cut off](honest-waits-were-cut-off.md).
+- [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
+- [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).
+- [One user took every fetch session](one-user-took-every-session.md).
+- [Expired records stayed beside a neighbour whose retention was lengthened](erasure-beside-a-lengthened-neighbour.md).
+- [Commits between two cluster versions diverged in silence](commits-between-two-versions.md).
+- [A build runs at two cluster versions](running-at-two-versions.md).
+- [Healthy brokers exited beside builds that they took for early ones](finished-builds-taken-for-early-ones.md).
+- [A PUT for every topic filled the log](a-put-for-every-topic.md).
+- [Expired records stayed in a shard with a hundred topics](erasure-among-hundreds-of-topics.md).
+- [A trickle to many topics outran sealing and deletion](a-trickle-to-many-topics.md).
+- [Deletion fell behind many busy shards](deletion-behind-many-shards.md).
+- [A KafkaJS consumer that had described its group lost its seek](a-seek-after-describing-the-group.md).
+- [KafkaJS took a refused move for done after a stall](a-reset-over-a-stall.md).
+- [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
+- [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).
+- [One cut link stopped most groups' commits](commits-across-a-cut-link.md).
+- [Admin clients were sent to a broker that could not reach the catalog](a-controller-without-the-catalog.md).
+- [A shard that was cut off from the catalog's leader alone filled its log](cut-from-the-catalogs-leader.md).
+- [One cut link kept a lost replica from being rebuilt](repair-across-a-cut-link.md).
+- [A lead swung while one link lost large packets](a-link-that-loses-large-packets.md).
+- [Entries never crossed a link that carried heartbeats](entries-lost-on-a-link-with-heartbeats.md).
+- [Connections that were only reset passed for a lossy link](resets-taken-for-a-lossy-link.md).
+- [Brokers that returned at new addresses never found each other](brokers-at-new-addresses.md).
+- [A connection that was stuck behind a proxy was never replaced](stuck-behind-a-proxy.md).
+- [A damaged length silences a connection between brokers](a-damaged-length.md).
+- [A damaged greeting lets one broker speak for another](a-damaged-greeting.md).
+- [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).
+
+- [Objects that were deleted on purpose were called missing](deleted-objects-called-missing.md).
+- [A deleted user wrote on at a broker that had heard of newer rules](whose-rights-were-taken.md).
+- [A megabyte of CreateTopics filled every shard's log](assignments-written-whole.md).
+- [A user put off its own revocation](putting-off-a-revocation.md).
+- [Huge pages made a small log's backlog take up to 50 MB more](huge-pages-and-a-small-log.md).
+- [An old disk that had run alone, and was then rebooted, ruined the others' logs](a-forked-disk-that-was-rebooted.md).
+- [A deleted user kept its connection to a broker that had lost the catalog](open-connections-at-a-lagging-broker.md).
+- [Followers asked their logs for less room than one entry needed](too-little-room-asked-for.md).
+- [A damaged disk of another cluster was let in](a-damaged-disk-of-another-cluster.md).
+- [An empty broker joined a survivor from before a restore](an-empty-broker-that-joined-a-survivor.md).
+- [A sole broker's old disk did not remember whether it had run alone](a-disk-that-remembers-running-alone.md).
+- [The archive ruled out a fork that it could not know of](a-fork-that-the-archive-ruled-out.md).
+- [A fork overwrote the logs of a cluster whose catalog had been revived](a-fork-after-a-revival.md).
+- [A fork with a damaged catalog was not stopped](a-damaged-fork.md).
+- [A fork that met an empty disk first passed for the cluster](a-fork-that-grew.md).
+- [An old disk that knew the others as learners ran alone unnoticed](a-fork-that-knew-the-others.md).
+- [A cluster grew without the archive's knowledge, and an old disk took its place](growth-that-the-archive-did-not-know-of.md).
+- [A revived catalog let a shard's old disk run alone](a-revived-catalog-and-a-sole-voter.md).
+- [A revived shard waited for the brokers whose loss had made it](a-revived-shard-that-waited-for-the-lost.md).
+- [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
+- [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
+- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md).
+- [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
+- [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
+- [A broker with a new disk advises a revival of the catalog that cannot be run there](a-revival-asked-of-a-new-disk.md).
+- [A fork told a true voter that it was none](a-fork-that-dismissed-a-voter.md).
+- [A retired first broker's old disk does not stop](a-retired-first-brokers-old-disk.md), which is still open.
+- [A shard's revival was refused during an election of the catalog](a-revival-during-an-election.md).
+- [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
+- [A survivor was given up if a lost voter returned just as it went down](a-lost-voter-that-returned.md).
+- [A revival names what it gives up](a-revival-names-what-it-gives-up.md).
+- [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
+- [The README's first command warned of a variable that nobody had set](a-warning-of-the-builds-own-variable.md).
+- [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
+- [A simulated producer went back to an earlier leader](a-simulated-producer-that-went-back.md).
+- [A missing marker that its broker cannot write again stops the others' sealing](a-missing-marker-that-nobody-can-write.md).
+- [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
+- [Two diverged logs that were cut alike were taken for one](two-logs-that-were-cut-alike.md).
+- [A restored partition that its shard's checkpoint lacks looks empty](a-restored-partition-that-its-checkpoint-lacks.md).
+- [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
+- [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
+- [A running broker's witness was removed](the-witness-of-a-running-broker.md).
+- [A test deleted the folder of a log that was still growing](a-test-that-deleted-a-running-logs-folder.md).
+- [A test expected two requests to be begun in one turn](a-test-that-leaned-on-one-turn.md).
+- [Putting the right disks back failed for good](the-right-disks-put-back.md).
+- [A catalog took its own snapshot for a stranger's](a-snapshot-taken-for-a-strangers.md).
+- [Two quick restarts were called a duplicate id](restarts-called-a-duplicate.md).
+- [A mark on the data disk was rolled back with it](a-mark-on-the-disk.md).
+- [A broker that was out of touch said that a topic did not exist](a-missed-topic-called-unknown.md).
+- [A broker that was behind took a shard while the catalog was down](a-coordinator-behind-the-catalog.md).
+- [librdkafka left partitions unread at a coordinator that was behind](offsets-from-a-coordinator-that-is-behind.md).
+- [librdkafka drops a coordinator that another broker does not know](a-coordinator-that-others-do-not-know.md).
+- [An election was an error to the applications of an old librdkafka](an-old-librdkafka-at-an-election.md).
+- [librdkafka skipped records after it was told to wait for their offset](an-unstable-offset-taken-for-none.md).
+- [librdkafka left partitions unread after asking a former coordinator](offsets-from-a-former-coordinator.md).
+- [librdkafka gives up on offsets if it loses its coordinator while it asks](a-question-lost-with-its-connection.md).
+- [librdkafka keeps dropping its new coordinator after a commit at the former one](a-commit-that-drops-every-coordinator.md).
+- [Sealed records were left out again and again](sealed-records-left-out-without-end.md).
+- [Two consumers on one connection share one deadline](two-consumers-and-one-deadline.md).
+- [franz-go's heartbeats miss one coordinator after another](heartbeats-that-miss-each-coordinator.md).
+- [A leave was answered, but not logged](a-leave-that-was-not-logged.md).
+- [One new topic ended a large pattern group](a-new-topic-that-ended-a-group.md).
+- [KafkaJS kept to a follower that refused it](kafkajs-and-its-follower.md).
+- [A slow consumer got none of a backlog in the log](a-backlog-that-was-passed-over.md).
+- [A stuck member held up its group while coordinators changed](a-stuck-member-and-changing-coordinators.md).
+- [A revival took the count of access changes back](access-rules-after-a-revival.md).
+- [A retired or stalled broker served by its old rules for ever](a-retired-broker-that-serves.md).
+- [A restarted broker obeyed users who had been deleted](old-access-rules-at-a-start.md).
+- [A deleted user could change topics until an upgrade was finished](a-deleted-user-during-an-upgrade.md).
+- [Revocations for everybody held each other up until an upgrade was finished](revocations-that-held-each-other-up.md).
+- [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
+- [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
+- [An old disk that heard nobody acknowledged records that were lost](an-old-disk-that-heard-nobody.md).
+- [A sole voter did not name the learner that it waited for](a-learner-that-was-not-named.md).
+- [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
 - [What version 5's cures cost the main job](what-version-5-costs.md). Timed in turn with the last build of version 4.
 - [Halfway to twice the speed](halfway-to-twice-the-speed.md). Every run beside b988c235, where the gain came from, and what is left.
-- [Beside version 4, on a busy host](beside-version-4-on-a-busy-host.md). Every run of a781dbbd beside b988c235, and why the ratios of p99 prove little.
+- [Suspicions that were refuted](suspicions-that-were-refuted.md), or had been cured.
+- [`weir bench --delete-topics` deleted nothing](a-benchmark-that-left-its-topics.md).
+- [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
+- [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).
+- [A repair took the leaders of shards that had a majority](a-repair-of-full-logs.md).
+- [A change that was made twice](a-change-made-twice.md).
+- [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
+- [Which faults Apache Kafka shares](controls-on-kafka.md).
+- [Deletions that can be undone](undelete.md). Why a deleted topic stays in its shards.
+- [A deletion that its client repeated](a-deletion-that-its-client-repeated.md).
+- [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).
+- [An empty group was said to have members](an-empty-group-that-was-called-in-use.md).
+- [A member that commits as an outsider can give a new topic the old one's offset](a-member-that-commits-as-an-outsider.md).
+- [Repeated deletions that the table missed](repeats-that-the-table-missed.md).
+- [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
+- [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md).
+- [A change that was given up within a second](a-change-given-up-within-a-second.md).
+- [A change that lay at a stalled thread, with more behind it](a-change-at-a-stalled-thread.md).
+- [A late retirement that ended the next drain](a-late-retirement.md).
+- [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
+- [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).
+- [Room that added shards took from groups](room-that-added-shards-took.md).
+- [Batches that stopped consumers](batches-that-stopped-consumers.md).
+- [Bad records that were not named](bad-records-that-were-not-named.md).
+- [The epoch of an offset that was found](the-epoch-of-a-found-offset.md).
+- [Consuming a topic that was created again](consuming-a-recreated-topic.md).
+- [A list that lacked a shard's groups](a-list-that-lacked-a-shards-groups.md).
+- [Producing under a low limit](producing-under-a-low-limit.md).
+- [Patterns that were read in the wrong syntax](patterns-in-the-wrong-syntax.md).
+- [A group that was deleted twice](a-group-deleted-twice.md).
+- [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
+- [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).
+- [A broker that was cut off from its peers kept its clients](clients-of-a-broker-that-is-cut-off.md).
+- [The last broker sent its clients away, though the others were down](hanging-up-with-nowhere-to-go.md).
+- [A proxy passed for the dead broker behind it](a-proxy-for-a-dead-broker.md).
+- [A proxy that ends TLS hid the running broker behind it](a-proxy-that-ends-tls.md).
+- [KafkaJS dropped records after a guessed leader](kafkajs-and-a-guessed-leader.md).
+- [The records that KafkaJS drops were never acknowledged](what-kafkajs-drops.md).
+- [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
+- [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
+- [What a connection remembered was charged to nobody](tables-that-were-not-charged.md).
+- [Answers to deletions outlived their connections, without bound](answers-to-deletions-that-piled-up.md).
+- [One user could take the guard for KafkaJS's seeks from the others](a-full-table-of-rewinds.md).
+- [Other groups could crowd a member out of the table of hang-ups](a-full-table-of-hang-ups.md).
+- [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
+- [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
+- [One wrong clock deleted all history](one-wrong-clock.md).
+- [A clock that was behind had good records blamed for being ahead](records-that-seemed-to-be-from-the-future.md).
+- [A deposed leader called its voters' disks old](a-deposed-leader-that-called-its-disk-old.md).
+- [Brokers that a shard had left were taken for its lost majority](a-majority-that-had-only-moved.md).
+- [A broker said that it had another bucket than its peer, and had not](a-marker-of-a-dead-process.md).
+- [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
+- [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).
+- [Commands ignored a time's zone](a-time-zone-that-was-ignored.md).
+- [A leader that woke applied a retention that had been lengthened](a-retention-that-was-lengthened.md).
+- [sarama ran out of attempts when a new leader did not know it](saramas-four-attempts.md).
+- [sarama's Close hangs after a refused commit](closing-sarama-after-a-refused-commit.md). Why no broker can fix it.
+- [Other records under the same sequence were called a duplicate](other-records-under-the-same-sequence.md).
+- [A batch that a full log refused was overtaken on a slow link](a-refused-batch-overtaken-on-a-slow-link.md).
+- [Another user's batch under a producer's id](borrowed-producer-ids.md).
+- [Producer ids that were chosen to collide](colliding-producer-ids.md).
+- [A duplicate was acknowledged with the retry's time](the-time-of-a-duplicate.md).
+- [A retry whose records had other times was stored twice](a-retry-with-other-times.md).
+- [KafkaJS lost a record to a like one that had overtaken it](kafkajs-overtakes-at-a-new-leader.md).
+- [KafkaJS lost a record under the numbers of an acknowledged one, or ran out of retries](kafkajs-reuses-acknowledged-numbers.md). And when its retry must be refused.
+- [One skipped batch cost KafkaJS its idempotence for good](kafkajs-skipped-once.md).
+- [KafkaJS with an id from before the upgrade was refused for good](kafkajs-with-an-old-id.md).
+- [A partition with over 8,192 producers could not be moved](moving-many-producers.md).
+- [At the fleet's rate, one lost answer made a duplicate](retries-of-evicted-producers.md).
+- [Evicted producers took three times a broker's `memory`](evicted-producers-and-memory.md).
+- [A partition whose share of the producers was none](a-share-of-no-producers.md).
+- [Evicted rows beyond their bound after a disaster](evicted-rows-after-a-disaster.md).
+- [The simulated librdkafka kept a batch that had failed](a-simulated-client-that-kept-a-failed-batch.md).
+- [Plain clients were taken for KafkaJS, and lost idempotence](clients-mistaken-for-kafkajs.md).
+- [KafkaJS's consumer never returned from `disconnect`](kafkajs-spins-in-disconnect.md).
+- [A refused copy of a stored batch held its producer up](a-refused-copy-of-a-stored-batch.md).
+- [Copies from abandoned connections overtook an unknown producer's oldest batch](copies-that-overtake-an-unknown-producer.md).
+- [A move and a disaster forgot a partition's producers](producers-lost-in-a-move.md).
+- [A revival that a move overtook forgot the partition's producers](a-revival-that-a-move-overtook.md).
+- [A shard without a leader was said to have nothing unsealed](unknown-is-not-nothing.md).
+- [A consumer with one busy partition got nothing from its sealed ones](a-busy-partition-beside-a-sealed-one.md).
+- [A bucket that was throttled by bandwidth stopped sealing altogether](a-narrow-bucket.md).
+- [One unanswered PUT stopped sealing for 150 s](an-unanswered-put.md).
+- [Memory grew with the log in an outage of the bucket](checkpoints-behind-a-backlog.md).
+- [A backlog stopped draining after a damaged entry was repaired](a-checkpoint-from-before-the-log.md).
+- [A damaged range that the leader had in memory was not sealed](records-in-memory-without-a-checkpoint.md).
+- [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
+- [A very tight throttle moves leads](leads-under-a-tight-throttle.md).
+- [A lead moved as the archive caught up after an outage of the bucket](a-seal-that-waited-for-the-archive.md).
+- [Two buckets were confirmed at once](two-confirmed-buckets.md).
+- [A broker that came and went interrupted everybody's sealing](a-marker-that-was-forgotten.md).
+- [Every broker stood aside for one that could only read](standing-aside-for-a-reader.md).
+- [A rolling restart went past brokers that could not reach the bucket](a-rolling-restart-past-a-lost-bucket.md).
+- [Replicas that were given up, and went on acknowledging](replicas-that-were-given-up.md).
+- [A claim that nobody used, and that ended the catalog](a-claim-that-nobody-used.md).
+- [A shard that was revived after its revival was called off](a-shard-revived-after-all.md).
+- [A catalog that was revived after its revival was called off](a-catalog-revived-after-all.md).
+- [A survivor that crashed in its revival, and dropped the last catalog](a-survivor-that-crashed-in-its-revival.md).
+- [A log that was dropped before its revival was archived](a-log-dropped-before-its-revival-was-archived.md).
+- [Maintenance that slept through a revival](maintenance-that-slept-through-a-revival.md).
+- [A partition that was given back empty](a-partition-that-was-given-back-empty.md).
+- [An old cluster that went on acknowledging after a restore](an-old-cluster-that-went-on.md).
+- [Two restores of one archive](two-restores-of-one-archive.md).
+- [Replicas that returned to a closed shard](replicas-that-returned-to-a-closed-shard.md).
+- [A survivor that voted before it had read its catalog](a-survivor-that-voted-before-it-had-read-its-catalog.md).
+- [A revived shard that gave an end from before its hole](an-end-from-before-the-hole.md).
+- [Changes that were carried over in part](changes-that-were-carried-over-in-part.md).
+- [A revived catalog that never gained a second broker](a-revived-catalog-without-voters.md).
+- [A restore that looked only once](a-restore-that-looked-only-once.md).
+- [A founding that was run again](a-founding-that-was-run-again.md).
+- [A restored log that began at the wrong index](a-restored-log-at-the-wrong-index.md).
+- [The times of a second restore](the-times-of-a-second-restore.md).
+- [A copy of the bucket that lacked one object](a-copy-that-lacked-one-object.md).
+- [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
+- [Objects that a restore from a copy still named](objects-that-a-restore-still-named.md).
+- [A late segment hid a late object from a restore](a-gap-that-hid-a-late-object.md).
+- [A revival that only a snapshot showed](a-revival-that-only-a-snapshot-showed.md).
+- [A restore from a copy that was older than a revival](a-copy-older-than-a-revival.md).
+- [Two restores from like copies gave out the same ids, if those were ahead of the time](ids-ahead-of-the-time.md).
+- [A segment that had just been pruned was called missing](a-pruned-segment-called-missing.md).
+- [Before version 4, one revival that a copy lacks had its offsets used again](an-unseen-revival-before-version-4.md).
+- [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
+- [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
+- [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
+- [Nine restores from copies used up nearly all leader epochs](skipped-epochs-that-compounded.md).
+- [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
+- [A restore from a copy leaves holes among the records that it keeps](narrow-holes.md).
+- [A late index object over a salvaged range stopped a restore](a-late-index-over-a-salvaged-range.md).
+- [A second restore gave too late a time for an object that was older than both snapshots](a-late-object-older-than-both-snapshots.md).
+- [A batch that a restore kept was stored twice if its retry followed that of a lost one](a-retry-that-followed-a-lost-batch.md).
+- [Retries were stored twice if a stand-in's donor ended in a hole](a-donor-that-ended-in-a-hole.md).
+- [librdkafka reported a batch as delivered that a restore had lost](a-later-retry-that-acknowledged-a-lost-batch.md).
+- [A restore from a copy lost every group's offsets](a-stand-in-without-groups.md).
+- [A restore from a copy left a group where no request reached it](a-group-out-of-reach-after-a-restore.md).
+- [A restore from a copy could leave a group in two shards](a-group-in-two-shards-after-a-restore.md).
+- [A retry after a restore from a copy is stored twice](a-retry-after-a-stand-in.md).
+- [Readers stick at old records whose deletion overtook its segment](a-deletion-that-overtook-its-segment.md).
+- [A restore's time is too late for offsets that come from an older checkpoint](a-time-that-a-stand-in-does-not-keep.md).
+- [A late object that was about to expire stayed in a restored catalog](a-late-object-taken-for-expired.md).
+- [A restore from a copy obeyed another cluster](a-restore-that-obeyed-a-stranger.md).
+- [Another cluster's snapshot hid a late object](a-stray-snapshot-that-hid-a-late-object.md).
+- [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
+- [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
+- [A late copy of a join gave a partition two owners](a-late-copy-of-a-join.md).
+- [A group read nothing for 45 s after its topic was created again](an-expulsion-that-was-not-logged.md).
+- [A group that rebalanced while its topic was gone never read the next one](a-rebalance-without-the-topic.md).
+- [The look for unread topics could stop other users' groups, and missed some topics](looking-for-unread-topics.md).
+- [Expulsions stopped other groups, and a flood left leavers unanswered](paying-for-roll-calls.md).
+- [One key that was never answered stopped a shard's sealing](one-key-that-never-answers.md).
+- [An empty segment beyond a gap kept a broker from starting on a full disk](an-empty-segment-beyond-a-gap.md).
+- [The local bucket showed an object before its name was on disk](an-object-shown-before-its-sync.md).
+- [Names and retirements waited for shards that could not start](waiting-for-a-shard-that-cannot-start.md).
+- [A lost shard got no advice](a-seed-that-was-never-taken.md), because a retired broker had never taken its seed.
+- [A secret whose change was abandoned still opened every password](the-lock-of-an-abandoned-secret.md).
+- [More shards were accepted than the brokers could carry](more-shards-than-brokers-can-carry.md).
+- [A late write of an earlier cluster landed in the next one's archive](a-late-write-of-an-earlier-cluster.md).
+- [A broker acknowledged records into deleted files](deleted-log-files.md).
+- [An unreadable disk flooded the broker's messages](a-flood-from-an-unreadable-disk.md).
+- [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
+- [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
+- [Files that were deleted again during a wait were not put back](files-that-were-deleted-twice.md).
+- [A failed sync left the mark, if it came while a deleted file was put back](a-failed-sync-of-a-copy.md).
+- [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
+- [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
+- [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
+- [Survivors of two incarnations](survivors-of-two-incarnations.md).
+- [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
+- [A hand-over that the catalog had no room for](a-hand-over-without-room.md).
+- [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
+- [An arrival filled its log, and was not cut](an-arrival-that-filled-its-log.md).
+- [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
+- [With a short `balance.after`, leads chased every burst](leads-that-chased-every-burst.md).
+- [While a broker stayed down, every burst moved leads or partitions](bursts-while-a-broker-stays-down.md).
+- [Room that the catalog and a shard both held](room-granted-twice.md).
+- [Logs that had filled a shared disk gave none of it back](logs-that-keep-a-shared-disk-full.md).
+- [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
+- [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).
+- [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md).
+- [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
+- [Two runs that failed by the simulated operator's fault](faults-of-the-simulated-operator.md).
+- [A repair that waits for a short disk](a-repair-that-waits-for-a-short-disk.md), which is fixed in part.
+- [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
+- [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).
+- [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).
+- [An earlier build that led a superseded catalog kept it from being revived](an-old-build-that-led-a-superseded-catalog.md).
+- [A founder's old disk that was rejoining as a learner called itself a fork](a-learner-that-called-itself-a-fork.md).
+- [A draining follower read replaced entries](a-drain-that-read-replaced-entries.md).
+- [A stop whose last write was slow left neither mark nor proof](a-stop-whose-last-write-is-slow.md).
+- [A start on a full Btrfs erased the mark](a-start-on-a-full-btrfs.md).
+- [A full `log.mark_dir` ended a broker of 200 replicas](a-full-mark-dir.md).
+- [A growing log ended its broker for want of files](a-log-that-ran-out-of-files.md).
+- [A first start on a full disk fixed tiny segments for good](a-first-start-on-a-full-disk.md).
+- [A start took small segments that it could not read for empty](small-segments-that-cannot-be-read.md).
+- [A passing lack of threads ended a broker](a-passing-lack-of-threads.md).
+- [An unread standard error froze a broker](a-standard-error-that-nobody-reads.md).
+- [A leader that could not read its disk kept its lead](a-leader-that-cannot-read-its-disk.md).
+- [Silent name servers stalled reads of the log](silent-name-servers.md).
+- [Without `fallocate` the log owned no space](a-file-system-without-fallocate.md).
+- [`weir dev` did not start after an early power cut](weir-dev-after-a-power-cut.md).
+- [Settings that cannot work were accepted](settings-that-cannot-work.md).
+- [A duration that meant "never" stopped an upgrade](durations-that-mean-never.md).
+- [A stop lost its last message](a-stop-that-lost-its-last-message.md).
+- [A producer outlived its test, and created a topic in another](a-producer-that-outlived-its-test.md).
+- [A test's full disk did not stay full](a-full-disk-that-did-not-stay-full.md).
+- [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
+- [A test's commit met a split, and librdkafka gave up](a-commit-during-a-split.md).
+- [A test logged in before the port had opened](a-login-before-the-port-opened.md).
 
 ## Old words for Raft and the disk
 

@@ -21,8 +21,3 @@ To count such reigns was tried: the roll was called after one second, and a succ
 and after a second a live member looks like a dead one. So healthy groups were logged as absent at each change, and `nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it` failed.
 The two tests with reigns of 3 s and 4 s failed too, by putting a member out a second sooner than they allow.
 Every failover would log entries for most groups just as the shard recovers, and a live member that was logged as absent could be left no time to find its coordinator. It was not kept.
-
-## Learning from the earlier reigns
-
-A replica has seen how long the last leaders lasted. After eight in a row of under five seconds, a new coordinator calls the roll after one second, and gives an absent member only what is left (`group/unrest.rs`).
-An ordinary failover logs nothing, as before. The test that was expected to fail passes, and no other had to change. Reigns of under a second still count for nothing, and a restart clears a broker's count.

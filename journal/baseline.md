@@ -1,7 +1,7 @@
 # The first version's performance, before any tuning
 
 The tag `baseline` (623b8b2) is the first full version, before any tuning. These are medians of three alternating runs of
-12 s on one machine. [runs-of-earlier-commits.md](runs-of-earlier-commits.md#every-run) has every run, and the conditions.
+12 s on one machine. [performance.md](../docs/performance.md) has every run, and the conditions.
 
 | ack p99; broker cores | Kafka 4.4, no fsync | `baseline` | tuned (f58a52d) |
 |---|---|---|---|

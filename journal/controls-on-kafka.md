@@ -21,10 +21,10 @@
 | A producer stays at a broker that is cut off on every port. | KafkaJS | 0 of 3 |
 
 aiokafka 0.12 was not tried across a change of coordinator. That case is about Weir's guard, and Kafka takes the same commit without any change.
-Earlier entries have the controls for [records that KafkaJS drops](bugs/what-kafkajs-drops.md), [its retry to another partition](bugs/kafkajs-reuses-acknowledged-numbers.md),
-[its lost seek](bugs/a-seek-over-a-broken-connection.md) and [librdkafka's unread partitions](bugs/a-question-lost-with-its-connection.md).
+Earlier entries have the controls for [records that KafkaJS drops](what-kafkajs-drops.md), [its retry to another partition](kafkajs-reuses-acknowledged-numbers.md),
+[its lost seek](a-seek-over-a-broken-connection.md) and [librdkafka's unread partitions](a-question-lost-with-its-connection.md).
 
-**The spin is KafkaJS's.** It needs [a change in the list of brokers](bugs/kafkajs-spins-in-disconnect.md), and a kill was the wrong control. The likely reason is that Kafka lists a killed broker for seconds,
+**The spin is KafkaJS's.** It needs [a change in the list of brokers](kafkajs-spins-in-disconnect.md), and a kill was the wrong control. The likely reason is that Kafka lists a killed broker for seconds,
 so that the consumer meets an error first. Weir could do the same, but that would spare neither of the other two cases, and it makes the consumer run out of retries.
 
 **The broker that is cut off is Weir's.** It had been put down to both. On Kafka, a producer that knew only the broker that was cut off had all 20 of its records acknowledged within 45 s. So it stays a known issue.

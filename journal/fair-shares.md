@@ -3,7 +3,7 @@
 **Problem.** [Admission control](admission-control.md) held back connections with over 256 KiB unanswered. It missed a flood over many connections, and did nothing about the log's room.
 `weir bench neighbours` showed it: beside a flood of tiny records, a light producer's ack p99 went from 2.6 ms to 579, on a busy machine.
 
-The target is a light producer's p99 within 1.5 times its own, or 5 ms more, while the heavy user keeps 90% of its rate. [The design page](../crates/server/kafka/README.md#fairness) has the rules.
+The target is a light producer's p99 within 1.5 times its own, or 5 ms more, while the heavy user keeps 90% of its rate. [The design page](../docs/design/fairness.md) has the rules.
 
 ## Options
 

@@ -41,7 +41,7 @@ A load was made to jump tenfold, to 60 MB/s, on links of 70 MB/s. These are sing
 
 So the last two buy their gain with slack: what would relieve a link must go through that link. Both patches only spread, and never gather again. Each also leaves the logs of most brokers empty, so an outage of the bucket fills those in use three times as soon.
 Keeping a topic on few shards was not built apart from that: each of `peak`'s producers writes to 40 partitions that are drawn from all the topics, so it would reach every leader all the same.
-Forwarding was [built later, and lost](forwarding-produces.md).
+Forwarding was not built either. A stub of it had gained 10% at best, against nine leaders.
 
 A broker can lead only the shards that it has replicas of, and replicas are spread evenly so that disks are. So **leads alone cannot get below a third of the brokers.** That is three of nine, but nine of 27.
 
@@ -121,35 +121,8 @@ These are still open:
 - Killing the busiest broker at `peak` gave a gap of 173 ms and a p99 of 29 ms, against 114 and 19 with gathering off, in one run each. The elections took under 10 ms, and one follower won all three shards.
 - Thin links were not timed again.
 
-## A full link is seen in the kernel
-
-The brokers' logs showed where the time of a spread goes on thin links. It was not the refused produces. In the 0.35 s that the signal takes, megabytes of entries queue for each follower.
-A transferee must have them all, and the shard proposes nothing meanwhile. So the six transfers took 80 to 530 ms, and one timed out.
-
-A shorter limit on late acknowledgements would fire at every hiccup. But `TCP_INFO` tells a full link from those: bytes stay unsent, while the receiver has room and goes on acknowledging.
-A host now looks at that every 8 ms, and spreads once it has held for two peers and 25 ms (`broker/congestion.rs`). The transfers then took 45 to 105 ms.
-
-| a quarter of `peak` from a standing start, on links of 60 MB/s | p99 in the first three seconds, ms |
-|---|---|
-| late acknowledgements alone, on a crowded machine | 402, 660, 179 |
-| the same, on a quiet one | 394, 587, 54 |
-| **the kernel's queues,** on a crowded machine | 223, 45, 40 |
-| `balance.gather=false`, in turn with that | 49, 52, 72 |
-| the kernel's queues, twice more on a crowded machine | 424, 43, 32; 151, 23, 29 |
-| b988c235, in turn with those | 53, 39, 40; 81, 38, 33 |
-| **the kernel's queues,** on a quiet machine | 146, 9, 9 |
-
-These are single runs. What is left is the transfer, the clients' back-off, their new connections, and a backlog on links with little to spare. No signal that waits for a queue can remove it.
-
-On loopback, no host spread in nine runs of `peak` or in two jumps to three times it.
-
-**These links can also collapse later, once the first ranges are due to be sealed.** In runs of 17 s the p99 rose to 3 s in one of two, and in the one of b988c235. It also began to with `balance.gather=false`, so gathering is not the cause.
-[Both faults were mended later](thin-links.md).
-
-Downloads from the bucket now count as a replay only after a burst of half of `cold.memory`, so that consumers who catch up cause no spread. That limit is reasoned, and has only a unit test.
-
 ## What it costs
 
-- When a load outgrows a host, two thirds of its partitions change leaders at the worst moment. On thin links that is a wait of about 0.2 s, which nine leaders would not have had.
+- When a load outgrows a host, two thirds of its partitions change leaders at the worst moment. On thin links that is about two bad seconds, which nine leaders would not have had.
 - The loss of a host pauses three shards, for the same one election.
-- A load that was too much is tried again after five minutes, since many spreads come from a hiccup as a load begins. The next try is after two hours, and so on up to 16. Each try that fails costs that wait again.
+- A load that was too much is tried again after an hour, then after two, and so on up to 16. Each try that fails costs those two seconds again.

@@ -3,7 +3,7 @@
 **Problem.** At b988c235 a shard evicted producers beyond 500,000 pairs of producer and partition. With 3,000 keyed producers on
 400 partitions, Java and librdkafka had retries stored twice after a minute, with no error. The shard also refused millions of
 batches, and the rows that it set aside took more memory than keeping all would have.
-[No bounded table can admit everybody and know every retry](bugs/a-share-of-no-producers.md), so Weir now gives up the first.
+[No bounded table can admit everybody and know every retry](a-share-of-no-producers.md), so Weir now gives up the first.
 
 ## How rows lie in memory
 

@@ -34,4 +34,4 @@ not drain. The simulator caught that. The test was left as it was, and the seale
 
 Twice `peak` kept ending at about 280 MB/s, and we looked for the fault in Weir. With the bucket's files in memory and logs of 1 GB, which stay within the blocks that the disk has
 seen, the same commit took all 600 MB/s at a p99 of 40 ms. Offered 1,200 it took 701, with the disk at 2.3 GB/s and no election. Confined to eight processors with its generator, it took 554.
-[runs-of-earlier-commits.md](runs-of-earlier-commits.md#every-run) has the repeated runs. So on such a disk a smaller log is the safer one: a backlog in a large one spreads over fresh blocks, which slows the disk further.
+[performance.md](../docs/performance.md) has the repeated runs. So on such a disk a smaller log is the safer one: a backlog in a large one spreads over fresh blocks, which slows the disk further.

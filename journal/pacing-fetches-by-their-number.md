@@ -9,7 +9,7 @@ varied there by a fifth or more. So only counts and large differences mean much,
 ## The pace follows the number of busy consumers
 
 A fetch is counted while it waits, if its consumer got its last records within 64 ms. By Little's law, a pace in proportion to that count bounds the rate of fetches.
-The count is the whole broker's, and each user is paced as if all had as many as it has ([the table](../crates/server/kafka/README.md#the-pace-of-fetches)).
+The count is the whole broker's, and each user is paced as if all had as many as it has ([the table](../docs/design/reading.md#the-pace-of-fetches)).
 
 | | before | after |
 |---|---|---|

@@ -33,12 +33,6 @@ Three brokers and three shards, on a busy machine, with a quota of 1 MB/s. Each 
 Under a paused clock, clients that wait, that ignore `throttle_time_ms` and that reconnect for each request are all within 3%, at one broker or at three (`kafka/tests/protocol/quotas.rs`).
 `request_percentage` was not measured. It counts the client threads' time, and not the shards'.
 
-## Debts that could be shed
-
-An idle account was closed with its debt: after a minute, or at once if the broker had over 10,000. It now stays until all is paid and reported.
-Past 100,000 accounts, a client id was counted among the others, and so lost its own quota. An id that a quota names now always gets an account.
-A connection that waited for newer access rules was charged its idle time as `request_percentage`. Its turn is now timed from its start.
-
 ## Who uses what
 
 `/metrics` needs no login, and logins take care not to show which users exist. So a secured cluster has the users' series at `/metrics/users`.

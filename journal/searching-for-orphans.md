@@ -16,8 +16,3 @@ The position goes into the catalog every 10 s. A bucket of under 1,000 objects s
 
 A test in virtual time, with 240,000 keys and 300 ms a request, holds the rate above the 4,100 a second that make a pass shorter than a day. Its keys
 need no reads of the index. Nothing was run at full size.
-
-## Turns that forgot the index
-
-A simulated story once ended with an orphan left, because one pass over 4,745 keys had taken 96 s. Each of the search's short turns began with an empty cache, and judged only about six keys.
-The cache now lasts for a whole step of the listing.

@@ -7,7 +7,7 @@ The rules for a sole voter turned on how many brokers the cluster was founded wi
 **How it showed.** Three brokers were revived on the last disk, which was then copied. Two brokers with new ids joined during an outage of the bucket, and acknowledged 900 records.
 The copy was put back, and started beside the two lost ids on empty disks. It gave out the first of those 900 offsets again (P1).
 
-**Cause.** Only a cluster that was founded with one broker [waits for the archive before it grows](bugs/a-second-broker-that-held-nothing.md). A larger one's sole voter waits for answers from as many brokers as it was founded with, and those need not be the ones that know better.
+**Cause.** Only a cluster that was founded with one broker [waits for the archive before it grows](a-second-broker-that-held-nothing.md). A larger one's sole voter waits for answers from as many brokers as it was founded with, and those need not be the ones that know better.
 
 **Fix.** A revived catalog's sole voter waits for the archive too.
 

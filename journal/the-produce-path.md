@@ -5,7 +5,7 @@ acknowledged 95 to 128 of 300 MB/s, with a p99 of 15 to 21 s. At half rate on th
 
 All figures are single runs of 7 to 15 s on a 32-vCPU AMD EPYC virtual machine that the generator, the bucket and
 nine brokers share. Its host has other tenants, and two runs of one commit can differ by a factor of two, so small
-differences below mean nothing. [runs-of-earlier-commits.md](runs-of-earlier-commits.md#every-run) has the repeated runs, and
+differences below mean nothing. [performance.md](../docs/performance.md) has the repeated runs, and
 [they show](baseline.md) a far smaller gain over the first version than these do.
 
 **The floor.** A broker that does nothing takes 17.6 µs a request there, twice what it takes on the Xeon, and the

@@ -1,6 +1,6 @@
 # Transactions at the wire
 
-[The design](../crates/core/transaction/README.md) has the protocol, and [another entry](transactions.md) the choices in the core. This one has the model, the Kafka layer and the checks.
+[The design](../docs/design/transactions.md) has the protocol, and [another entry](transactions.md) the choices in the core. This one has the model, the Kafka layer and the checks.
 
 ## The model
 
@@ -48,20 +48,21 @@ librdkafka's copier then stalled in 4 of 6 runs with faults, on a busy machine. 
 
 Wrong guesses:
 
-- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](bugs/what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call, and a transaction makes several calls.
+- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call, and a transaction makes several calls.
 - Connect's file source stopped at 420 of 500 lines with `batch.size=20`, with no fault and no open transaction. It stops at 420 on Kafka 4.4 too: what a full batch leaves in its buffer waits until the file grows.
   The default size avoids that, but makes one transaction of 500 lines, which few faults hit. So the test keeps 20, with lines as long as that buffer.
 
 ## What is missing
 
-The switch was deleted [after a review](transactions-after-a-review.md).
+`producers.transactions` stays off until the first four are done.
 
-- [The core's gaps](transactions.md#what-is-missing).
-- [What is left](librdkafka-and-a-coordinator-that-left.md#what-is-left) of librdkafka's second stall.
-- A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
-- The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
-- The simulator has no member of a group that commits in a transaction, no upgrade beside transactions, and no deleted topic in one. Stock clients cover the first.
-- The chaos run's transactions commit no offsets, and are not read again after its disasters. Its scenarios have none.
-- A slow committed reader gets no read-ahead for transactional batches that must be read back from the log, since the copy lacks their aborts.
-- kafka-go is untested, and so is an ACL that is revoked in the middle of a transaction.
-- TxnOffsetCommit v6, ListTransactions v2 and InitProducerId v6 are not served. The status page and the alerts show nothing of transactions.
+1. [The core's gaps](transactions.md#what-is-missing).
+2. [What is left](librdkafka-and-a-coordinator-that-left.md#what-is-left) of librdkafka's second stall.
+3. A check of the promises by somebody who has not seen the code. docs/promises.md and tests/PROMISES.md say nothing of transactions yet.
+4. The speed beside Kafka on a quiet machine, and the cost to producers that use no transactions. `weir bench transactions` is a closed loop, and speaks only KIP-890.
+5. To turn it on, delete `Listener::has_transactions`. Four tests expect the refusal: see `"transact"` in `tests/clients`, and `admin.rs` and `transactions.rs` among the Kafka layer's. The tour in `versions.rs` must then visit the new requests.
+6. The simulator has no member of a group that commits in a transaction, no upgrade beside transactions, and no deleted topic in one. Stock clients cover the first.
+7. The chaos run's transactions commit no offsets, and are not read again after its disasters. Its scenarios have none.
+8. A slow committed reader gets no read-ahead for transactional batches that must be read back from the log, since the copy lacks their aborts.
+9. kafka-python, aiokafka and kafka-go are untested, and so is an ACL that is revoked in the middle of a transaction.
+10. TxnOffsetCommit v6, ListTransactions v2 and InitProducerId v6 are not served. The status page and the alerts show nothing of transactions.

@@ -1,6 +1,6 @@
 # Transactions on shared logs
 
-Exactly-once applications stopped at once on Weir. [The design page](../crates/core/transaction/README.md) says what was built, and [another entry](transactions-at-the-wire.md) has the model and the Kafka layer.
+Exactly-once applications stopped at once on Weir. [The design page](../docs/design/transactions.md) says what was built, and [another entry](transactions-at-the-wire.md) has the model and the Kafka layer.
 This one has the choices in the core. Only the last section was measured. The rest was reasoned about, and then checked by the model and the simulator.
 
 ## Who fences a zombie
@@ -78,4 +78,7 @@ The profile is flat. The kernel has 27% of the shard threads, the transactions' 
 - In the classic protocol, a commit of offsets that is two transactions late dooms the open one. That is safe, but may end its producer.
 - No group can yet allow rewinds, so a backward offset is refused in every group.
 - The fallback is cautious. It takes up to three seals to drop, so a restore of a cluster that lost nothing can still repeat minutes of input. Comparing all the checkpoints during the restore could tell which transactions are whole.
+- After a restore, a part whose marker was lost is aborted if its id has since had more than eight separate runs of commits. The group's fallback covers that, unless the marker was over half a second late.
+- A revived coordinator aborts what it knows as open, even if another shard shows that it was committed.
+- An application that takes a new id for every transaction reaches its user's share, since ids stay for seven days. Forgetting the idlest would be safe, but would fence a producer that is only quiet.
 - `weir group rewind` does not exist, so a revival's report names two commands.

@@ -1,7 +1,7 @@
 # Deletions that can be undone
 
-**Problem.** A repeated deletion has the same bytes as a new one. Six entries of this journal add guesses at which is which, from [the first](bugs/a-deletion-that-its-client-repeated.md) to
-[the last](bugs/a-client-that-stood-still-as-it-closed.md), and a proxy that loses an answer still beats them all. No guess helps an operator who typed the wrong name.
+**Problem.** A repeated deletion has the same bytes as a new one. Six entries of this journal add guesses at which is which, from [the first](a-deletion-that-its-client-repeated.md) to
+[the last](a-client-that-stood-still-as-it-closed.md), and a proxy that loses an answer still beats them all. No guess helps an operator who typed the wrong name.
 
 **Decision.** A deletion can be undone for a day. The guesses stay, since a repeat that is refused needs nobody to notice it.
 

@@ -11,7 +11,7 @@ Ninety days of the example are 8.7 million ranges, and at most 510 million objec
 |---|---|---|
 | a HEAD for each object | 510 million | $200, and 28 hours at 5,000 a second |
 | a LIST for each range's upload | 8.7 million | $44, and nearly three hours at 256 at once and 300 ms |
-| the search for orphans, which lists everything | 510,000 | It goes 16 directories at a time, in one sequence, for [about a day](runs-of-history-and-zones.md). And it finds what is listed and not named, which is the wrong way round. |
+| the search for orphans, which lists everything | 510,000 | It goes 16 directories at a time, in one sequence, for [about a day](../docs/history.md#orphans). And it finds what is listed and not named, which is the wrong way round. |
 | listing beside each index object of level 1 | 2.2 million | Its 64 ranges have about 200 keys in each directory, so four fifths of each page are waste. |
 | **listing beside each one of level 2** | 545,000 | |
 

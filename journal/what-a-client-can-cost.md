@@ -5,7 +5,7 @@ node's thread. We had [known that](unauthenticated-clients-and-abandoned-fetches
 33 million empty headers in its one record, a batch takes hundreds of milliseconds to walk.
 
 The rule since: what a client sends costs in proportion to what was sent, and holds no thread that acknowledges for more than a few
-milliseconds. [The bounds](../tests/security/README.md#what-a-client-can-cost) are in the guide. Alternatives were reasoned about, and not measured, unless a
+milliseconds. [The bounds](../docs/security.md#what-a-client-can-cost) are in the guide. Alternatives were reasoned about, and not measured, unless a
 number is given.
 
 ## How we knew

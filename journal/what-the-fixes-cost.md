@@ -13,7 +13,7 @@ scripts/bench --weir BINARY --brokers 3 --bucket-in /dev/shm --set log.capacity=
 | MB/s a core | 18.1, 18.3, 18.1, 17.5 | 18.0, 17.0, 16.8, 16.9 |
 
 So the median acknowledgement takes about 0.4 ms longer, and a byte about 6% more processor time. The p99 varies more between runs than between commits.
-No run had an error. Nothing was profiled or tuned. The likely causes are the [fingerprints of batches](bugs/other-records-under-the-same-sequence.md) and the [look at a segment's name](bugs/deleted-log-files.md) after each write.
+No run had an error. Nothing was profiled or tuned. The likely causes are the [fingerprints of batches](other-records-under-the-same-sequence.md) and the [look at a segment's name](deleted-log-files.md) after each write.
 
 A later series, with more of the fixes:
 

@@ -31,13 +31,6 @@ PORT_RANGES = [(10164, 24000), (28000, 32768), (61000, 65536)]
 PORT_BLOCKS = [port for low, high in PORT_RANGES for port in range(low, high - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER + 1)]
 
 
-def is_listening(address: str) -> bool:
-    """Makes no connection, since some tests count those."""
-    wanted = f":{int(address.rpartition(':')[2]):04X} 00000000:0000 0A "
-    with open("/proc/net/tcp") as sockets:
-        return any(wanted in line for line in sockets)
-
-
 def wait_until(condition, what, seconds=120, every=0.1):
     """Returns the first true value of `condition()`. The limit is for hangs, so it is generous."""
     deadline = time.monotonic() + seconds
@@ -317,10 +310,6 @@ class Cluster:
             )
 
         self.wait_for_all(in_sync, "every shard to have a leader and every replica in sync")
-        # A single broker is in sync a moment before it listens for clients, if it is going to.
-        deadline = time.monotonic() + 2
-        while len(self.brokers) == 1 and not is_listening(self.brokers[0].kafka) and time.monotonic() < deadline:
-            time.sleep(0.02)
 
     def wait_sealed(self):
         """Waits until all that has been acknowledged is in the bucket."""

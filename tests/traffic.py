@@ -17,9 +17,6 @@ from cluster import wait_until
 
 NOISE = random.Random(0).randbytes(1 << 20)
 MB = 1_000_000
-# For a consumer that outlives one broker after another. librdkafka 2.16 can deadlock as it goes back to
-# its bootstrap servers, on Kafka too (journal/bugs/librdkafka-deadlocks-as-it-drops-a-broker.md).
-NO_REBOOTSTRAP = {"metadata.recovery.strategy": "none"}
 
 
 def value_of(serial, size):

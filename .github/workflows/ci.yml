@@ -34,7 +34,5 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: EmbarkStudios/cargo-deny-action@v2
-        env:
-          RUSTC_WRAPPER: "" # Its image need not have bash.
         with:
           command: check advisories

@@ -56,13 +56,8 @@ def parse():
     whole.add_argument("--sarama", action="store_true", help="with sarama's idempotent producer too; not with --secure")
     whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
     whole.add_argument("--transactions", action="store_true", help="with transactional producers, zombies and committed readers")
-    whole.add_argument("--compaction", action="store_true", help="with a compacted topic, and readers that rebuild its table")
-    whole.add_argument("--copier", action="store_true", help="with an exactly-once copy of what --transactions writes")
-    whole.add_argument("--rows-expire", type=int, default=0, metavar="SECONDS", help="the topic of --compaction has this retention too")
     whole.add_argument("--zones", type=int, default=0, help="the brokers share so many racks, as gathering leads needs")
     whole.add_argument("--flood", action="store_true", help="with heavy writers that pipeline, one under a quota; not with --secure")
-    whole.add_argument("--rewinds", action="store_true", help="with operators who rewind groups; not with --secure")
-    whole.add_argument("--tellers", action="store_true", help="with Java's transactions, also through the disasters; not with --secure")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 
@@ -99,10 +94,8 @@ def parse():
 def run_command(options):
     if options.secure and (options.sarama or options.kafkajs):
         sys.exit("scripts/chaos: the programs on sarama and KafkaJS cannot log in, so leave out --secure")
-    if options.secure and (options.flood or options.rewinds or options.tellers):
-        sys.exit("scripts/chaos: the clients of --flood, --rewinds and --tellers cannot log in, so leave out --secure")
-    if (options.copier and not options.transactions) or (options.rows_expire and not options.compaction):
-        sys.exit("scripts/chaos: --copier needs --transactions, and --rows-expire needs --compaction")
+    if options.secure and options.flood:
+        sys.exit("scripts/chaos: the heavy writers cannot log in, so leave out --secure")
     if options.machines:
         machines.enter()
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()

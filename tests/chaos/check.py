@@ -9,7 +9,7 @@ import itertools
 import math
 from functools import partial
 
-from chaos import check_freight, check_rewinds, check_status, check_tables, check_transactions  # noqa: F401 (they add claims)
+from chaos import check_freight, check_status, check_transactions  # noqa: F401 (they add claims)
 from chaos.batches import check_answers, check_groups, check_records  # noqa: F401 (so do these)
 from chaos.check_groups import POLICY_VIOLATION
 from chaos.facts import CLAIMS, Floor, claim
@@ -312,7 +312,7 @@ def refusals_are_retriable(history):
 
 @claim
 def answers_come_in_bounded_time(history):
-    silences, severed, kills = (list(history.of(op)) for op in ("silence", "severed", "killed"))
+    silences, severed = list(history.of("silence")), list(history.of("severed"))
     for event in history.of(*RETRIABLE):
         allowed = ANSWER_SECONDS + event.get("wait", 0)
         if "broker" in event and event["end"] - event["start"] > allowed:
@@ -322,9 +322,7 @@ def answers_come_in_bounded_time(history):
                 continue
             # The clock starts again when a paused broker, or a starved client, runs again.
             excuses = [silence["end"] for silence in silences if silence["broker"] in (None, event["broker"]) and silence["start"] < event["end"]]
-            # It stops at a kill. The sockets stay open until the last thread has ended, and on busy cores the nicest takes seconds.
-            deaths = [kill["start"] for kill in kills if kill["broker"] == event["broker"] and event["start"] < kill["end"]]
-            if min([event["end"], *deaths]) - max([event["start"], *excuses]) > allowed:
+            if event["end"] - max([event["start"], *excuses]) > allowed:
                 yield f"{event['op']} took {event['end'] - event['start']:.1f} s", [event]
 
 

@@ -60,7 +60,7 @@ def groups_read_everything(history):
 
 
 def longest_pause(group):
-    """SPECIFICATION.md: a dead member is put out within two sessions. Only a classic group then waits for all the others."""
+    """docs/groups.md: a dead member is put out within two sessions. Only a classic group then waits for all the others."""
     session = CLASSIC_SESSION_SECONDS if group in CLASSIC_GROUPS else SESSION_SECONDS
     return 2 * session + (TAKE_OVER_SECONDS if group in (KIP_848_GROUP, "freight-consumer") else REBALANCE_SECONDS)
 

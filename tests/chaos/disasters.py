@@ -21,23 +21,11 @@ from chaos.probe import Router, new_records
 EVERYWHERE = [f"everywhere/{index}" for index in range(32)]
 
 
-def undisturbed(stage):
-    return contextlib.nullcontext(lambda: None)
-
-
-def lose_every_broker(stage, while_read_only, era=0, amid=undisturbed):
-    """With an era, the bucket is restored as a copy would be. `amid(stage)` is a load, which yields its last writes."""
+def lose_every_broker(stage, while_read_only, era=0):
+    """With an era, the bucket is restored as a copy would be."""
     if not (ends := seal_everything(stage)):
         return
-    with amid(stage) as write_last:
-        write_doomed(stage)
-        write_last()
-        restore(stage, ends, while_read_only, era)
-    if stage.settle(unsealed_bytes=0):
-        see_all_well(stage, stage.brokers[0], "the restore")
-
-
-def restore(stage, ends, while_read_only, era):
+    write_doomed(stage)
     destroy(stage)
     stage.verify()
     stage.recorder.record("disaster", how="restore", sealed_ends=ends, era=era)
@@ -49,6 +37,8 @@ def restore(stage, ends, while_read_only, era):
             probe.produce(SCANS[0], new_records(1, 9), op="too_soon")
     stage.administer(0, "resume", seconds=PATIENCE_SECONDS)
     carry_on(stage, "resumed")
+    if stage.settle(unsealed_bytes=0):
+        see_all_well(stage, stage.brokers[0], "the restore")
 
 
 def lose_a_majority(stage, random, interrupted=False):

@@ -137,7 +137,6 @@ def start_a_restored_cluster(tempest: Tempest, flags: tuple[str, ...], sealed_un
     said = next((done.stdout for done in attempts if done.returncode == 0), "")
     if not step(stage, "restore in three attempts", said):
         return False
-    stage.recorder.record("advice", said=said)
     safe = max(sealed_until, min(shard["complete_until_ms"] or 0 for shard in json.loads(said)["shards"]) / 1000)
     stage.recorder.record("disaster", start, how="restore", sealed_ends={}, generation=stage.generation, safe=safe)
     stage.brokers, stage.outsiders = new, stage.brokers

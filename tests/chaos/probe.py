@@ -249,7 +249,7 @@ class Probe:
         asked = {"group": group, "partition": partition, "offset": offset}
         return self.attempt(op, request, OffsetCommitResponse, outcome, **asked)
 
-    def committed(self, group, partition, op="committed"):
+    def committed(self, group, partition):
         def outcome(response):
             if response.error_code:
                 return {"error": response.error_code}
@@ -260,7 +260,7 @@ class Probe:
         wanted = OffsetFetchRequest.OffsetFetchRequestTopic(name=topic, partition_indexes=[index])
         request = OffsetFetchRequest(version=5, group_id=group, topics=[wanted])
         asked = {"group": group, "partition": partition}
-        return self.attempt(op, request, OffsetFetchResponse, outcome, **asked)
+        return self.attempt("committed", request, OffsetFetchResponse, outcome, **asked)
 
     def producer_id(self):
         def outcome(response):

@@ -39,15 +39,12 @@ class Process:
         yield
         if child:
             child.send_signal(how)
-            signalled = self.recorder.now()
             try:
                 child.wait(self.seconds_to_stop)
             except subprocess.TimeoutExpired:
                 self.recorder.record("exit", process=self.name, why=f"ignored {how.name}")
                 child.kill()
                 child.wait()
-            if how == signal.SIGKILL:
-                self.recorder.record("killed", signalled, broker=getattr(self, "id", None))
 
     def revive_if_dead(self):
         """Reports an exit that nobody asked for, and lets the run go on."""

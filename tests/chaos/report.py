@@ -10,7 +10,6 @@ from chaos import history as files
 from chaos.batches.check_answers import answers
 from chaos.batches.facts import facts_of
 from chaos.check import CLAIMS, RETRIABLE, violations
-from chaos.check_transactions import keys_of
 from chaos.facts import History
 
 EXAMPLES = 3
@@ -41,12 +40,6 @@ def summary(history):
     commands = (event["command"][0] for event in history.of("command") if event["worked"])
     yield f"commands that worked: {tally(collections.Counter(commands))}"
     yield from batches_summary(history) if any(history.of("scenario")) else records_summary(history)
-    if steps := collections.Counter(f"{event['kind']} {event['outcome']}" for event in history.of("group_step")):
-        yield f"steps of stopped groups: {tally(steps)}"
-    read = set().union(*(keys_of(it["originals"] + it["held"]) for it in history.of("stranded_swept")))
-    fate = lambda keys: "whole" if read.issuperset(keys) else "absent" if read.isdisjoint(keys) else "torn"
-    if fates := collections.Counter(f"{event['outcome']} and {fate(event['keys'])}" for event in history.of("stranded")):
-        yield f"transactions through {len(history.by_op['stranded_swept'])} disasters: {tally(fates)}"
 
 
 def batches_summary(history):
@@ -70,10 +63,6 @@ def records_summary(history):
     yield from freight_summary(history)
     if outcomes := collections.Counter(event["outcome"] for event in history.of("transaction")):
         yield f"  transactions: {tally(outcomes)}"
-    for event in history.of("copied"):
-        yield f"  an exactly-once copy: {sum(map(len, event['copies']))} of {sum(map(len, event['originals']))} records"
-    if rows := sum(len(event["rows"]) for event in history.of("rows")):
-        yield f"  a compacted topic: {rows} records written, and its table rebuilt {sum(it['is_whole'] for it in history.of('table'))} times"
     for op in filter(history.by_op.get, RETRIABLE):
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"

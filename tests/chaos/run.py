@@ -2,10 +2,9 @@
 
 import dataclasses
 import time
-from functools import partial
 
-from chaos import copier, crowd, flooders, leavers, one_by_one, rewinders, stranded, tables, transactions
-from chaos.disasters import lose_a_majority, lose_every_broker, undisturbed
+from chaos import crowd, flooders, leavers, one_by_one, transactions
+from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
 from chaos.history import Recorder
@@ -39,13 +38,8 @@ class Options:
     sarama: bool = False
     kafkajs: bool = False
     transactions: bool = False
-    copier: bool = False
-    compaction: bool = False
-    rows_expire: int = 0
     zones: int = 0
     flood: bool = False
-    rewinds: bool = False
-    tellers: bool = False
 
     def more_writers(self):
         wanted = [
@@ -53,11 +47,8 @@ class Options:
             (self.harsh and self.secure, "leavers", leavers.clients),
             (self.sarama, "sarama", one_by_one.sarama),
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
-            (self.transactions, "transactions", partial(transactions.clients, with_java=self.tellers)),
-            (self.copier, "copier", copier.clients),
-            (self.compaction, "tables", partial(tables.clients, retention_seconds=self.rows_expire)),
+            (self.transactions, "transactions", transactions.clients),
             (self.flood, "flooders", flooders.clients),
-            (self.rewinds, "rewinders", rewinders.clients),
         ]
         return {name: clients for is_wanted, name, clients in wanted if is_wanted}
 
@@ -65,10 +56,8 @@ class Options:
 def run(folder, port, options):
     """Leaves the history in `folder`/history, for `check`."""
     recorder, settings, brokers = Recorder(folder / "history", "nemesis"), dict(options.settings), options.brokers
-    if options.compaction:
-        # So that old prefixes are deleted within the run, and under their readers.
-        settings = {"tuning.chore_interval": "500ms", "backup.window": "0s"} | settings
-    amid = stranded.transacting if options.tellers else undisturbed
+    if options.transactions:
+        settings["producers.transactions"] = True
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
     with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR, options.zones) as stage:
         # Beyond three, the last broker is a stranger until it joins under load. Zones begin alike.
@@ -96,14 +85,9 @@ def run(folder, port, options):
             # A cluster that is stuck has broken a claim already. What it still serves shows whether it broke more.
             sweep(stage.target, recorder)
             if recovered and brokers >= 3:
-                with amid(stage):
-                    lose_a_majority(stage, nemesis.random, interrupted=options.harsh)
+                lose_a_majority(stage, nemesis.random, interrupted=options.harsh)
         freight.sweep("freight-sweep")
         if recovered:
-            lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.era, amid=amid)
-            if options.rewinds:
-                rewinders.sweep(stage.target, recorder)
-            if options.compaction:
-                tables.sweep(stage.target, recorder, "table-restored")
+            lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.era)
         stage.verify()
         stage.record_bucket()

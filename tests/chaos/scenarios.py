@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
-from chaos import machines, ordeals, stranded
+from chaos import machines, ordeals
 from chaos.batches import applications, doctor, roles, wire
 from chaos.batches.client import Client, Shared
 from chaos.batches.plan import APPLICATIONS_PARTITIONS, APPLICATIONS_TOPIC, COMMITTED, GROWING_TOPIC, OUTSIDERS_GROUPS
@@ -79,7 +79,6 @@ class Scenario:
     # librdkafka would not follow a restored cluster to its new addresses, nor outwait a full table of producers.
     has_applications: bool = True
     has_many_producers: bool = False
-    has_transactions: bool = False
     passes: Callable[[Path], bool] = report
 
 
@@ -104,8 +103,6 @@ SCENARIOS = {
     ),
     "restores": Scenario(EVERYDAY, ordeal=ordeals.restore, storms=[1], has_applications=False),
     "revivals": Scenario(EVERYDAY, (3, 4, 5), ordeals.revive, storms=[1], repair_after=["5m"]),
-    "torn-restores": Scenario(EVERYDAY, ordeal=ordeals.restore, storms=[0], has_applications=False, has_transactions=True),
-    "torn-revivals": Scenario(EVERYDAY, (3, 4, 5), ordeals.revive, storms=[0], repair_after=["5m"], has_transactions=True),
     "folds": Scenario([*MOVES, *MOVES, "kill", "pause", "bucket_lies", "isolate_one", "shut_down"], [3], seal_interval=["20ms"]),
     "no-bucket": Scenario(["stay_without_the_bucket"], [3], is_gentle=True, seconds=1, seal_interval=["1s"]),
     "far-clock": Scenario(["clock_a_year_ahead"], [3], is_gentle=True, share_of_leader=1, seconds=1, seal_interval=["1s"]),
@@ -179,9 +176,8 @@ def play(scenario: Scenario, tempest: Tempest, seconds: int) -> None:
 
 def play_a_round(scenario: Scenario, tempest: Tempest) -> bool:
     draw = tempest.random.choice
-    with stranded.transacting(tempest.stage) if scenario.has_transactions else contextlib.nullcontext():
-        if scenario.ordeal and not (scenario.ordeal(tempest) and tempest.settle()):
-            return False
+    if scenario.ordeal and not (scenario.ordeal(tempest) and tempest.settle()):
+        return False
     if scenario.is_gentle:
         tempest.strike(draw(scenario.faults), draw([1, 4, 8]), expects_progress=True)
     for _ in range(0 if scenario.is_gentle else draw(scenario.storms)):

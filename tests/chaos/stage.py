@@ -105,7 +105,6 @@ class Stage(contextlib.AbstractContextManager):
         flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}", *([f"--era={era}"] if era else [])]
         done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []), binary=brokers[0].binary)
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
-        self.recorder.record("advice", said=done.stdout)
         for broker in brokers:
             broker.start()
 

@@ -10,7 +10,6 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 from chaos.history import fingerprint
 from chaos.plan import CLASSIC_SESSION_SECONDS, CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of, split
 from chaos.probe import Target, new_records
-from traffic import NO_REBOOTSTRAP
 
 CODECS = ["none", "lz4", "zstd"]
 RECORDS_A_SECOND = 100  # For each producer.
@@ -79,7 +78,7 @@ def new_consumer(target, group, client):
     }
     classic = {"session.timeout.ms": CLASSIC_SESSION_SECONDS * 1000, "heartbeat.interval.ms": 1000}
     protocol = {"group.protocol": "consumer"} if group == KIP_848_GROUP else classic
-    return Consumer({**target.settings, **QUIET, **NO_REBOOTSTRAP, **settings, **protocol})
+    return Consumer({**target.settings, **QUIET, **settings, **protocol})
 
 
 def poll(consumer, recorder, positions, **who):

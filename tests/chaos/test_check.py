@@ -95,81 +95,13 @@ def swept(*keys, held_back=()):
     return [transaction("committed", "paid"), read, event("transactions_swept", 20, held_back=held_back)]
 
 
-def copied(end, keys):
-    return [event("copied", 20, offsets=[end], originals=[list(enumerate("abc"))], copies=[list(enumerate(keys))])]
-
-
-def moved(*turns):
-    """Each turn is a step of one group, or the offsets that a look at it gives."""
-    look = lambda at, offsets: event("group_offsets", at, group="g", error=0, offsets=offsets)
-    step = lambda at, kind, offset, outcome: event("group_step", at, group="g", kind=kind, offset=offset, outcome=outcome)
-    return [look(at, turn) if isinstance(turn, list) else step(at, *turn) for at, turn in enumerate([[8, 8], *turns], 10)]
-
-
-def stranded(outcome, kept, said="", decided=11, copies="a", have_ended=True):
-    found = {"originals": [[(0, "a")]], "held": [list(enumerate(kept))], "copies": [list(enumerate(copies))], "offsets": [1]}
-    return [
-        event("stranded", 10, client="till-held", keys=["x", "y"], outcome=outcome, decided=decided),
-        event("disaster", 12, how="revive", sealed_ends={}),
-        event("advice", 13, said=said),
-        event("stranded_swept", 10, 20, name="till", is_same_address=True, have_ended=have_ended, **found),
-    ]
-
-
-def rows(outcome="committed", **written):
-    return event("rows", 10, outcome=outcome, rows={row.replace("_", "-"): ["k", offset] for row, offset in written.items()})
-
-
-def rebuilt(at, *last, transactional=(), wrong=(), is_clean=True):
-    read = event("table", at, table={"k": last} if last else {}, transactional=transactional, wrong=wrong, is_whole=True)
-    return [read, event("tables_settled", at, is_clean=is_clean)]
-
-
 BROKEN = {
-    "a_rebuilt_table_has_the_latest_value_of_every_key": {
-        "a key is lost": [rows(a=0), *rebuilt(50)],
-        "a key expires early": [event("rows_expire", 1, seconds=60), rows(a=0), *rebuilt(50)],
-        "a value is stale": [rows(a=0, b=1), *rebuilt(50, 0, "a")],
-        "a deleted value is back": [rows(a=0, b_tombstone=1), *rebuilt(50, 0, "a")],
-        "a tombstone goes early": [rows(a=0, b_tombstone=1), *rebuilt(15)],
-    },
-    "compaction_alters_and_revives_no_record": {
-        "at another offset": [rows(a=0), *rebuilt(50, 1, "a")],
-        "with another value": [rows(a=0), *rebuilt(50, 0, "a", wrong=["a"])],
-        "aborted": [rows("aborted", a=0), rows(b=1), *rebuilt(50, 1, "b", transactional=["a"])],
-    },
-    "compaction_comes_to_rest_with_only_the_latest_values": {"old values stay": [rows(a=0), *rebuilt(50, 0, "a", is_clean=False)]},
     "a_transaction_is_read_wholly_once_and_only_if_committed": {
         "lost": [transaction("committed", "a"), *swept()],
         "torn": [transaction("unknown", "a", "b"), *swept("a")],
         "repeated": [transaction("committed", "a"), *swept("a", "a")],
         "aborted": [transaction("aborted", "a"), *swept("a")],
         "a zombie's": [transaction("committed by a zombie", "a"), *swept()],
-    },
-    "a_copy_has_just_the_records_below_its_offsets": {
-        "input is skipped": copied(3, "ac"),
-        "input is copied twice": copied(2, "abb"),
-        "an offset commits without its output": copied(3, "ab"),
-        "output commits without its offset": copied(2, "abc"),
-        "nothing is copied": copied(0, ""),
-    },
-    "a_disaster_tears_only_the_transactions_that_it_names": {
-        "one is torn in silence": stranded("committed", "x"),
-        "an open one is read": stranded("open", "xy"),
-        "one commits after it was torn": stranded("committed", "x", '"till-held"', decided=15),
-        "one stays open": stranded("open", "", have_ended=False),
-        "a copier skips input": stranded("committed", "xy", copies="b"),
-    },
-    "offsets_go_back_only_as_asked_wholly_and_once": {
-        "a commit lowers them": moved(("commit", 3, "done"), [3, 3]),
-        "a late commit lowers them": moved(("commit", 3, "unknown"), [8, 8], [3, 3]),
-        "a rewind is lost": moved(("rewind", 3, "done"), [8, 8]),
-        "a rewind is undone": moved(("rewind", 3, "done"), [3, 3], [8, 8]),
-        "a rewind is torn": moved(("rewind", 3, "unknown"), [3, 8]),
-        "a refused rewind acts": moved(("rewind", 3, "refused"), [3, 3]),
-        "a copy acts": moved(("late copy", 3, "unknown"), [3, 3]),
-        "a rewind acts after a later commit": moved(("rewind", 3, "unknown"), [8, 8], ("commit", 9, "done"), [9, 9], [3, 3]),
-        "a rewind before the upgrade": [*moved(("rewind", 3, "done"), [3, 3]), event("command", 30, command=["upgrade", "finish"], worked=True)],
     },
     "no_transaction_hangs": {"readers are held back": swept(held_back=[2]), "none commits": [transaction("unknown", "a")]},
     "freight_is_kept_as_it_was_acknowledged": {
@@ -349,9 +281,6 @@ BROKEN = {
             answer("latest", 10, -1, error=None, end=25, broker=0),
             event("silence", 9, 24, broker=1),
         ],
-        "overdue before its broker is killed": [answer("latest", 10, -1, error=None, end=25, broker=0), event("killed", 21, 25, broker=0)],
-        "never, after a restart": [answer("latest", 10, -1, error=None, end=25, broker=0), event("killed", 5, 9, broker=0)],
-        "never, while another broker dies": [answer("latest", 10, -1, error=None, end=25, broker=0), event("killed", 11, 25, broker=1)],
     },
     "work_goes_on_where_promised": {
         "no ack": [event("progress", 10, 20, partitions=[P], groups=[]), answer("latest", 11, 2)],
@@ -376,9 +305,6 @@ BROKEN = {
 
 ALLOWED = {
     "nothing more": [],
-    "a torn transaction is named": stranded("committed", "x", '"till-held"'),
-    "a rewind of unknown fate acts late": moved(("rewind", 3, "unknown"), [8, 8], [3, 3]),
-    "a group that allows it takes a lower commit": moved(("allow", None, "done"), ("commit", 3, "done"), [3, 3]),
     "a true alarm": [event("fault", 10, name="replaced_broker_returns"), alarm(11, "duplicate broker id 1")],
     "two sessions and a rebalance": pause_of("sorters", 80),
     "a group waits while it has no coordinator": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 99))],
@@ -421,7 +347,6 @@ ALLOWED = {
     "a member's old commit is ignored": [answer("commit", 10, 1, member=True)],
     "a deleted user is refused or put out": [answer("revoked", 10, 0, error=code) for code in (29, 41, None)],
     "a rewind is refused": [answer("commit", 10, 1, error=44)],
-    "a killed broker is slow to end": [answer("latest", 10, -1, error=None, end=25, broker=0), event("killed", 11, 25, broker=0)],
     "a paused broker is silent": [
         answer("latest", 10, -1, error=None, end=25, broker=0),
         event("silence", 9, 24, broker=0),

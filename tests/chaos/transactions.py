@@ -11,11 +11,9 @@ from typing import Any
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
-from chaos import tellers
 from chaos.history import Recorder
 from chaos.load import create_topic
 from chaos.probe import Router
-from traffic import NO_REBOOTSTRAP
 
 TOPIC, PARTITIONS, IDS = "payments", 6, 3
 TIMEOUT_SECONDS = 10
@@ -23,21 +21,12 @@ TIMEOUT_SECONDS = 10
 SWEEP_SECONDS = 60
 
 
-def clients(target: Any, recorder: Recorder, stop: threading.Event, with_java: bool = False) -> list[Callable[[], None]]:
+def clients(target: Any, recorder: Recorder, stop: threading.Event) -> list[Callable[[], None]]:
     with Router(target, recorder, "setup") as router:
         create_topic(router, TOPIC, PARTITIONS)
-    have_stopped = threading.Barrier(IDS + with_java + 1)
+    have_stopped = threading.Barrier(IDS + 1)
     writers = [partial(write, target, recorder, stop, f"teller-{number}", have_stopped) for number in range(IDS)]
-    writers += [partial(write_with_java, target, recorder, stop, have_stopped)] * with_java
     return [*writers, partial(read, target, recorder, stop, have_stopped)]
-
-
-def write_with_java(target: Any, recorder: Recorder, stop: threading.Event, have_stopped: threading.Barrier) -> None:
-    try:
-        with tellers.at_work(target, recorder, "transaction", TOPIC):
-            stop.wait()
-    finally:
-        have_stopped.wait()
 
 
 def write(target: Any, recorder: Recorder, stop: threading.Event, name: str, have_stopped: threading.Barrier) -> None:
@@ -98,20 +87,19 @@ def read(target: Any, recorder: Recorder, stop: threading.Event, have_stopped: t
 
 
 def end_of(looker: Consumer, index: int, deadline: float) -> int:
-    """librdkafka asks only once, and a lead may move at any time. It calls a partition unknown while that has no leader."""
-    during_an_election = KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError._UNKNOWN_PARTITION
+    """librdkafka asks only once, and a lead may move at any time."""
     while True:
         try:
             return looker.get_watermark_offsets(TopicPartition(TOPIC, index), 30)[1]
         except KafkaException as error:
-            if error.args[0].code() not in during_an_election or time.monotonic() > deadline:
+            if error.args[0].code() != KafkaError.NOT_LEADER_FOR_PARTITION or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
 
 
 def reader(target: Any, isolation: str = "read_committed") -> Consumer:
     settings = {"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True, "isolation.level": isolation}
-    consumer = Consumer(target.settings | NO_REBOOTSTRAP | settings)
+    consumer = Consumer(target.settings | settings)
     consumer.assign([TopicPartition(TOPIC, index, OFFSET_BEGINNING) for index in range(PARTITIONS)])
     return consumer
 

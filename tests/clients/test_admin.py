@@ -124,6 +124,7 @@ def test_the_older_way_to_alter_settings_replaces_them_all(absent_topic):
 
 # For each mode, what the error must say, and the clients that have a call for it.
 LEFT_OUT = {
+    "transact": ("transaction", "java confluent-kafka kafka-python aiokafka franz-go sarama kafka-go kafkajs"),
     "share": ("share.?group", "java confluent-kafka franz-go"),
     "reassign": ("reassign", "java kafka-python sarama kafka-go kafkajs"),
     "elect": ("elect", "java confluent-kafka kafka-python sarama kafka-go"),

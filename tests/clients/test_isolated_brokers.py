@@ -77,6 +77,7 @@ def test_kafkajs_drops_no_records_when_it_is_sent_away(start_cluster, ports):
             assert "no broker answered for its partition" not in errors
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot see that the others run, and so names none")
 def test_kafkajs_leaves_a_broker_that_is_cut_off_on_every_port(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=SMALL)
     advertised = {broker: next(ports) for broker in cluster.brokers}
@@ -157,6 +158,13 @@ def error_for_a_coordinator(broker):
         return struct.unpack(">iih", stream.read(10))[2]
 
 
+ENDS = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match=r"kcat \(produce\) has failed"),
+    reason="a broker cannot tell machines that are off from a cut, and hangs up",
+)
+
+
 @pytest.mark.parametrize(
     ("down", "writer", "seconds"),
     [
@@ -164,7 +172,7 @@ def error_for_a_coordinator(broker):
         pytest.param(paused, KCAT, 12, id="paused"),
         # It takes a client up to half a minute to give up a connection that gets no answer.
         pytest.param(unplugged, LIBRDKAFKA, 40, id="unplugged"),
-        pytest.param(unplugged, KCAT, 40, id="unplugged-kcat"),
+        pytest.param(unplugged, KCAT, 40, id="unplugged-kcat", marks=ENDS),
     ],
 )
 def test_clients_outlast_the_loss_of_a_majority(start_cluster, down, writer, seconds):

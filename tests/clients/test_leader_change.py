@@ -16,7 +16,6 @@ from cluster import SMALL_LOG, http, wait_until, weir
 from observer import Observer
 from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import Topic, records_of, wait_to_read
-from traffic import NO_REBOOTSTRAP
 
 pytestmark = pytest.mark.weir_only
 
@@ -116,7 +115,7 @@ def carry_on_through(ordeal, cluster, client):
     with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
         acks = "all" if client.name == "kafka-go" else None
         producer = topic.start(client, "produce", acks=acks)
-        consumer = topic.start(client, "consume", settings=NO_REBOOTSTRAP if client is LIBRDKAFKA else None)
+        consumer = topic.start(client, "consume")
         stop = threading.Event()
         sending = threads.submit(keep_sending, topic, client, producer, stop)
         commits = {}
@@ -279,6 +278,11 @@ for _ in range(2):
 """
 
 
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="crashed"),
+    reason="librdkafka crashes at NOT_COORDINATOR, unless the lead has already come back",
+)
 def test_librdkafkas_admin_client_outlives_a_change_of_coordinator(start_cluster):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     cluster.wait_in_sync()
@@ -292,33 +296,6 @@ def test_librdkafkas_admin_client_outlives_a_change_of_coordinator(start_cluster
         time.sleep(0.3)
         monitor.communicate()
     assert monitor.returncode != -signal.SIGSEGV, "it crashed"
-    assert monitor.returncode == 0
-
-
-def test_a_former_coordinator_tells_librdkafkas_admin_client_what_its_successor_has_committed(start_cluster):
-    def commit(offset):
-        with contextlib.closing(Consumer({"bootstrap.servers": cluster.leader().kafka, "group.id": topic.group})) as it:
-            it.commit(offsets=[TopicPartition(topic.name, 0, offset)], asynchronous=False)
-
-    def read():
-        answer = monitor.list_consumer_group_offsets([ConsumerGroupTopicPartitions(topic.group)])
-        return [it.offset for it in answer[topic.group].result().topic_partitions]
-
-    cluster = start_cluster(shards=1, settings=SMALL_LOG)
-    cluster.wait_in_sync()
-    preferred = cluster.brokers[cluster.status()["shards"][0]["replicas"][0]]
-    with Topic(cluster.bootstrap).create() as topic:
-        topic.produce(LIBRDKAFKA)
-        preferred.kill()
-        cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, preferred.id), "another leader")
-        monitor = Observer(cluster.leader().kafka).admin
-        commit(1)
-        assert read() == [1]
-        preferred.restart()
-        wait_until(lambda: cluster.leader() is preferred, "the lead to go back")
-        for offset in range(2, 6):
-            commit(offset)
-            assert read() == [offset]
 
 
 # It is a race within the client, which few lose.

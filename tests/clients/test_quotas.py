@@ -1,11 +1,10 @@
-"""Kafka's quotas, set with Kafka's tools and with `weir quota`, hold stock clients. Neither they nor fair shares lose anything."""
+"""Kafka's quotas, set with Kafka's tools and with `weir quota`, hold stock clients and lose nothing."""
 
 import json
 import time
 
 import pytest
 
-from beside import heavy_user, light_users, send_for
 from cluster import weir
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
@@ -93,10 +92,3 @@ def test_quotas_survive_a_restore(start_cluster):
     cluster.wait_sealed()
     lose_every_disk_and_restore(cluster)
     assert listed(cluster) == [{"entity": {"user": "backfill"}, "rates": {"producer_byte_rate": 1e6}}]
-
-
-@pytest.mark.parametrize("heavy", ["backfill", "tiny"])
-def test_stock_clients_that_overtake_a_heavy_user_lose_repeat_and_reorder_nothing(start_cluster, heavy):
-    cluster = start_cluster(shards=1)
-    with light_users(cluster) as users, heavy_user(cluster, heavy, "--scale=0.002", "--warmup=1s", "--duration=3s"):
-        send_for(users, 2)

@@ -71,9 +71,15 @@ def test_log_dirs_gives_the_size_of_what_was_written(topic):
     wait_until(lambda: all(written < size < 2 * written for size in sizes_of_copies()), "the sizes")
 
 
-def test_producer_perf_commits_a_transaction(topic):
-    line = "producer-perf --topic TOPIC --num-records 1 --record-size 1 --throughput -1 --transactional-id TOPIC"
-    assert "1 records sent" in tool(topic, line)
+@pytest.mark.weir_only
+def test_tools_are_told_why_a_deadline_for_compaction_and_transactions_are_refused(topic):
+    for line in (
+        "topics --create --topic TOPIC-compact --config cleanup.policy=compact --config max.compaction.lag.ms=1000",
+        "configs --topic TOPIC --alter --add-config cleanup.policy=compact,max.compaction.lag.ms=1000",
+    ):
+        assert "Weir never compacts" in tool(topic, line, succeeds=False)
+    line = "producer-perf --topic TOPIC --num-records 1 --record-size 1 --throughput -1 --transactional-id t"
+    assert "transactions are off at this broker" in tool(topic, line, succeeds=False)
 
 
 @pytest.mark.parametrize("assignor, kind", [(None, "Classic"), ("uniform", "Consumer")])

@@ -23,14 +23,12 @@ from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, JAVA_CLIENT, LIBRDKAFKA
 from survivors import replace_disks, revive
 from topic import PARTITIONS, Topic
-from traffic import NO_REBOOTSTRAP
 
 # Much of what is read then comes from the bucket.
-SETTINGS = SMALL_LOG | {"seal.interval": "1s"}
+SETTINGS = SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"}
 # Their groups fence a member's transactions (KIP-447), so several may share the input.
 FENCED_BY_GROUPS = ["java", "confluent-kafka", "franz-go"]
 TRANSACTIONAL = [client for client in CLIENTS if client.name in [*FENCED_BY_GROUPS, "sarama", "kafkajs"]]
-WITHOUT_A_COPIER = [client for client in CLIENTS if client.name in ["kafka-python", "aiokafka"]]
 each_client = pytest.mark.parametrize("client", TRANSACTIONAL, ids=lambda client: client.name)
 
 
@@ -44,7 +42,7 @@ def shared_cluster(tmp_path_factory):
 
 def reader_of(topic, isolation="read_committed"):
     settings = {"bootstrap.servers": topic.bootstrap, "group.id": "none", "enable.auto.commit": False}
-    reader = Consumer(settings | NO_REBOOTSTRAP | {"isolation.level": isolation, "enable.partition.eof": True})
+    reader = Consumer(settings | {"isolation.level": isolation, "enable.partition.eof": True})
     reader.assign([TopicPartition(topic.name, index, OFFSET_BEGINNING) for index in range(PARTITIONS)])
     return contextlib.closing(reader)
 
@@ -102,14 +100,7 @@ def test_a_client_reads_and_copies_just_what_it_has_committed(topic, client):
         wait_for_exactly(committed + held, output)
 
 
-@pytest.mark.parametrize("client", WITHOUT_A_COPIER, ids=lambda client: client.name)
-def test_a_python_client_commits_and_aborts(topic, client):
-    producer = topic.start(client, "transactions", id=topic.name)
-    first, _, last = (transact(topic, producer, end) for end in ["commit", "abort", "commit"])
-    wait_for_exactly(first + last, topic)
-
-
-@pytest.mark.parametrize("client", TRANSACTIONAL + WITHOUT_A_COPIER, ids=lambda client: client.name)
+@each_client
 def test_a_new_producer_fences_the_old_one_and_aborts_its_transaction(topic, client):
     zombie = topic.start(client, "transactions", id=topic.name)
     begin(topic, zombie)
@@ -135,8 +126,7 @@ def test_kafkas_tool_lists_and_describes_an_open_transaction(topic):
         line = [ROOT / "scripts/kafka", "tool", "transactions", "--bootstrap-server", topic.bootstrap, *words]
         return [row.split() for row in subprocess.check_output(line, text=True).splitlines()]
 
-    # On busy cores the tools can take longer than the minute that a transaction lasts by default.
-    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name, settings={"transaction.timeout.ms": 900_000}))
+    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
     ((_, _, producer, state),) = [row for row in tool("list") if row[0] == topic.name]
     assert state == "Ongoing"
     described = dict(zip(*tool("describe", "--transactional-id", topic.name), strict=True))
@@ -376,8 +366,7 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         stack.callback(lambda: (stop_writing.set(), stop.set()))
         writing = threads.submit(keep_writing, topic, stop_writing)
         for name in ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]:
-            job = {"id": name, "output": output.name, "assignor": assignor, "settings": NO_REBOOTSTRAP if client is LIBRDKAFKA else None}
-            threads.submit(keep_running, partial(topic.start, client, "copy", **job), stop)
+            threads.submit(keep_running, partial(topic.start, client, "copy", id=name, output=output.name, assignor=assignor), stop)
 
         follower, followed = stack.enter_context(reader_of(output)), []
 
@@ -550,16 +539,3 @@ def test_a_revival_names_and_aborts_the_open_transaction(start_cluster):
         check_that_it_goes_on(topic, output, committed)
         stuck.tell({"end": "commit"})
         assert stuck.exit_code() != 0
-
-
-@pytest.mark.weir_only
-def test_a_revival_names_a_transaction_that_no_checkpoint_has(start_cluster):
-    cluster = start_cluster(settings=SETTINGS | {"seal.interval": "1h"})
-    with Topic(cluster.bootstrap).create() as topic:
-        transact(topic, topic.start(LIBRDKAFKA, "transactions", id="latest"), "commit")
-        *lost, survivor = cluster.brokers
-        replace_disks(*lost)
-        cluster.wait_for_trouble("weir revive --catalog")
-        revive(survivor, "--catalog")
-        line = [WEIR, "revive", "--shard=0,1,2", "--dry-run", f"--admin={survivor.admin}"]
-        wait_until(lambda: '"latest"' in subprocess.run(line, capture_output=True, text=True).stdout, "its name")

@@ -22,7 +22,7 @@ def stage(tmp_path):
     """Three brokers in three racks, with one shard."""
     claim, port = claim_ports()
     recorder = Recorder(tmp_path / "history", "test")
-    settings = {"seal.interval": "200ms"}
+    settings = {"producers.transactions": True, "seal.interval": "200ms"}
     with claim, Stage(tmp_path, Relays(port, recorder), 3, recorder, settings, False) as stage:
         stage.start_bucket()
         founded = stage.weir("found", f"--config={stage.brokers[0].config}", "--brokers=3", "--shards=1")

@@ -1,6 +1,6 @@
 """Links between brokers damage bytes, lose large packets or get stuck.
 
-promises.md: "Messages may be lost, delayed, repeated, reordered or damaged".
+promises.md, What is assumed: "Messages may be lost, delayed, repeated, reordered or damaged".
 Here a bit is flipped on its way between two brokers that have no secret, and TCP's checksum misses it.
 """
 
@@ -148,7 +148,7 @@ def test_a_connection_on_which_nothing_arrives_is_replaced(start_cluster, ports)
         assert is_served, f"no broker has dialled again in 90 s: {cluster.status()['troubles']}"
 
 
-# --- node/README.md, "A link that stays cut", for links that carry heartbeats and lose all that is large.
+# --- docs/design/failover.md, "A link that stays cut", for links that carry heartbeats and lose all that is large.
 
 
 class SmallPackets(Network):

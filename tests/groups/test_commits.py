@@ -19,7 +19,6 @@ import raw_groups as groups
 import raw_kafka as kafka
 from cluster import SMALL_LOG, pause_all, wait_until, weir
 from kits import any_request as wire
-from kits import restores
 from kits.late_commands import QUICK, Operator, finish
 from kits.single_links import SMALL, between, catalog_leader, relays_between, within
 from raw_kafka import connect, exchange, receive, sized
@@ -299,24 +298,3 @@ def overtaken(request):
 def test_a_committed_offset_does_not_fall_when_the_start_passes_it(overtaken):
     address, name = overtaken
     assert wire.committed(address, name, name, 0) >= 10, "nobody deleted the offset, and groups.retention is not set"
-
-
-def test_a_restore_keeps_a_sealed_rewind_and_the_groups_setting(start_cluster):
-    def run(line, **options):
-        return weir(*line.split(), f"--dir={cluster.dir}", **options)
-
-    def write_and_seal():
-        run("produce scans", input="scan\n" * 10)
-        cluster.wait_sealed()
-
-    cluster = start_cluster(shards=1, settings=restores.QUICK)
-    run("topic create scans --partitions 1")
-    write_and_seal()
-    run("group advance billing --topic scans --to 8")
-    write_and_seal()
-    run("group rewind billing --to 3")
-    run("group alter billing --allow-rewind")
-    write_and_seal()
-    restores.lose_every_disk_and_restore(cluster)
-    group = json.loads(run("group describe billing --json"))
-    assert group["allows_rewind"] and [it["committed"] for it in group["partitions"]] == [3]

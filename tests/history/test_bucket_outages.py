@@ -1,6 +1,6 @@
 """The bucket is out of reach, silent or throttled.
 
-crates/core/node/README.md, "Whose bucket it is": a broker that is denied, or alone in not reaching the bucket,
+docs/design/sealing.md, "Whose bucket it is": a broker that is denied, or alone in not reaching the bucket,
 leads "only a log that no other broker can lead". So one such broker stops nobody's sealing (P8).
 """
 
@@ -171,15 +171,9 @@ def test_a_clean_restart_needs_only_a_majority_after_an_unanswered_put(start_clu
 LONG_RANGES = {"log.capacity": "256MiB", "seal.interval": "10s"}
 
 
-def forty_topics(cluster, share_objects):
-    """Topics share no object if their retentions differ."""
-    config = lambda n: {} if share_objects else {"retention.ms": str((90 + n) * 86_400_000)}
-    return [Topic(cluster, f"topic-{n}", partitions=3, config=config(n)) for n in range(40)]
-
-
 def test_ranges_of_many_objects_are_sealed_through_a_tight_throttle(start_cluster):
     cluster = start_cluster(shards=3, settings=LONG_RANGES)
-    topics = forty_topics(cluster, share_objects=False)
+    topics = [Topic(cluster, f"topic-{n}", partitions=3) for n in range(40)]
     producer = topics[0].producer()
     cluster.bucket.set_faults(requests_per_s=8)
     for topic in topics:
@@ -217,18 +211,10 @@ def steady_load(topics):
         thread.join()
 
 
-CHECKS_TAKE_THE_SPARE = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="bytes are left"),
-    reason="at four requests a second, the brokers' own checks sometimes take all that is to spare",
-)
-
-
-@pytest.mark.parametrize("share_objects", [pytest.param(True, marks=CHECKS_TAKE_THE_SPARE), False], ids=["few_objects", "many_objects"])
-def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_spare(start_cluster, share_objects):
+def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_spare(start_cluster):
     """The promise is for 30 s and two minutes. This is that at half the scale."""
     cluster = start_cluster(shards=3, settings={"log.capacity": "1GiB", "seal.size": "4MiB"})
-    topics = forty_topics(cluster, share_objects)
+    topics = [Topic(cluster, f"topic-{n}", partitions=3) for n in range(40)]
     load_bytes_per_s = len(topics) * 50 * topics[0].record_size
 
     def figures():
@@ -242,7 +228,7 @@ def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_sp
         before = cluster.bucket.stats()
         wait_until(lambda: cluster.bucket.stats()["put_bytes"] > 12 << 20, "some ranges")
         used = {name: count - before[name] for name, count in cluster.bucket.stats().items()}
-        requests_per_byte = used["requests"] / used["put_bytes"]
+        requests_per_byte = (used["puts"] + used["gets"] + used["lists"]) / used["put_bytes"]
         cluster.bucket.set_faults(down=True)
         time.sleep(15)
         cluster.bucket.set_faults(requests_per_s=1.3 * requests_per_byte * load_bytes_per_s)

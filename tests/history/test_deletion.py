@@ -222,7 +222,9 @@ HALF_SECOND_RANGES = {"log.capacity": "128MiB", "seal.interval": "500ms", "tunin
 
 @pytest.mark.parametrize("larger", [8, 100], ids=["among ten topics", "among a hundred topics"])
 def test_records_leave_the_bucket_by_their_own_retention(start_cluster, larger):
-    """docs/topics.md, Retention: deleted records are erased, whatever they share an object with."""
+    """docs/history.md: "Where records must be erased by a date, rely on `retention.ms` as it was set
+    when they were written".
+    """
     erase_beside_a_neighbour(start_cluster, "-1", larger=larger)
 
 

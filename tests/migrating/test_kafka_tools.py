@@ -101,7 +101,7 @@ def apache_kafka(directory):
 
 
 def check_a_move(source, target, tmp_path, **more):
-    """Runs MirrorMaker as docs/for-kafka-operators.md says, only quicker."""
+    """Runs MirrorMaker as docs/migration.md says, only quicker."""
     settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
     source.create("scans", **settings)
     source.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
@@ -228,7 +228,7 @@ def test_a_spring_listener_seeks_back_reads_it_all_again_and_goes_on(start_clust
 
 # --- Exactly once
 
-WITH_TRANSACTIONS = SMALL_LOG | {"seal.interval": "1s"}
+WITH_TRANSACTIONS = SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"}
 
 
 def strike_each_broker(cluster, feed):

@@ -141,7 +141,7 @@ def test_a_healthy_cluster_on_a_slow_bucket_is_never_told_that_its_disks_are_old
 
 
 def test_a_shard_without_a_leader_is_not_said_to_have_nothing_unsealed(start_cluster):
-    """SPECIFICATION.md: when a shard's `unsealed_bytes` is 0, all its records are sealed."""
+    """promises.md: when a shard's `unsealed_bytes` is 0, all its records are sealed."""
     settings = {"log.capacity": "256MiB", "seal.interval": "1h"}
     cluster = start_cluster(brokers=3, shards=1, settings=settings)
     topic = Topic(cluster, partitions=1)

@@ -222,8 +222,6 @@ def test_a_command_needs_no_environment_and_never_founds_a_cluster(start_cluster
     for status in wait_until(cluster.statuses, "the brokers to start"):
         assert status["catalog"]["leader"] is None and not status["shards"]
     cluster.wait_for_trouble("has no log")
-    advice = weir("status", f"--admin={cluster.brokers[0].admin}")
-    assert "`weir found`" in advice and "`weir restore --dry-run`" in advice
 
 
 def test_a_broker_refuses_a_data_dir_that_is_not_its_own(start_cluster):

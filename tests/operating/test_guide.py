@@ -1,4 +1,4 @@
-"""Follows docs/install.md and docs/operations.md from the first command to the last, as their text says to.
+"""Follows docs/operations.md from its first command to its last, as its text says to.
 
 The commands are read out of the guide. This file says on which machine each is run, what has
 happened before, and what must come of it. A section that it does not know runs on weir-0.
@@ -40,7 +40,7 @@ STAND_INS = {
 
 
 def commands_by_section():
-    text = (ROOT / "docs/install.md").read_text() + (ROOT / "docs/operations.md").read_text()
+    text = (ROOT / "docs/operations.md").read_text()
     sections = {}
     for found in re.finditer(r"^#+ ([^\n]+)$|^ *```(\w+)\n(.*?)^ *```", text, re.MULTILINE | re.DOTALL):
         if found[1]:

@@ -80,7 +80,8 @@ def test_a_broker_that_is_alone_names_the_others_so_that_clients_can_leave_it(st
     wait_until(lambda: brokers_listed() == 3, "every broker to be listed", seconds=60)
 
 
-# --- operations.md, "A wrong bucket": such a broker fails `/readyz`, so a rolling restart goes no further.
+# --- operations.md, A wrong bucket: "Its bucket is empty, another cluster's, a copy, or out of its
+# reach. […] Its `/readyz` fails meanwhile, so a rolling restart goes no further."
 
 
 def readyz(broker):
@@ -149,18 +150,3 @@ def test_a_rolling_restart_stops_at_a_broker_that_alone_uploads_too_slowly(start
         wait = [WEIR, "status", "--wait", "--timeout=3s", f"--admin={broker.admin}"]
         waited = subprocess.run(wait, capture_output=True, text=True)
         assert waited.returncode != 0, f"the next broker would get that endpoint too:\n{waited.stdout}"
-
-
-@pytest.mark.parametrize("asked", ["readyz", "status"])
-def test_a_broker_that_says_it_is_ready_listens_for_clients(start_cluster, asked):
-    (broker,) = start_cluster(brokers=1, settings=LOGS_ALONE).brokers
-
-    def is_ready():
-        with contextlib.suppress(OSError):
-            return http(f"{broker.admin}/readyz") if asked == "readyz" else broker.status()["caught_up"]
-
-    for _ in range(5):
-        broker.kill()
-        broker.restart()
-        wait_until(is_ready, "the broker to be ready", every=0.001)
-        socket.create_connection(tuple(broker.kafka.split(":"))).close()

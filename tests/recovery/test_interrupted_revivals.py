@@ -361,7 +361,7 @@ def test_the_catalog_works_when_its_voters_return_during_a_revival(start_cluster
     """A revival of the catalog that is called off must leave a catalog that works (P8).
 
     "If the log finds a leader meanwhile, its revival is called off", and "to call that off, restart it".
-    The bucket "may be slow, fail, lose replies, store late" (tests/SPECIFICATION.md).
+    The bucket "may be slow, fail, lose replies, store late" (promises.md, What is assumed).
     """
     cluster = start_cluster(shards=1, settings=QUICK_SEALS)
     topic = Topic(cluster)

@@ -1,4 +1,5 @@
-"""docs/operations.md, "A restore from a copy": it has what had arrived there, although objects reach a copy in any order."""
+"""docs/operations.md, Backups: "A restore from the copy has what had arrived there", although
+"objects reach a copy in any order"."""
 
 import contextlib
 import itertools

@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from cluster import WEIR, Cluster, http, wait_until, weir
+from cluster import WEIR, Cluster, wait_until, weir
 from kits.founding_by_hand import Site
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, grow, image_of, join, put_back, reboot, troubles_of, wait_until_whole
 from kits.operating import comes_true, operate
@@ -242,7 +242,7 @@ SMALL = {"log.capacity": "64MiB"}
 
 
 def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_cluster):
-    """The catalog has three voters, or five from seven brokers."""
+    """promises.md: the catalog "has three voters, or five from seven brokers"."""
     cluster = start_cluster("--racks=3", brokers=7, shards=4, settings=SMALL)
     operate(cluster.brokers[1], "status", "--wait")
     for leaving in (6, 5, 4):
@@ -264,7 +264,7 @@ def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_clust
 
 
 def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
-    """operations.md: "To remove a broker for good, even a dead one, drain it"."""
+    """operations.md: "To remove one for good, even a dead one, drain it"."""
     cluster = start_cluster("--racks=3", brokers=7, settings=SMALL | {"repair.after": "3s"})
     operate(cluster.brokers[1], "status", "--wait")
     zone = [it["id"] for it in cluster.status()["brokers"] if it["rack"] == "rack-0"]
@@ -284,12 +284,3 @@ def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
 
     is_done = comes_true(lambda: len(cluster.status()["brokers"]) == 4, 60)
     assert is_done, "the drains never end:\n" + operate(cluster.brokers[1], "status")
-
-
-@pytest.mark.parametrize("racks", [1, 2, 3])
-def test_a_rack_that_holds_a_majority_is_named_unless_it_is_the_only_one(start_cluster, racks):
-    cluster = start_cluster(f"--racks={racks}", settings=SMALL)
-    risks = ['losing rack "rack-0" would stop the catalog, and shards 0 to 2; keep brokers in three racks'] * (racks == 2)
-    said = weir("status", "--wait", "--check", f"--admin={cluster.brokers[0].admin}")
-    assert [line[2:] for line in said.splitlines() if "losing" in line] == risks
-    assert f"weir_racks_with_a_majority {len(risks)}\n" in http(f"{cluster.brokers[0].admin}/metrics")

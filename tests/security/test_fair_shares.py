@@ -235,7 +235,7 @@ def create_frame(names, settings=()):
 
 @pytest.mark.parametrize("is_down", [True])
 def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
-    """What a client sends costs "in proportion to what was sent" (./README.md).
+    """What a client sends costs "in proportion to what was sent" (docs/security.md).
 
     Every assignment describes every topic whose creation is not yet archived, and each creation brings every shard a
     new assignment. Were it whole each time, a request of 50 bytes would write all those topics to every shard's log again.

@@ -3,16 +3,52 @@
 import json
 import os
 import subprocess
+import time
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
 
-from cluster import ROOT, weir
-from logins import RECORDS, each_client, outcomes, wait_for_complaint, writes_and_reads
+from cluster import ROOT, wait_until, weir
 from secured import Secured, make_secrets
-from stock import SMALL_JVM
+from stock import CLIENTS, SMALL_JVM, Program
 
+THREE = [client for client in CLIENTS if client.name in ("java", "confluent-kafka", "franz-go")]
+each_client = pytest.mark.parametrize("client", THREE, ids=lambda client: client.name)
 each_mechanism = pytest.mark.parametrize("mechanism", ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"])
+
+# Retention would take older records as soon as they were sealed, perhaps before they were read.
+NOW_MS = int(time.time() * 1000)
+RECORDS = [{"key": f"k{n}", "value": "v" * 9000, "header": "h", "timestamp": NOW_MS + n} for n in range(200)]
+
+
+@pytest.fixture
+def run(cluster, tmp_path):
+    """Starts a program. Its `complaints()` are all that it has said on standard error."""
+    programs = []
+
+    def start(client, mode, topic, login):
+        job = {"mode": mode, "bootstrap": cluster.bootstrap, "topic": topic, "group": topic}
+        errors = tmp_path / f"{len(programs)}.stderr"
+        with open(errors, "w") as stderr:
+            programs.append(Program(client, job | {"partitions": 1, "login": login}, stderr))
+        programs[-1].complaints = errors.read_text
+        return programs[-1]
+
+    yield start
+    for program in programs:
+        program.kill()
+        print(program.complaints()[-3000:])
+
+
+def wait_for_complaint(program, *words):
+    """Some clients give up, and others go on trying, but each says why."""
+    wait_until(lambda: any(word in program.complaints().lower() for word in words), f"one of {words}")
+
+
+def outcomes(producer, records):
+    producer.tell(records)
+    wait_until(lambda: len(producer.events("acked", "failed")) == len(records), "the outcomes")
+    return {event["event"] for event in producer.events("acked", "failed")}
 
 
 @each_client
@@ -21,7 +57,13 @@ def test_the_right_password_and_acls_let_a_client_write_and_read(cluster, run, c
     topic = cluster.create_topic()
     van = cluster.add_user(("WRITE", "TOPIC", topic))
     clerk = cluster.add_user(("READ", "TOPIC", topic), ("READ", "GROUP", topic))
-    writes_and_reads(run, client, topic, van | {"mechanism": mechanism}, clerk | {"mechanism": mechanism})
+    assert outcomes(run(client, "produce", topic, van | {"mechanism": mechanism}), RECORDS) == {"acked"}
+
+    consumer = run(client, "consume", topic, clerk | {"mechanism": mechanism})
+    wait_until(lambda: len(consumer.events("record")) >= len(RECORDS), "the records")
+    consumer.finish()
+    read = sorted((event["key"], event["value"]) for event in consumer.events("record"))
+    assert read == sorted((record["key"], record["value"]) for record in RECORDS)
 
 
 @each_client
@@ -213,45 +255,6 @@ def test_undeleting_takes_the_rights_to_delete_and_create_and_a_new_name_the_rig
         assert "no ACL allows" in clerk(f"{kind} purge {name}", succeeds=False)
     needs(f"topic undelete {name} --as {name}-own", f"delete --topic {name}", f"create --topic {name}-own", f"read --topic {name}")
     needs(f"group undelete {name}", f"delete --group {name}", f"read --group {name}")
-
-
-@pytest.mark.parametrize("rights", [("read", "delete"), ("delete", "read")])
-def test_rewinding_a_group_takes_the_rights_to_read_and_to_delete_it(cluster, rights):
-    def admin(line, **options):
-        return weir(*line.split(), f"--dir={cluster.dir}", **options)
-
-    def rewind(succeeds):
-        cluster.settle()
-        login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", f"--user={name}"]
-        return weir("group", "rewind", name, "--to=1", *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
-
-    name = cluster.create_topic()
-    admin(f"user create {name}", input="ink")
-    admin(f"produce {name} --partition 0", input="a\nb\nc\n")
-    admin(f"group advance {name} --topic {name} --partition 0 --to end")
-    admin(f"acl create {name} --operation read --topic {name}")
-    for right in rights:
-        assert "no ACL allows" in rewind(succeeds=False)
-        admin(f"acl create {name} --operation {right} --group {name}")
-    rewind(succeeds=True)
-    assert admin(f"consume {name} --partition 0 --group {name}") == "b\nc\n"
-
-
-def test_a_groups_readers_cannot_allow_it_to_rewind(cluster):
-    def admin(line, **options):
-        return weir(*line.split(), f"--dir={cluster.dir}", **options)
-
-    def allow(succeeds):
-        cluster.settle()
-        login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", f"--user={name}"]
-        return weir("group", "alter", name, "--allow-rewind", *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
-
-    name = cluster.create_topic()
-    admin(f"user create {name}", input="ink")
-    admin(f"acl create {name} --operation read --group {name}")
-    assert "no ACL allows this user AlterConfigs" in allow(succeeds=False)
-    admin(f"acl create {name} --operation alter-configs --group {name}")
-    allow(succeeds=True)
 
 
 def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):

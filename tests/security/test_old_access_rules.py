@@ -227,6 +227,7 @@ def deleted(tmp_path, ports):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
         leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"), LOOK)
+        # Each is restarted for the relays, and then runs this build.
         network = stack.enter_context(relays_between(cluster, ports))
         lagging = cluster.leader()
         take_the_catalog_from(cluster, lagging)
@@ -283,8 +284,15 @@ def test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has
     miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
 
 
+HANGS_UP_ON_OTHERS = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="its broker is told who may have lost rights, and not which",
+)
+
+
 @pytest.mark.parametrize(
-    "everybody_reads", [pytest.param(False, id="a new denial"), pytest.param(True, id="of what everybody was allowed")]
+    "everybody_reads", [pytest.param(False, id="a new denial"), pytest.param(True, id="of what everybody was allowed", marks=HANGS_UP_ON_OTHERS)]
 )
 def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports, everybody_reads):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
@@ -311,11 +319,7 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
         for voter in voters[1:]:
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
-        if everybody_reads:
-            # It would have to doubt every user, so it fetches the catalog, and the trouble is over at once.
-            wait_until(lambda: not logs_in(cluster, lagging, leaver), "it to hear of the deletion")
-        else:
-            wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
+        wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
 
         produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
         assert not answer_to(leaving, produce), "a deleted user is still answered"

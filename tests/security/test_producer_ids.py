@@ -107,7 +107,7 @@ def produce_frame(topic, ids):
 def test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins(start_cluster, ids):
     """A producer id is whatever the client writes in its batch, and every replica keeps those in a hash table.
 
-    ./README.md: no step of what a client sends holds a thread that acknowledges for more than a few
+    docs/security.md: no step of what a client sends holds a thread that acknowledges for more than a few
     milliseconds. SECURITY.md: no client causes an election.
 
     With logins a forged id may be refused before it reaches a table. Here it cannot be.

@@ -11,7 +11,7 @@ from secured import Secured
 
 
 def test_only_who_may_write_with_an_id_can_use_it_and_the_operator_can_abort_it(tmp_path):
-    with Secured(tmp_path, **SMALL_LOG) as cluster:
+    with Secured(tmp_path, **SMALL_LOG, **{"producers.transactions": "true"}) as cluster:
         topic = cluster.start().create_topic(1)
         owner, stranger = (cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2))
         (tmp_path / "password").write_text(cluster.admin_password)

@@ -2,9 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::Arc;
-
-use weir_types::ClusterVersion;
 
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
@@ -12,19 +9,16 @@ use crate::{
     Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 
-const MAX_USERS: usize = 1_500_000;
-const MAX_ACLS: usize = 3_000_000;
-const MAX_USERS_AT_VERSION_4: usize = 200_000;
-const MAX_ACLS_AT_VERSION_4: usize = 400_000;
+const MAX_USERS: usize = 200_000;
+const MAX_ACLS: usize = 400_000;
 const MAX_ACLS_PER_USER: usize = 4096;
-pub(crate) const LONGEST_NAME: usize = 255;
+const LONGEST_NAME: usize = 255;
 
 #[derive(Clone, Debug, Default)]
 pub struct Access {
     pub(crate) version: u64,
     pub(crate) users: ByUser<User>,
-    /// A tree's node has room for eleven, and most users have one or two. So it holds only pointers.
-    pub(crate) acls: ByUser<BTreeSet<Arc<Acl>>>,
+    pub(crate) acls: ByUser<BTreeSet<Acl>>,
     pub(crate) acl_count: usize,
 }
 
@@ -32,7 +26,7 @@ pub struct Access {
 pub struct User {
     /// Tells this user from an earlier one of the same name.
     pub since: u64,
-    pub credentials: BTreeMap<Mechanism, Arc<Credential>>,
+    pub credentials: BTreeMap<Mechanism, Credential>,
 }
 
 /// A [`crate::Verifier`] whose keys only the cluster's secret opens.
@@ -80,8 +74,8 @@ pub enum BadChange {
     #[error("that user has no such password")]
     NoSuchPassword,
     #[error(
-        "a cluster holds {MAX_USERS} users and {MAX_ACLS} ACLs, {MAX_ACLS_PER_USER} for each user \
-         ({MAX_USERS_AT_VERSION_4} and {MAX_ACLS_AT_VERSION_4} at cluster version 4); delete some, or use prefixes"
+        "a cluster holds {MAX_USERS} users and {MAX_ACLS} ACLs, {MAX_ACLS_PER_USER} for each user; \
+         delete some, or use prefixes"
     )]
     Full,
 }
@@ -114,7 +108,7 @@ impl Access {
         let of_one = filter.user.as_deref().and_then(|user| self.acls.get(user));
         let of_all = filter.user.is_none().then(|| self.acls.iter().map(|(_, acls)| acls));
         let candidates = of_one.into_iter().chain(of_all.into_iter().flatten());
-        candidates.flatten().map(Arc::as_ref).filter(|acl| filter.selects(acl))
+        candidates.flatten().filter(|acl| filter.selects(acl))
     }
 
     /// The users, `*` among them, whose own ACLs allow something that the denial may forbid.
@@ -131,8 +125,7 @@ impl Access {
             Resource::TransactionalId(name) => (ResourceKind::TransactionalId, name),
             Resource::Cluster => {
                 let on_cluster = self.sets(user).flat_map(|acls| {
-                    acls.range::<Acl, _>(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)
-                        .map(Arc::as_ref)
+                    acls.range(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)
                 });
                 return Operations::under(
                     on_cluster
@@ -156,7 +149,7 @@ impl Access {
         })
     }
 
-    fn sets(&self, user: &str) -> impl Iterator<Item = &BTreeSet<Arc<Acl>>> + use<'_> {
+    fn sets(&self, user: &str) -> impl Iterator<Item = &BTreeSet<Acl>> + use<'_> {
         [self.acls.get(user), self.acls.get(EVERY)].into_iter().flatten()
     }
 
@@ -169,8 +162,7 @@ impl Access {
     ) -> impl Iterator<Item = &'a Acl> + use<'a> {
         self.sets(user).flat_map(move |acls| {
             let named = move |pattern, name: &'a str| {
-                let from_there =
-                    acls.range::<Acl, _>(Acl::first(kind, pattern, name)..).map(Arc::as_ref);
+                let from_there = acls.range(Acl::first(kind, pattern, name)..);
                 from_there
                     .take_while(move |it| (it.kind, it.pattern, &*it.name) == (kind, pattern, name))
             };
@@ -181,21 +173,13 @@ impl Access {
     }
 
     /// Returns the ACLs that it removed. An error has changed nothing.
-    pub fn apply(
-        &mut self,
-        change: AccessChange,
-        version: ClusterVersion,
-    ) -> Result<Vec<Acl>, BadChange> {
-        let (most_users, most_acls) = match version.has_higher_limits() {
-            true => (MAX_USERS, MAX_ACLS),
-            false => (MAX_USERS_AT_VERSION_4, MAX_ACLS_AT_VERSION_4),
-        };
+    pub fn apply(&mut self, change: AccessChange) -> Result<Vec<Acl>, BadChange> {
         let mut removed = Vec::new();
         match change {
             AccessChange::Passwords { user, credentials } => {
-                self.set_passwords(&user, credentials, most_users)?
+                self.set_passwords(&user, credentials)?
             }
-            AccessChange::AddAcl(acl) => self.add(acl, most_acls)?,
+            AccessChange::AddAcl(acl) => self.add(acl)?,
             AccessChange::RemoveAcls(filter) => {
                 removed.extend(self.acls(&filter).cloned());
                 removed.iter().for_each(|acl| self.remove(acl));
@@ -214,19 +198,18 @@ impl Access {
         &mut self,
         name: &str,
         credentials: BTreeMap<Mechanism, Option<Credential>>,
-        most_users: usize,
     ) -> Result<(), BadChange> {
         check_name(name)?;
         let mut user = match self.user(name) {
             Some(user) => user.clone(),
             None if [ADMIN, EVERY].contains(&name) => return Err(BadChange::ReservedName),
-            None if self.users.len() >= most_users => return Err(BadChange::Full),
+            None if self.users.len() >= MAX_USERS => return Err(BadChange::Full),
             None => User { since: self.version, ..User::default() },
         };
         for (mechanism, credential) in credentials {
             match credential {
                 Some(credential) => {
-                    user.credentials.insert(mechanism, credential.into());
+                    user.credentials.insert(mechanism, credential);
                 }
                 None => {
                     user.credentials.remove(&mechanism).ok_or(BadChange::NoSuchPassword)?;
@@ -244,15 +227,15 @@ impl Access {
     fn relock(&mut self, Relock { user, mechanism, replaces, credential }: Relock) {
         let stored = self.user(&user).and_then(|user| user.credentials.get(&mechanism));
         if stored.is_some_and(|stored| stored.locked_keys == replaces) {
-            self.users.entry(&user).credentials.insert(mechanism, credential.into());
+            self.users.entry(&user).credentials.insert(mechanism, credential);
         }
     }
 
-    fn add(&mut self, acl: Acl, most_acls: usize) -> Result<(), BadChange> {
+    fn add(&mut self, acl: Acl) -> Result<(), BadChange> {
         check_name(&acl.name)?;
         check_name(&acl.user)?;
         let of_user = self.acls.get(&acl.user).map_or(0, BTreeSet::len);
-        if self.acl_count >= most_acls || of_user >= MAX_ACLS_PER_USER {
+        if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
             return Err(BadChange::Full);
         }
         self.insert(acl);
@@ -260,7 +243,7 @@ impl Access {
     }
 
     pub(crate) fn insert(&mut self, acl: Acl) {
-        let is_new = self.acls.entry(&acl.user).insert(acl.into());
+        let is_new = self.acls.entry(&acl.user).insert(acl);
         if is_new {
             self.acl_count += 1;
         }
@@ -280,14 +263,13 @@ impl Access {
 /// The prefixes of `name` that may have ACLs, longest first. Any shorter one that has must also be a
 /// prefix of the ACL that sorts just before.
 fn prefixes<'a>(
-    acls: &'a BTreeSet<Arc<Acl>>,
+    acls: &'a BTreeSet<Acl>,
     kind: ResourceKind,
     name: &'a str,
 ) -> impl Iterator<Item = &'a str> {
     let longest = &name[..name.floor_char_boundary(LONGEST_NAME)];
     std::iter::successors(Some(longest), move |prefix| {
-        let before =
-            acls.range::<Acl, _>(..Acl::first(kind, Pattern::Prefixed, prefix)).next_back()?;
+        let before = acls.range(..Acl::first(kind, Pattern::Prefixed, prefix)).next_back()?;
         let common = before.name.bytes().zip(prefix.bytes()).take_while(|(a, b)| a == b).count();
         let is_prefixed = (before.kind, before.pattern) == (kind, Pattern::Prefixed);
         (is_prefixed && common > 0).then(|| &prefix[..prefix.floor_char_boundary(common)])
@@ -336,9 +318,7 @@ mod tests {
 
     fn with(acls: &[Acl]) -> Access {
         let mut access = Access::default();
-        acls.iter().for_each(|acl| {
-            drop(access.apply(AccessChange::AddAcl(acl.clone()), ClusterVersion::NEWEST).unwrap())
-        });
+        acls.iter().for_each(|acl| drop(access.apply(AccessChange::AddAcl(acl.clone())).unwrap()));
         access
     }
 
@@ -420,10 +400,7 @@ mod tests {
         let exact = Filter { name: Some("scans".into()), ..Filter::default() };
         assert_eq!(access.acls(&exact).count(), 1);
         let covering = Filter { naming: Naming::Covering, ..exact };
-        assert_eq!(
-            access.apply(AccessChange::RemoveAcls(covering), ClusterVersion::NEWEST).unwrap().len(),
-            3
-        );
+        assert_eq!(access.apply(AccessChange::RemoveAcls(covering)).unwrap().len(), 3);
         assert!(!may(&access, "van", Write, "scans") && may(&access, "van", Write, "payroll"));
     }
 }

@@ -60,12 +60,7 @@ mod tests {
         let mut add = |user: &str, salt: &[u8], iterations| {
             let verifier = Verifier::of_salted(Sha512, &[0; 64], salt, iterations);
             let credentials = [(Sha512, Some(gate.credential(user, verifier, [7; 12])))].into();
-            access
-                .apply(
-                    AccessChange::Passwords { user: user.into(), credentials },
-                    weir_types::ClusterVersion::NEWEST,
-                )
-                .unwrap();
+            access.apply(AccessChange::Passwords { user: user.into(), credentials }).unwrap();
         };
         for number in 0..50 {
             add(&format!("van-{number}"), b"1x8kq0zzmw3n5ty7uv2c4ehj6r", 8192);

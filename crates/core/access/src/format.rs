@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_proto::access as proto;
@@ -30,12 +29,9 @@ impl Format for Access {
         let users = users.iter().map(|(name, User { since, credentials })| proto::User {
             name: name.into(),
             created_at_version: *since,
-            credentials: credentials
-                .iter()
-                .map(|(mechanism, it)| credential_to_proto((mechanism, it)))
-                .collect(),
+            credentials: credentials.iter().map(credential_to_proto).collect(),
         });
-        let acls = acls.iter().flat_map(|(_, acls)| acls).map(|acl| Acl::to_proto(acl));
+        let acls = acls.iter().flat_map(|(_, acls)| acls).map(Acl::to_proto);
         proto::Access { version: *version, users: users.collect(), acls: acls.collect() }
     }
 
@@ -46,8 +42,6 @@ impl Format for Access {
             if credentials.is_empty() || access.user(&name).is_some() {
                 return Err(Malformed);
             }
-            let credentials =
-                credentials.into_iter().map(|(mechanism, it)| (mechanism, Arc::new(it))).collect();
             *access.users.entry(&name) = User { since, credentials };
         }
         for acl in proto.acls {
@@ -61,8 +55,7 @@ impl Format for Requester {
     type Proto = proto::Requester;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { principal: Principal { user, is_super, since, is_external }, host } = self;
-        debug_assert!(!is_external);
+        let Self { principal: Principal { user, is_super, since }, host } = self;
         proto::Requester {
             user: user.clone(),
             is_super_user: *is_super,
@@ -73,12 +66,7 @@ impl Format for Requester {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let proto::Requester { user, is_super_user, created_at_version, host } = proto;
-        let principal = Principal {
-            user,
-            is_super: is_super_user,
-            since: created_at_version,
-            is_external: false,
-        };
+        let principal = Principal { user, is_super: is_super_user, since: created_at_version };
         Ok(Self { principal, host: host_from_proto(host)?.ok_or(Malformed)? })
     }
 }
@@ -304,7 +292,7 @@ mod tests {
             .map(AccessChange::AddAcl)
             .chain([AccessChange::Passwords { user: "van".into(), credentials }])
         {
-            access.apply(change, weir_types::ClusterVersion::NEWEST).unwrap();
+            access.apply(change).unwrap();
         }
         check_sample("access/access", &access);
         for stored in check_sample_bytes("access/access", &weir_types::format::encode(&access)) {
@@ -343,8 +331,7 @@ mod tests {
 
     #[test]
     fn a_requester_is_read_as_it_was_written() {
-        let principal =
-            Principal { user: "van".into(), is_super: true, since: Some(7), is_external: false };
+        let principal = Principal { user: "van".into(), is_super: true, since: Some(7) };
         check_sample("access/requester", &Requester { principal, host: [10, 0, 0, 9].into() });
     }
 

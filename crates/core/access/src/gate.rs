@@ -8,7 +8,7 @@ use crate::decoy::decoy;
 use crate::{ADMIN, Access, Credential, Mechanism, Operation, Purpose, Resource, Secret, Verifier};
 
 /// Kafka's name for whoever has not logged in.
-pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
+const ANONYMOUS: &str = "ANONYMOUS";
 
 pub struct Gate {
     secret: Secret,
@@ -23,8 +23,6 @@ pub struct Principal {
     pub is_super: bool,
     /// `None` for one who is not in the catalog, such as [`ADMIN`].
     pub(crate) since: Option<u64>,
-    /// A certificate or a token has named it, so no password's fate concerns it. Never in a [`Requester`].
-    pub(crate) is_external: bool,
 }
 
 /// Who asked for a change, so that the catalog can judge it by the rules that hold when it is made.
@@ -87,7 +85,7 @@ impl Gate {
     fn principal(&self, access: &Access, user: &str) -> Principal {
         let is_super = user == ADMIN || self.super_users.contains(user);
         let since = access.user(user).map(|user| user.since);
-        Principal { user: user.to_owned(), is_super, since, is_external: false }
+        Principal { user: user.to_owned(), is_super, since }
     }
 
     fn verifier(&self, access: &Access, user: &str, mechanism: Mechanism) -> Option<Verifier> {
@@ -123,16 +121,7 @@ impl Principal {
 
     /// False once the user is deleted, even if another is given the name.
     pub fn exists(&self, access: &Access) -> bool {
-        self.is_external || access.user(&self.user).map(|user| user.since) == self.since
-    }
-
-    /// The catalog knows of no external users. To it, one is whoever has that name in `access`.
-    pub fn requester(&self, access: &Access, host: IpAddr) -> Requester {
-        let mut principal = self.clone();
-        if std::mem::take(&mut principal.is_external) {
-            principal.since = access.user(&self.user).map(|user| user.since);
-        }
-        Requester { principal, host }
+        access.user(&self.user).map(|user| user.since) == self.since
     }
 }
 
@@ -169,12 +158,7 @@ mod tests {
 
     fn set(access: &mut Access, user: &str, credential: Option<Credential>) {
         let credentials = [(Sha256, credential)].into();
-        access
-            .apply(
-                AccessChange::Passwords { user: user.into(), credentials },
-                weir_types::ClusterVersion::NEWEST,
-            )
-            .unwrap();
+        access.apply(AccessChange::Passwords { user: user.into(), credentials }).unwrap();
     }
 
     #[test]

@@ -14,7 +14,6 @@ mod access;
 mod acl;
 mod by_user;
 mod decoy;
-mod external;
 mod format;
 mod gate;
 mod lockout;
@@ -27,7 +26,6 @@ pub use acl::{
     Acl, EVERY, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 pub use by_user::ByUser;
-pub use external::{BadName, ExternalUsers};
 pub use gate::{Gate, Principal, Requester};
 pub use relocking::Locks;
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};

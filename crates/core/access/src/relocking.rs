@@ -71,12 +71,7 @@ mod tests {
         let verifier = Verifier::of_password(Sha256, password, b"salt", 4096);
         let credential = gate(secrets).credential("van", verifier, [nonce; 12]);
         let credentials = [(Sha256, Some(credential))].into();
-        access
-            .apply(
-                AccessChange::Passwords { user: "van".into(), credentials },
-                weir_types::ClusterVersion::NEWEST,
-            )
-            .unwrap();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
     }
 
     fn relock(access: &Access, secrets: &str) -> AccessChange {
@@ -97,13 +92,13 @@ mod tests {
 
         let change = relock(&access, "ba");
         check_sample("access/relock", &change);
-        access.apply(change, weir_types::ClusterVersion::NEWEST).unwrap();
+        access.apply(change).unwrap();
         assert_eq!(admitted_by(&access, b"pencil"), ["a", "ba", "b"]);
         for content in ["a", "ba"] {
             assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
         }
 
-        access.apply(relock(&access, "b"), weir_types::ClusterVersion::NEWEST).unwrap();
+        access.apply(relock(&access, "b")).unwrap();
         assert_eq!(admitted_by(&access, b"pencil"), ["ba", "b"]);
         for content in ["ba", "b"] {
             assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
@@ -116,18 +111,13 @@ mod tests {
         set(&mut access, "a", b"pencil", 1);
         let late = relock(&access, "ba");
         set(&mut access, "a", b"crayon", 2);
-        access.apply(late.clone(), weir_types::ClusterVersion::NEWEST).unwrap();
+        access.apply(late.clone()).unwrap();
         assert_eq!(admitted_by(&access, b"crayon"), ["a", "ba"]);
 
         let credentials = [(Sha256, None)].into();
-        access
-            .apply(
-                AccessChange::Passwords { user: "van".into(), credentials },
-                weir_types::ClusterVersion::NEWEST,
-            )
-            .unwrap();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
         let before = encode(&access);
-        access.apply(late, weir_types::ClusterVersion::NEWEST).unwrap();
+        access.apply(late).unwrap();
         assert_eq!(encode(&access), before);
     }
 }

@@ -36,7 +36,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.access).lock_out(acl);
                 Vec::new()
             }
-            change => Arc::make_mut(&mut self.access).apply(change, self.cluster_version)?,
+            change => Arc::make_mut(&mut self.access).apply(change)?,
         };
         let allowances = removed.iter().filter(|acl| acl.permission == Permission::Allow);
         revoked.extend(allowances.map(|acl| Subject::user(&acl.user)));

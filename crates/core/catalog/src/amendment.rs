@@ -5,88 +5,9 @@
 //!
 //! Invariant: after the assignment that it amends, it leaves a ledger as the whole one would.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use weir_types::{PartitionId, TopicId};
 
-use weir_types::{Offset, PartitionId, ShardId, TopicId};
-
-use crate::{
-    Amendment, Catalog, MoveRole, PartitionAssignment, ShardAssignment, Topic, TopicOutline,
-};
-
-/// With up to so many partitions, a debug build checks each amendment against the whole assignments.
-const CHECKED_UP_TO: usize = 256;
-
-/// What an assignment was made from. With it, the next costs only as much as has changed.
-pub struct AmendmentBase {
-    catalog: Catalog,
-    unarchived: BTreeSet<TopicId>,
-    /// The topics of which there may be more to tell, even if they do not change.
-    unsettled: BTreeSet<TopicId>,
-}
-
-impl Catalog {
-    /// The shard's assignment, as an amendment if there is a `base`, and the base for the one after it.
-    /// `logged_start` gives a partition's start in the shard's ledger.
-    pub fn assignment_after(
-        &self,
-        base: Option<&AmendmentBase>,
-        shard: ShardId,
-        logged_start: impl Fn(PartitionId) -> Option<Offset>,
-    ) -> (ShardAssignment, AmendmentBase) {
-        // An idle shard keeps its base for long, and no assignment depends on these two.
-        let catalog = Self { history: Arc::default(), access: Arc::default(), ..self.clone() };
-        let unarchived = self.backlog.changed_topics().collect();
-        let mut next = AmendmentBase { catalog, unarchived, unsettled: BTreeSet::new() };
-        let topics = base.map_or_else(|| self.topics.ids(), |base| next.topics_to_compare(base));
-        let assignment = next.assignment_among(shard, &topics);
-
-        // A ledger takes a start only as far as its partition's end, and a hole shows once it is archived.
-        let unsettled = assignment.partitions.iter().filter(|told| {
-            let mut holes = self.numbering(told.id).into_iter().flat_map(|it| &it.holes);
-            logged_start(told.id).unwrap_or_default() < told.start
-                || holes.any(|hole| hole.made > self.archive.through)
-        });
-        next.unsettled = unsettled.map(|told| told.id.topic).collect();
-        let Some(base) = base else { return (assignment, next) };
-        let is_unsettled =
-            |told: &PartitionAssignment| logged_start(told.id).is_some_and(|it| it < told.start);
-        let amendment = assignment.amending(&base.assignment_among(shard, &topics), is_unsettled);
-        debug_assert!(
-            self.stored_topics().flat_map(Topic::partitions).nth(CHECKED_UP_TO).is_some()
-                || amendment
-                    == self
-                        .assignment(shard)
-                        .amending(&base.catalog.assignment(shard), is_unsettled),
-            "no topic that was left out has anything to tell"
-        );
-        (amendment, next)
-    }
-}
-
-impl AmendmentBase {
-    /// Sorted. The assignments of the two say the same of every other topic.
-    pub fn topics_to_compare(&self, earlier: &Self) -> Vec<TopicId> {
-        let mut topics = self.catalog.topics.changed_since(&earlier.catalog.topics);
-        topics.extend(&earlier.unsettled);
-        topics.extend(self.unarchived.symmetric_difference(&earlier.unarchived));
-        topics.extend(
-            [self, earlier].iter().flat_map(|it| it.catalog.moves.keys()).map(|it| it.topic),
-        );
-        Vec::from_iter(topics)
-    }
-
-    fn assignment_among(&self, shard: ShardId, ids: &[TopicId]) -> ShardAssignment {
-        let topic = |id: &TopicId| self.catalog.topics.get(*id);
-        let unarchived = ids.iter().filter(|id| self.unarchived.contains(id));
-        let outlines = unarchived.map(|id| (*id, topic(id).map(TopicOutline::of)));
-        self.catalog.assignment_among(
-            shard,
-            &Vec::from_iter(ids.iter().filter_map(topic)),
-            outlines.collect(),
-        )
-    }
-}
+use crate::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 
 impl Amendment {
     pub fn keeps_topic(&self, id: TopicId) -> bool {
@@ -99,7 +20,7 @@ impl Amendment {
 }
 
 impl ShardAssignment {
-    /// Neither may be an amendment. A partition that `is_unsettled` is told again though it has not changed.
+    /// Both must be whole. A partition that `is_unsettled` is told again though it has not changed.
     pub fn amending(
         &self,
         last: &Self,

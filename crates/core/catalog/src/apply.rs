@@ -139,7 +139,7 @@ impl Catalog {
             Command::ReserveProducerIds => {
                 self.check_room_for_ids().map(|()| self.reserve_producer_ids())
             }
-            Command::Seal(seal) => self.record_seal(seal, version),
+            Command::Seal(seal) => self.record_seal(seal),
             Command::Resume => Ok(self.resume(version)),
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
@@ -164,11 +164,9 @@ impl Catalog {
                 self.assignments_version = version;
                 Ok(Accepted::DONE)
             }
-            Command::Compact(compaction) => self.compact(*compaction),
             Command::Fold(fold) => self.record_fold(fold),
             Command::Access(change) => self.change_access(change, version),
             Command::AlterQuotas { entity, changes } => self.alter_quotas(entity, &changes),
-            Command::AlterGroup { name, allows_rewind } => self.alter_group(&name, allows_rewind),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {
                 self.orphan_search = position;
@@ -189,10 +187,7 @@ impl Catalog {
                 self.carry_producers(partition, id, after, chunks)
             }
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),
-            Command::SettleMove { partition, id, finding } => {
-                self.settle_move(partition, id, finding, version)
-            }
-            Command::Arrived { partition, id } => Ok(self.arrived(partition, id, version)),
+            Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)
             }

@@ -10,7 +10,7 @@ use weir_types::{
     CatalogVersion, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Catalog, Move, MoveId, PlacementEpoch, Topic, UnarchivedTopics};
+use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -78,34 +78,21 @@ pub struct PartitionAssignment {
 
 impl Catalog {
     pub fn assignment(&self, shard: ShardId) -> ShardAssignment {
-        self.assignment_among(
-            shard,
-            &Vec::from_iter(self.stored_topics()),
-            self.unarchived_topics(),
-        )
-    }
-
-    /// What it would be if there were no other topics than these, which are sorted.
-    pub(crate) fn assignment_among(
-        &self,
-        shard: ShardId,
-        among: &[&Topic],
-        unarchived: UnarchivedTopics,
-    ) -> ShardAssignment {
         let archived = self.archive.through;
         let progress = self.progress(shard);
-        let ids = |is_live| among.iter().filter(move |it| it.is_live() == is_live).map(|it| it.id);
+        let (topics, deleted_topics) =
+            self.topics.ids().iter().partition(|&&id| self.topic_by_id(id).is_some());
         ShardAssignment {
             version: self.assignment_version(shard),
             incarnation: progress.incarnation,
             sealed: progress.sealed,
             writable: self.is_writable() && progress.began <= archived,
-            topics: ids(true).collect(),
-            deleted_topics: ids(false).collect(),
+            topics,
+            deleted_topics,
             last_undeletion: self.last_undeletion(),
-            partitions: self.partition_assignments(shard, among),
+            partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
-            unarchived,
+            unarchived: self.unarchived_topics(),
             may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
             keeps_log_digest: true,
             has_producer_table: self.cluster_version.has_producer_table(),
@@ -136,14 +123,14 @@ impl Catalog {
         }
     }
 
-    fn partition_assignments(&self, shard: ShardId, among: &[&Topic]) -> Vec<PartitionAssignment> {
+    fn partition_assignments(&self, shard: ShardId) -> Vec<PartitionAssignment> {
         let mut assignments = Vec::new();
-        for topic in among {
+        for topic in self.stored_topics() {
             for (id, (&on, &placement_epoch)) in
                 topic.partitions().zip(topic.shards.iter().zip(&topic.placement_epochs))
             {
                 let (on, placement_epoch) =
-                    self.hand_over_hidden_from(shard, id).unwrap_or((on, placement_epoch));
+                    self.unarchived_hand_over(id).unwrap_or((on, placement_epoch));
                 if on != shard {
                     continue;
                 }
@@ -159,19 +146,18 @@ impl Catalog {
         assignments
     }
 
-    /// The source hears of a move once it is archived, and the target with its hand-over.
+    /// The source hears of a move once it is archived, and the target once its hand-over is.
     fn move_roles(&self, shard: ShardId) -> BTreeMap<PartitionId, MoveRole> {
         let mut move_roles = BTreeMap::new();
         for (&partition, Move { id, from, to, producers, .. }) in self.moves.iter() {
             let is_archived = id.0 <= self.archive.through;
-            let role = match producers
-                .as_ref()
-                .filter(|_| self.hand_over_hidden_from(shard, partition).is_none())
-            {
-                None if *from == shard && is_archived => MoveRole::Leaving(*id),
-                Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
-                _ => continue,
-            };
+            let role =
+                match producers.as_ref().filter(|_| self.unarchived_hand_over(partition).is_none())
+                {
+                    None if *from == shard && is_archived => MoveRole::Leaving(*id),
+                    Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
+                    _ => continue,
+                };
             move_roles.insert(partition, role);
         }
         move_roles

@@ -67,7 +67,6 @@ pub struct Catalog {
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
     pub(crate) client_quotas: Arc<crate::ClientQuotas>,
-    pub(crate) rewindable_groups: Arc<BTreeSet<Arc<str>>>,
     pub(crate) recent_changes: Arc<RecentChanges>,
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
@@ -142,7 +141,6 @@ impl Catalog {
             backlog: Arc::default(),
             access: Arc::default(),
             client_quotas: Arc::default(),
-            rewindable_groups: Arc::default(),
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),
@@ -278,17 +276,6 @@ impl Catalog {
         Some(Place { shard, epoch: topic.placement_epochs[index], lowest_end })
     }
 
-    /// Asks the processor for the memory that [`Self::place_of`] will read.
-    #[inline]
-    pub fn prefetch_place_of(&self, partition: PartitionId) {
-        if let Some(topic) = self.stored_topic(partition.topic) {
-            let index = partition.index as usize;
-            topic.shards.get(index).into_iter().for_each(weir_types::prefetch_whole);
-            topic.numberings.get(index).into_iter().for_each(weir_types::prefetch_whole);
-            topic.placement_epochs.get(index).into_iter().for_each(weir_types::prefetch_whole);
-        }
-    }
-
     /// How many records there are among `offsets`, which must not run past the partition's end.
     pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
         self.numbering(partition)
@@ -348,9 +335,6 @@ impl Catalog {
         let (history, start) = (self.history(), self.start(partition).unwrap_or_default());
         let roots = history.holdings_of(partition).iter().flat_map(|it| history.roots(it.shard));
         let extents = roots.flat_map(|root| root.table.extents_of(partition));
-        let compacted_end = history.compacted_end(partition);
-        let compacted = history.prefix(partition).into_iter().flat_map(|it| it.table.extents());
-        let extents = extents.filter(|extent| extent.end > compacted_end).chain(compacted);
         extents.filter(|extent| extent.end > start).map(|extent| extent.bytes).sum()
     }
 

@@ -69,6 +69,8 @@ impl ClientQuotas {
         if self.0.is_empty() {
             return None;
         }
+        let parts =
+            |name: &str| [Some(EntityName::Named(name.into())), Some(EntityName::Default), None];
         let entities = parts(user).into_iter().flat_map(|user| {
             parts(client_id).map(|client_id| QuotaEntity { user: user.clone(), client_id })
         });
@@ -79,19 +81,6 @@ impl ClientQuotas {
             (entity.user.map(|_| user.into()), entity.client_id.map(|_| client_id.into()));
         Some((QuotaKey { kind, user, client_id }, rate))
     }
-
-    /// Whether any quota that this user can have is for this very client id.
-    pub fn names_client(&self, user: &str, client_id: &str) -> bool {
-        let named = || Some(EntityName::Named(client_id.into()));
-        parts(user)
-            .into_iter()
-            .any(|user| self.0.contains_key(&QuotaEntity { user, client_id: named() }))
-    }
-}
-
-/// The parts of an entity that match `name`, the most specific first.
-fn parts(name: &str) -> [Option<EntityName>; 3] {
-    [Some(EntityName::Named(name.into())), Some(EntityName::Default), None]
 }
 
 #[cfg(test)]

@@ -12,8 +12,8 @@ use weir_types::{
 
 use crate::backlog::{Reveals, Urgency};
 use crate::{
-    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveFinding, MoveId, QuotaEntity, QuotaKind,
-    Retention, TopicDeletion, TopicOutline,
+    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, QuotaEntity, QuotaKind, Retention,
+    TopicDeletion, TopicOutline,
 };
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
@@ -107,8 +107,6 @@ pub enum Command {
     Fold(Fold),
     /// From maintenance: what a sweep found has been deleted, and may be forgotten.
     Swept(Swept),
-    /// From any broker's compactor. Since cluster version 5.
-    Compact(Box<Compaction>),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),
     /// Has the planner take everything off a broker, and then retire it.
@@ -138,12 +136,6 @@ pub enum Command {
         id: MoveId,
     },
     HandOver(HandOver),
-    /// A shard's word on a move that the catalog's revival has interrupted.
-    SettleMove {
-        partition: PartitionId,
-        id: MoveId,
-        finding: MoveFinding,
-    },
     /// Adds to the producers that go ahead of a hand-over, if there are just `after` chunks so far.
     CarryProducers {
         partition: PartitionId,
@@ -162,11 +154,6 @@ pub enum Command {
         entity: QuotaEntity,
         /// `None` removes a quota.
         changes: BTreeMap<QuotaKind, Option<f64>>,
-    },
-    /// Since cluster version 5.
-    AlterGroup {
-        name: String,
-        allows_rewind: bool,
     },
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
@@ -241,7 +228,7 @@ impl Command {
         matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
     }
 
-    /// Whether it changes topics, groups, users, ACLs or quotas for a client. An operator's command to reshape or mend
+    /// Whether it changes topics, users, ACLs or quotas for a client. An operator's command to reshape or mend
     /// the cluster does not.
     pub fn is_client_write(&self) -> bool {
         matches!(
@@ -256,7 +243,6 @@ impl Command {
                 | Self::PurgeTopic(_)
                 | Self::Access(_)
                 | Self::AlterQuotas { .. }
-                | Self::AlterGroup { .. }
         ) || matches!((self, self.bare()), (Self::Requested { .. }, Self::RaiseStart(_)))
     }
 
@@ -292,7 +278,6 @@ impl Command {
             | Self::ChooseVoters(_)
             | Self::SplitGroups { .. }
             | Self::CancelMove { .. }
-            | Self::SettleMove { .. }
             | Self::HandOver(_) => Urgency::DigsOut,
             _ => Urgency::Ordinary,
         }
@@ -321,15 +306,6 @@ pub struct FinalSeals {
     pub uncertain: Option<Seal>,
     /// The closure under which the log ends there. Since cluster version 4.
     pub closed_at: Option<CatalogVersion>,
-}
-
-/// The next revisions of some of one topic's compacted prefixes, and what they assume.
-#[derive(Clone, Debug)]
-pub struct Compaction {
-    pub generation: Generation,
-    pub settings: crate::TopicSettings,
-    /// Sorted by partition.
-    pub prefixes: Vec<weir_index::Prefix>,
 }
 
 pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use weir_types::{CatalogVersion, LogId, ShardId, TopicId};
 
 use crate::command::Accepted;
-use crate::limits::MAX_NAMES_HELD_BACK;
+use crate::limits::MAX_TOPICS;
 use crate::{Catalog, Command, Rejection};
 
 impl Catalog {
@@ -48,7 +48,7 @@ impl Catalog {
         if self.deleted_names.contains_key(name) {
             return Err(Rejection::NameHeldBack(name.to_owned()));
         }
-        if self.deleted_names.len() >= MAX_NAMES_HELD_BACK {
+        if self.deleted_names.len() >= MAX_TOPICS {
             return Err(Rejection::TooManyNamesHeldBack);
         }
         Ok(())

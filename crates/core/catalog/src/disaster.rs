@@ -61,7 +61,7 @@ impl Catalog {
         (0..self.progress.len() as u16).for_each(|shard| self.note_loss(ShardId(shard)));
         (self.revival, self.is_superseded) = (None, false);
         self.skip_unarchived_ids();
-        for id in self.topics.ids() {
+        for id in self.topics.ids().to_vec() {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
@@ -180,17 +180,9 @@ impl Catalog {
             return Err(Rejection::NotArchivedYet);
         }
 
-        if let Some(target) = self.awaited_target(shard) {
-            return Err(Rejection::AwaitsTarget(target));
-        }
-
         // Either seal may be rejected, and then nothing must have changed.
         let mut next = Self { version, ..self.clone() };
         next.record_salvaged(shard, salvage.committed)?;
-        if let Some(seal) = &salvage.uncertain {
-            next.recover_hand_overs(next.hand_overs_sealed_by(seal)?, version);
-        }
-        next.lose_target(shard);
         next.make_holes(|_, on| on == shard, 1, version);
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
@@ -214,12 +206,12 @@ impl Catalog {
     fn record_salvaged(&mut self, shard: ShardId, seal: Option<Seal>) -> Result<(), Rejection> {
         match seal {
             Some(seal) if seal.range.shard != shard => Err(HistoryRejection::Malformed.into()),
-            Some(seal) => self.record_seal(seal, self.version).map(drop),
+            Some(seal) => self.record_seal(seal).map(drop),
             None => Ok(()),
         }
     }
 
-    pub(crate) fn make_holes(
+    fn make_holes(
         &mut self,
         lost: impl Fn(PartitionId, ShardId) -> bool,
         disasters: u32,
@@ -244,13 +236,13 @@ impl Catalog {
 
     /// Notes which leader epochs precede the holes that were `made` just now. Their shards must have
     /// their new incarnations.
-    pub(crate) fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
+    fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
         if !self.cluster_version.has_epochs_of_holes() {
             return;
         }
         let terms = Vec::from_iter(self.progress.iter().map(|it| it.incarnation.first_term()));
         let topics = Arc::make_mut(&mut self.topics);
-        for id in topics.ids() {
+        for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("it is listed");
             for (index, numbering) in topic.numberings.iter_mut().enumerate() {
                 if let Some(hole) = numbering.holes.last_mut().filter(|hole| hole.made == made)

@@ -128,7 +128,7 @@ impl Catalog {
         self.next_producer = self.next_producer.max(ProducerId(floor.producer));
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id.max(TopicId(floor.topic as u32));
-        for id in topics.ids() {
+        for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
             // The resumption and an added partition each go on one hole further.
             let below = Offset(floor.offset - UNSEALED_OFFSET_LIMIT);
@@ -185,16 +185,8 @@ impl Catalog {
     /// Bounds on what the logs may have given out, also in a partition that is added to any shard.
     fn used(&self) -> Numbers {
         let (mut offset, mut shift) = (Offset(0), EpochShift(0));
-        // Every status asks for this. Both lists are sorted, so neither is searched.
-        let mut sealed = self.history.partitions().peekable();
         for topic in self.topics.iter() {
-            let ends = topic.partitions().zip(topic.numberings.iter()).map(|(id, numbering)| {
-                while sealed.next_if(|it| it.0 < id).is_some() {}
-                let end = sealed.next_if(|it| it.0 == id).map_or(Offset(0), |it| it.1);
-                let end = numbering.past_holes(end, self.version);
-                debug_assert_eq!(end, self.sealed_end_past_holes(id));
-                end
-            });
+            let ends = topic.partitions().map(|it| self.sealed_end_past_holes(it));
             offset =
                 ends.fold(offset.max(topic.unseen_offsets_end + topic.fresh_start.0), Ord::max);
             let shifts = topic.placement_epochs.iter().map(|it| it.shift);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use weir_index::{Fold, Seal, Swept};
-use weir_types::{CatalogVersion, Generation, format};
+use weir_types::{Generation, format};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -24,23 +24,17 @@ impl Catalog {
     }
 
     /// The shard hears of it, and drops the range, only once this is archived.
-    pub(crate) fn record_seal(
-        &mut self,
-        seal: Seal,
-        at: CatalogVersion,
-    ) -> Result<Accepted, Rejection> {
+    pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
         let (shard, to, cut_at) = (seal.range.shard, seal.range.to, seal.cut_at);
         self.check_generation(seal.range.generation)?;
         self.check_incarnation(shard, seal.range.incarnation)?;
         if self.revival.is_some() && seal.extents().any(|it| self.may_be_recovered(it.partition)) {
             return Err(Rejection::AwaitsShards);
         }
-        let hand_overs = self.hand_overs_sealed_by(&seal)?;
         let (topics, version) = (&self.topics, self.version);
         Arc::make_mut(&mut self.history).record(seal, |partition, sealed_end| {
             Some(topics.numbering(partition)?.past_holes(sealed_end, version))
         })?;
-        self.recover_hand_overs(hand_overs, at);
         if let Some(progress) = self.progress_mut(shard) {
             progress.recorded_until = cut_at.or(progress.recorded_until);
         }
@@ -58,7 +52,7 @@ impl Catalog {
         Accepted::DONE
     }
 
-    pub(crate) fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
+    fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
         let current = self.generation;
         if generation != current {
             return Err(Rejection::WrongGeneration { current });

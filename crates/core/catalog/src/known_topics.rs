@@ -34,10 +34,6 @@ impl KnownTopics for Catalog {
         }
     }
 
-    fn allows_rewind(&self, group: &str) -> bool {
-        self.rewindable_groups.contains(group)
-    }
-
     fn next_id(&self) -> TopicId {
         self.next_topic_id()
     }

@@ -11,12 +11,11 @@
 //! | brokers | `broker` | `broker_commands`, `size`, `upgrade` |
 //! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
 //! | topics | `topics`, `lifecycle`, `settings`, `numbering` | `topic_commands`, `deleted_names`, `undelete` |
-//! | partitions that move | `moves` | `move_commands`, `doubtful_moves` |
+//! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | client quotas | `client_quotas` | `quota_commands` |
-//! | groups' settings | `catalog` | `group_settings` |
-//! | what is sealed | those of `weir-index` | `history_commands`, `compaction` |
+//! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived`, `era` | `disaster`, `revival` |
 //!
@@ -37,13 +36,10 @@ mod broker_commands;
 mod catalog;
 mod client_quotas;
 mod command;
-mod compaction;
 mod deleted_names;
 mod disaster;
-mod doubtful_moves;
 mod era;
 mod format;
-mod group_settings;
 mod group_splits;
 mod history_commands;
 mod known_topics;
@@ -54,7 +50,6 @@ mod moves;
 mod numbering;
 mod placement;
 mod quota_commands;
-mod read_stamp;
 mod recent_changes;
 mod rejection;
 mod requested;
@@ -67,14 +62,12 @@ mod shard_commands;
 mod shards;
 mod size;
 mod topic_commands;
-mod topic_maps;
 mod topics;
 mod unarchived;
 mod undelete;
 mod upgrade;
 mod version_4;
 
-pub use amendment::AmendmentBase;
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
@@ -82,14 +75,13 @@ pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use client_quotas::{
     ClientQuotas, EntityName, QuotaEntity, QuotaKey, QuotaKind, is_quota_rate,
 };
-pub use command::{Command, Compaction, FinalSeals, Outcome};
+pub use command::{Command, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use lifecycle::{Lifecycle, TopicDeletion};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
-pub use moves::{EpochShift, HandOver, Move, MoveFinding, MoveId, Opening, Place, PlacementEpoch};
-pub use read_stamp::ReadStamp;
+pub use moves::{EpochShift, HandOver, Move, MoveId, Place, PlacementEpoch};
 pub use recent_changes::Subject;
 pub use rejection::Rejection;
 pub use retention::Retention;

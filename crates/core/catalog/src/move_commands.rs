@@ -4,12 +4,12 @@
 //! |---|---|---|
 //! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
 //! | `CarryProducers` | the source, if the partition has many | the catalog keeps them for the target |
-//! | `HandOver` | the source | the target opens at the sealed end, with the source's producers; once it is archived, the source forgets them |
+//! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
 //! | `Arrived` | the target, once its arrival is sealed | the catalog forgets those producers |
 //!
 //! Invariant (P3): `HandOver` is the one step at which the partition changes shards, and it is
 //! accepted only at exactly the sealed end. So the two shards never hand out the same offset, and a
-//! restore or a shard's revival, which skips on from the sealed end, need not know how far a move had come.
+//! restore or a revival, which skips on from the sealed end, need not know how far a move had come.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use weir_types::{CatalogVersion, PartitionId, ShardId};
 use crate::backlog::Reveals;
 use crate::command::Accepted;
 use crate::{Catalog, Outcome, Rejection};
-use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Opening, PlacementEpoch};
+use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
 
 /// A broker that has not yet heard of a hand-over goes on showing clients the source's epoch, and
 /// clients never go back to a lower one. This many elections would have to pass that broker by.
@@ -59,7 +59,6 @@ impl Catalog {
                         id: MoveId(version),
                         from,
                         to,
-                        opening: self.opening_of_a_move(from, to),
                         chunks: Arc::default(),
                         producers: None,
                         left: None,
@@ -83,14 +82,7 @@ impl Catalog {
         id: MoveId,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let &Move { from, to, opening, .. } = self.leaving(partition, id)?;
-        match opening {
-            Opening::OnceArchived | Opening::AtOnce => {}
-            Opening::Returning(at) if at <= self.archive.through => {}
-            Opening::Returning(_) => return Err(Rejection::NotArchivedYet),
-            Opening::InDoubt | Opening::Opened(_) => return Err(Rejection::AwaitsTarget(to)),
-            Opening::TargetLost => return Err(Rejection::AwaitsShards),
-        }
+        let from = self.leaving(partition, id)?.from;
         Arc::make_mut(&mut self.moves).remove(&partition);
         self.rebrief(from, version);
         Ok(Accepted::DONE)
@@ -116,9 +108,9 @@ impl Catalog {
         HandOver { partition, id, end, term, producers }: HandOver,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let &Move { to, opening, .. } = self.leaving(partition, id)?;
+        let Move { from, to, chunks, .. } = self.leaving(partition, id)?.clone();
         let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
-        if opening.is_interrupted() || end != self.sealed_end_past_holes(partition) {
+        if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
         }
 
@@ -127,41 +119,23 @@ impl Catalog {
         let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
         let placement_epoch =
             PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
-        self.give_to_the_target(partition, placement_epoch, producers, version);
+        Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
+
+        let handed_over = Move {
+            id,
+            from,
+            to,
+            chunks,
+            producers: Some(producers),
+            left: Some((version, before)),
+        };
+        Arc::make_mut(&mut self.moves).insert(partition, handed_over);
         Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
     }
 
-    pub(crate) fn give_to_the_target(
-        &mut self,
-        partition: PartitionId,
-        stay: PlacementEpoch,
-        producers: Bytes,
-        version: CatalogVersion,
-    ) {
-        let before = self.placement_epoch(partition).unwrap_or_default();
-        let moving = Arc::make_mut(&mut self.moves).get_mut(&partition).expect("it is leaving");
-        (moving.producers, moving.left) = (Some(producers), Some((version, before)));
-        let to = moving.to;
-        if moving.opening != Opening::OnceArchived {
-            moving.opening = Opening::AtOnce;
-            self.rebrief(to, version);
-        }
-        Arc::make_mut(&mut self.topics).transfer(partition, to, stay);
-    }
-
-    /// The source keeps a partition until its hand-over is archived, since a catalog that lost the hand-over
-    /// may have to give the partition back.
-    pub(crate) fn hand_over_hidden_from(
-        &self,
-        shard: ShardId,
-        partition: PartitionId,
-    ) -> Option<(ShardId, PlacementEpoch)> {
-        self.unarchived_hand_over(partition).filter(|&(source, _)| {
-            shard == source || self.moves[&partition].opening == Opening::OnceArchived
-        })
-    }
-
-    /// The shard and the placement epoch that the archive still gives a partition that is handed over.
+    /// The shard and the placement epoch that assignments still give a partition whose hand-over is
+    /// not archived. Were the target told sooner, a catalog that lost the hand-over would give the
+    /// partition back to the source, without the records that the target had taken.
     pub(crate) fn unarchived_hand_over(
         &self,
         partition: PartitionId,
@@ -171,25 +145,9 @@ impl Catalog {
         (at > self.archive.through).then_some((moving.from, placement_epoch))
     }
 
-    pub(crate) fn arrived(
-        &mut self,
-        partition: PartitionId,
-        id: MoveId,
-        version: CatalogVersion,
-    ) -> Accepted {
-        match self.moves.get(&partition).filter(|it| it.id == id) {
-            Some(&Move { opening: Opening::Opened(stay), .. }) => {
-                self.recover_hand_overs([(partition, stay)], version);
-                return Accepted::Changed(Outcome::Done, Reveals::Moves);
-            }
-            Some(Move { opening: Opening::OnceArchived, producers: Some(_), .. }) => {}
-            Some(&Move { from, producers: Some(_), .. })
-                if self.unarchived_hand_over(partition).is_none() =>
-            {
-                // Nothing else tells it of a hand-over that a seal has completed.
-                self.rebrief(from, version);
-            }
-            _ => return Accepted::Unchanged,
+    pub(crate) fn arrived(&mut self, partition: PartitionId, id: MoveId) -> Accepted {
+        if !self.moves.get(&partition).is_some_and(|it| it.id == id && it.producers.is_some()) {
+            return Accepted::Unchanged;
         }
         Arc::make_mut(&mut self.moves).remove(&partition);
         Accepted::DONE
@@ -221,7 +179,7 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn leaving(&self, partition: PartitionId, id: MoveId) -> Result<&Move, Rejection> {
+    fn leaving(&self, partition: PartitionId, id: MoveId) -> Result<&Move, Rejection> {
         let leaving = self.moves.get(&partition).filter(|it| it.id == id && it.producers.is_none());
         leaving.ok_or(Rejection::NotLeaving(partition))
     }

@@ -17,51 +17,12 @@ pub struct Move {
     pub id: MoveId,
     pub from: ShardId,
     pub to: ShardId,
-    pub opening: Opening,
     /// Those of its producers that go ahead of the hand-over.
     pub chunks: Arc<Vec<Bytes>>,
     /// `Some` once the partition has been handed over. Only shards can read it.
     pub producers: Option<Bytes>,
     /// Likewise: the version that handed it over, and the placement epoch that this ended.
     pub(crate) left: Option<(CatalogVersion, PlacementEpoch)>,
-}
-
-/// When the target takes records, or what a revived catalog knows of whether it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Opening {
-    /// Once the hand-over is archived, as every move does at cluster version 4.
-    OnceArchived,
-    /// As soon as the hand-over is committed.
-    AtOnce,
-    /// A lost catalog may have handed it over.
-    InDoubt,
-    /// It has, says the target, which has yet to seal the arrival.
-    Opened(PlacementEpoch),
-    /// The target was revived without any record of it.
-    TargetLost,
-    /// It stays with the source, which goes on once this version is archived.
-    Returning(CatalogVersion),
-}
-
-impl Opening {
-    pub fn awaits_the_target(self) -> bool {
-        matches!(self, Self::InDoubt | Self::Opened(_))
-    }
-
-    pub fn is_interrupted(self) -> bool {
-        !matches!(self, Self::OnceArchived | Self::AtOnce)
-    }
-}
-
-/// What a shard's log says of a move that the catalog's revival has interrupted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MoveFinding {
-    /// The target has taken records, or could have.
-    Opened(PlacementEpoch),
-    NeverOpened,
-    /// The source has stopped taking records for good.
-    Released,
-    NeverReleased,
 }
 
 /// Where the catalog has a partition.

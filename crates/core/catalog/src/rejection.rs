@@ -5,8 +5,7 @@ use weir_index::HistoryRejection;
 use weir_types::{BrokerId, ClusterVersion, Generation, Incarnation, Offset, PartitionId, ShardId};
 
 use crate::limits::{
-    MAX_MOVES, MAX_NAMES_HELD_BACK, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES,
-    MAX_REWINDABLE_GROUPS, MAX_SHARDS, TopicLimits,
+    MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES, MAX_SHARDS, MAX_TOPICS,
 };
 use crate::{ArchiveSegmentNumber, BadSetting};
 
@@ -63,11 +62,7 @@ pub enum Rejection {
          {MAX_PARTITIONS_PER_TOPIC}"
     )]
     BadPartitionCount { has: u32, wanted: u32 },
-    #[error(
-        "a cluster holds {} ({} at cluster version 4); delete some",
-        TopicLimits::NEWEST,
-        TopicLimits::VERSION_4
-    )]
+    #[error("a cluster holds {MAX_TOPICS} topics and {MAX_PARTITIONS} partitions; delete some")]
     ClusterFull,
     #[error(transparent)]
     BadSetting(#[from] BadSetting),
@@ -120,10 +115,6 @@ pub enum Rejection {
         "at most {MAX_QUOTA_ENTITIES} users and client ids have quotas; use a default for the rest"
     )]
     TooManyQuotas,
-    #[error(
-        "at most {MAX_REWINDABLE_GROUPS} groups allow rewinds; turn that off for those that are gone"
-    )]
-    TooManyRewindableGroups,
 
     #[error(
         "a shard has yet to log that the last topic named {0} was deleted; use another name, or \
@@ -131,7 +122,7 @@ pub enum Rejection {
     )]
     NameHeldBack(String),
     #[error(
-        "a shard has yet to log the last {MAX_NAMES_HELD_BACK} deletions of topics; see in `weir status` \
+        "a shard has yet to log the last {MAX_TOPICS} deletions of topics; see in `weir status` \
          that every shard has a leader that hears the catalog's"
     )]
     TooManyNamesHeldBack,
@@ -145,11 +136,6 @@ pub enum Rejection {
          that every shard has a leader that hears the catalog's"
     )]
     AwaitsShards,
-    #[error(
-        "a partition was on its way to shard {0} when the catalog was lost, and only that shard \
-         knows whether it arrived; give shard {0} a leader, or revive it first"
-    )]
-    AwaitsTarget(ShardId),
     #[error(
         "this cluster has a single broker, so broker {0} cannot join; stop broker {0}, or stop the \
          single one and run `weir grow`"
@@ -178,7 +164,6 @@ impl Rejection {
                 | Self::Superseded
                 | Self::RevivalCalledOff
                 | Self::AwaitsShards
-                | Self::AwaitsTarget(_)
                 | Self::TooFewVoters
         )
     }

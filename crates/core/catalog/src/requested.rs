@@ -64,7 +64,6 @@ impl Catalog {
                 let mut by_topic = starts.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
                 by_topic.all(|starts| may_delete(starts[0].0.topic))
             }
-            Command::AlterGroup { name, .. } => may(Operation::AlterConfigs, Resource::Group(name)),
             Command::AlterQuotas { .. } => may(Operation::AlterConfigs, Resource::Cluster),
             Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
             _ => may(Operation::Alter, Resource::Cluster),
@@ -96,7 +95,6 @@ impl Catalog {
                     base.altered(changes, self.cluster_version).is_ok_and(|new| {
                         is_tighter(new.retention, now.retention)
                             || is_tighter(new.retention_bytes, now.retention_bytes)
-                            || new.cleaning().is_some_and(|it| Some(it) != now.cleaning())
                     })
                 })
             }
@@ -130,7 +128,6 @@ impl Catalog {
             }
             Command::Access(AccessChange::Passwords { .. })
             | Command::AlterQuotas { .. }
-            | Command::AlterGroup { .. }
             | Command::Drain(_)
             | Command::Undrain(_) => self.changes(command),
             Command::Retire(broker) => vec![Subject::role(*broker)],
@@ -156,7 +153,6 @@ impl Catalog {
                 filter.user.iter().map(|user| Subject::acls_removed(user)).collect()
             }
             Command::AlterQuotas { entity, .. } => vec![Subject::quotas(entity)],
-            Command::AlterGroup { name, .. } => vec![Subject::group(name)],
             Command::Drain(broker) | Command::Undrain(broker) => vec![Subject::role(*broker)],
             Command::Move { partitions, .. } => {
                 partitions.iter().copied().map(Subject::placement).collect()

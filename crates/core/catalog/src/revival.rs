@@ -9,8 +9,8 @@
 //! | raised the version, or given out ids | They skip ahead, as at a restore. |
 //! | created, grown, deleted, brought back or purged a topic | Assignments carry such changes until they are archived, and each shard gives them back. |
 //! | raised a log start | The shard that logged it gives that back too. |
-//! | handed a partition over | The target is asked (`doubtful_moves.rs`), unless it was not to be told before that was archived. |
-//! | cancelled a move | Every move whose target has not opened the partition is cancelled. |
+//! | handed a partition over | No shard is told of that before it is archived. |
+//! | cancelled a move | Every move that is not handed over is cancelled. |
 //! | granted a seed | No seed that was outstanding is granted. |
 //! | closed or reopened a shard | Every shard is reopened, which voids any `Revive` on its way. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
@@ -68,7 +68,6 @@ impl Catalog {
             if let Ok(
                 command @ (Command::Access(_)
                 | Command::AlterQuotas { .. }
-                | Command::AlterGroup { .. }
                 | Command::Register { .. }
                 | Command::Drain(_)
                 | Command::Undrain(_)
@@ -134,7 +133,7 @@ impl Catalog {
             info.unseeded.clear();
             info.closed = None;
         });
-        self.doubt_moves();
+        Arc::make_mut(&mut self.moves).retain(|_, moving| moving.producers.is_some());
 
         let first_lost = self.topics.next_id;
         let deleted = BTreeSet::new();
@@ -152,7 +151,7 @@ impl Catalog {
         let skip = self.skip_for_added_partitions();
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
-        for id in topics.ids() {
+        for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
             topic.fresh_start = topic.fresh_start + skip;
         }

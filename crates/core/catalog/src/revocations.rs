@@ -23,10 +23,6 @@ impl Revocations {
         self.0.any_since(since, &[user, EVERY].map(Subject::user))
     }
 
-    pub fn may_touch_everybody(&self, since: CatalogVersion) -> bool {
-        self.may_touch(EVERY, since)
-    }
-
     /// What to tell a broker whose catalog was last heard to have that version.
     pub fn for_a_broker_at(&self, version: Option<CatalogVersion>) -> Self {
         let RecentChanges { forgotten_through, changes } = &*self.0;

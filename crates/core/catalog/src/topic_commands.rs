@@ -6,7 +6,6 @@ use weir_types::{CatalogVersion, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::limits::TopicLimits;
 use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 
 impl Catalog {
@@ -18,7 +17,7 @@ impl Catalog {
         validate_only: bool,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        self.topics.check_new(name, partitions, TopicLimits::at(self.cluster_version))?;
+        self.topics.check_new(name, partitions)?;
         if self.cluster_version.refuses_colliding_names() {
             self.topics.check_no_collision(name)?;
         }
@@ -46,11 +45,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
-        self.topics.check_growth(
-            topic.shards.len() as u32,
-            partitions,
-            TopicLimits::at(self.cluster_version),
-        )?;
+        self.topics.check_growth(topic.shards.len() as u32, partitions)?;
         self.check_placed()?;
         // The lost catalog may have added the same partitions, on other shards.
         if self.revival.is_some() {

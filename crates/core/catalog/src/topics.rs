@@ -6,12 +6,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
-use immutable_chunkmap::set::Set;
-use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId};
+use rustc_hash::FxHashMap;
+use weir_types::{CatalogVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId};
 
-use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS_PER_TOPIC, TopicLimits};
+use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
-use crate::topic_maps::{ById, ByName};
 use crate::{Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,12 +63,14 @@ pub fn check_topic_name(name: &str) -> Result<(), Rejection> {
 /// Deleted ones are among them, but have no name to be found by, and count toward no limit.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
-    by_id: ById<Topic>,
-    by_name: ByName,
+    by_id: FxHashMap<TopicId, Arc<Topic>>,
+    by_name: Arc<KeyedMap<Arc<str>, TopicId>>,
     /// Those of them that have a `.` in their name, by that name with `_` in its place.
-    dotted: Set<(String, TopicId), 32>,
+    dotted: Arc<BTreeSet<(String, TopicId)>>,
+    /// Sorted.
+    ids: Vec<TopicId>,
     partitions_on: BTreeMap<ShardId, u32>,
-    deletions: Set<TopicDeletion, 32>,
+    deletions: Arc<BTreeSet<TopicDeletion>>,
     deleted_partitions: usize,
     pub last_undeletion: CatalogVersion,
     pub next_id: TopicId,
@@ -77,37 +78,31 @@ pub(crate) struct Topics {
 
 impl Topics {
     pub fn named(&self, name: &str) -> Option<&Topic> {
-        self.get(self.by_name.get(name)?)
+        self.get(*self.by_name.get(name)?)
     }
 
     #[inline]
     pub fn get(&self, id: TopicId) -> Option<&Topic> {
-        self.by_id.get(id).map(Arc::as_ref)
+        self.by_id.get(&id).map(Arc::as_ref)
     }
 
     pub fn get_mut(&mut self, id: TopicId) -> Option<&mut Topic> {
-        self.by_id.get_mut(id).map(Arc::make_mut)
+        self.by_id.get_mut(&id).map(Arc::make_mut)
     }
 
     pub fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
         self.get(partition.topic)?.numberings.get(partition.index as usize)
     }
 
-    /// Sorted.
-    pub fn ids(&self) -> Vec<TopicId> {
-        self.iter().map(|topic| topic.id).collect()
+    pub fn ids(&self) -> &[TopicId] {
+        &self.ids
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Topic> {
-        self.by_id.values()
+        self.ids.iter().filter_map(|&id| self.get(id))
     }
 
-    /// All that differ between the two, and perhaps others. It is quick if one began as a copy of the other.
-    pub fn changed_since(&self, earlier: &Self) -> BTreeSet<TopicId> {
-        self.by_id.unshared(&earlier.by_id).chain(earlier.by_id.unshared(&self.by_id)).collect()
-    }
-
-    pub fn deletions(&self) -> &Set<TopicDeletion, 32> {
+    pub fn deletions(&self) -> &BTreeSet<TopicDeletion> {
         &self.deletions
     }
 
@@ -120,20 +115,15 @@ impl Topics {
         self.named(name).ok_or_else(|| Rejection::UnknownTopic(name.to_owned()))
     }
 
-    pub fn check_new(
-        &self,
-        name: &str,
-        partitions: u32,
-        most: TopicLimits,
-    ) -> Result<(), Rejection> {
+    pub fn check_new(&self, name: &str, partitions: u32) -> Result<(), Rejection> {
         check_topic_name(name)?;
-        if self.by_name.get(name).is_some() {
+        if self.by_name.contains_key(name) {
             return Err(Rejection::TopicExists(name.to_owned()));
         }
-        if self.by_name.len() >= most.topics {
+        if self.by_name.len() >= MAX_TOPICS {
             return Err(Rejection::ClusterFull);
         }
-        self.check_growth(0, partitions, most)
+        self.check_growth(0, partitions)
     }
 
     /// Kafka refuses these too, so a cluster that had both could not be mirrored to one.
@@ -147,11 +137,11 @@ impl Topics {
         })
     }
 
-    pub fn check_growth(&self, has: u32, wanted: u32, most: TopicLimits) -> Result<(), Rejection> {
+    pub fn check_growth(&self, has: u32, wanted: u32) -> Result<(), Rejection> {
         if wanted <= has || wanted > MAX_PARTITIONS_PER_TOPIC {
             return Err(Rejection::BadPartitionCount { has, wanted });
         }
-        if self.partitions_on.values().sum::<u32>() + (wanted - has) > most.partitions {
+        if self.partitions_on.values().sum::<u32>() + (wanted - has) > MAX_PARTITIONS {
             return Err(Rejection::ClusterFull);
         }
         Ok(())
@@ -188,7 +178,7 @@ impl Topics {
 
     /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
     pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
-        let Some(topic) = self.by_id.get_mut(id).map(Arc::make_mut) else { return };
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         topic.fresh_start = topic.fresh_start.max(fresh_start);
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             match topic.is_live() {
@@ -207,7 +197,7 @@ impl Topics {
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
     /// topic uses every shard; among those, to the one that has the fewest of all.
     pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
-        let Some(topic) = self.by_id.get_mut(id).map(Arc::make_mut) else { return };
+        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
         for &shard in &topic.shards {
             own.entry(shard).and_modify(|count| *count += 1);
@@ -240,10 +230,8 @@ impl Topics {
         let Some(topic) = self.get_mut(partition.topic) else { return };
         let from = std::mem::replace(&mut topic.shards[partition.index as usize], to);
         topic.placement_epochs[partition.index as usize] = placement_epoch;
-        if topic.is_live() {
-            self.partitions_on.entry(from).and_modify(|count| *count -= 1);
-            *self.partitions_on.entry(to).or_default() += 1;
-        }
+        self.partitions_on.entry(from).and_modify(|count| *count -= 1);
+        *self.partitions_on.entry(to).or_default() += 1;
     }
 
     /// For a change of a topic's name, or of whether it is deleted.
@@ -255,14 +243,15 @@ impl Topics {
     }
 
     pub fn remove(&mut self, id: TopicId) -> Option<Arc<Topic>> {
-        let topic = self.by_id.remove(id)?;
+        let topic = self.by_id.remove(&id)?;
+        self.ids.remove(self.ids.binary_search(&id).expect("every topic's id is listed"));
         if let Some(deletion) = topic.deletion() {
-            self.deletions.remove_cow(&deletion);
+            Arc::make_mut(&mut self.deletions).remove(&deletion);
             self.deleted_partitions -= topic.shards.len();
         } else {
-            self.by_name.remove(topic.name.as_str());
+            Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
             if topic.name.contains('.') {
-                self.dotted.remove_cow(&(topic.name.replace('.', "_"), id));
+                Arc::make_mut(&mut self.dotted).remove(&(topic.name.replace('.', "_"), id));
             }
             for shard in &topic.shards {
                 self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
@@ -273,17 +262,18 @@ impl Topics {
 
     pub fn insert(&mut self, topic: Arc<Topic>) {
         if let Some(deletion) = topic.deletion() {
-            self.deletions.insert_cow(deletion);
+            Arc::make_mut(&mut self.deletions).insert(deletion);
             self.deleted_partitions += topic.shards.len();
         } else {
-            self.by_name.insert(&topic.name, topic.id);
+            Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
             if topic.name.contains('.') {
-                self.dotted.insert_cow((topic.name.replace('.', "_"), topic.id));
+                Arc::make_mut(&mut self.dotted).insert((topic.name.replace('.', "_"), topic.id));
             }
             for &shard in &topic.shards {
                 *self.partitions_on.entry(shard).or_default() += 1;
             }
         }
+        self.ids.insert(self.ids.partition_point(|&id| id < topic.id), topic.id);
         self.by_id.insert(topic.id, topic);
     }
 }

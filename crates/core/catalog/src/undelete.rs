@@ -13,7 +13,7 @@ use weir_types::{CatalogVersion, Timestamp, TopicId};
 
 use crate::backlog::{ORDINARY_BYTES, Reveals};
 use crate::command::Accepted;
-use crate::limits::TopicLimits;
+use crate::limits::{MAX_PARTITIONS, MAX_TOPICS};
 use crate::{Catalog, Command, Lifecycle, Outcome, Rejection, Topic, TopicDeletion};
 
 const PURGES_AT_ONCE: usize = 64;
@@ -24,7 +24,7 @@ impl Catalog {
     /// Those that can be brought back, in the order of their deletion.
     pub fn deleted_topics(&self) -> impl DoubleEndedIterator<Item = (TopicDeletion, &Topic)> {
         let topic = |id| self.topics.get(id).expect("a deletion goes with its topic");
-        self.topics.deletions().into_iter().map(move |&it| (it, topic(it.topic)))
+        self.topics.deletions().iter().map(move |&it| (it, topic(it.topic)))
     }
 
     /// When a topic was last brought back. An older copy of the catalog may know it by another name.
@@ -109,10 +109,7 @@ impl Catalog {
         self.hold_back_name(id, version);
         Arc::make_mut(&mut self.topics).change(id, |topic| topic.lifecycle = deleted);
         // One that was handed over has its producers nowhere else, and so still arrives.
-        self.forget_moves(|catalog, it| {
-            let moving = &catalog.moves[&it];
-            it.topic == id && moving.producers.is_none() && !moving.opening.is_interrupted()
-        });
+        self.forget_moves(|catalog, it| it.topic == id && catalog.moves[&it].producers.is_none());
         self.assignments_version = version;
     }
 
@@ -121,15 +118,13 @@ impl Catalog {
         self.hold_back_name(id, version);
         Arc::make_mut(&mut self.topics).remove(id);
         self.forget_moves(|_, partition| partition.topic == id);
-        self.forget_prefixes(id);
         self.note_deletion(id);
         self.assignments_version = version;
     }
 
     /// If the command of this version has deleted a topic, it was at this user's request.
     pub(crate) fn note_deleter(&mut self, user: &str, version: CatalogVersion) {
-        let last = self.topics.deletions().into_iter().next_back().copied();
-        if let Some(last) = last.filter(|it| it.version == version)
+        if let Some(&last) = self.topics.deletions().last().filter(|it| it.version == version)
             && let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(last.topic)
         {
             topic.lifecycle = Lifecycle::Deleted { version, by: user.to_owned(), at: None };
@@ -158,11 +153,7 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let topic = self.still_deleted(deletion)?;
-        self.topics.check_new(
-            name,
-            topic.shards.len() as u32,
-            TopicLimits::at(self.cluster_version),
-        )?;
+        self.topics.check_new(name, topic.shards.len() as u32)?;
         if topic.name != name {
             self.topics.check_no_collision(name)?;
         }
@@ -205,11 +196,10 @@ impl Catalog {
     }
 }
 
-const KEPT_TOPICS: u64 = 10_000;
-const KEPT_PARTITIONS: u64 = 200_000;
-const FULL: u64 = KEPT_TOPICS * KEPT_PARTITIONS;
+/// As many deleted topics and partitions are kept as there may be live ones.
+const FULL: u64 = MAX_TOPICS as u64 * MAX_PARTITIONS as u64;
 
 /// [`FULL`] at either limit.
 fn fullness(topics: usize, partitions: usize) -> u64 {
-    (topics as u64 * KEPT_PARTITIONS).max(partitions as u64 * KEPT_TOPICS)
+    (topics as u64 * u64::from(MAX_PARTITIONS)).max(partitions as u64 * MAX_TOPICS as u64)
 }

@@ -16,7 +16,6 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         from_member: bool,
-        lower: LowerCommits,
         offsets: Vec<(PartitionId, Committed)>,
     },
     /// They are pending until this producer's transaction ends. Since cluster version 5.
@@ -24,13 +23,6 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         instance: ProducerEpoch,
-        lower: LowerCommits,
-        offsets: Vec<(PartitionId, Committed)>,
-    },
-    /// Lowers all of these offsets, or none if the group has changed since `as_of`. Since cluster version 5.
-    Rewind {
-        group: String,
-        as_of: ChangeCount,
         offsets: Vec<(PartitionId, Committed)>,
     },
     GroupMetadata {
@@ -118,18 +110,6 @@ pub enum GroupChange {
     },
 }
 
-/// What becomes of an offset that is below the group's own. The leader decides by its catalog, and
-/// puts that in the entry (I1).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum LowerCommits {
-    /// The only choice at cluster version 4.
-    #[default]
-    Refused,
-    RefusedAndCounted,
-    /// The group allows rewinds. Of two commits the later in the log wins, as in Kafka.
-    Taken,
-}
-
 /// The members that have been told to act, and for how long in all.
 pub type Delays = PersistentMap<Arc<str>, Duration>;
 
@@ -149,7 +129,7 @@ pub struct Charge {
 
 /// How many commits and metadata writes a shard's groups had taken at some point of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ChangeCount(pub u64);
+pub struct ChangeCount(pub(crate) u64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupOutcome {

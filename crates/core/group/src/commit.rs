@@ -1,6 +1,6 @@
 //! A commit of offsets, and which of them may go to the log.
 //!
-//! By default no commit lowers an offset (P7), so one that is beyond its partition's end would make the
+//! An offset can never be lowered (P7), so one that is beyond its partition's end would make the
 //! group skip every record up to it.
 //!
 //! Invariant: no such offset is proposed, and an offset is refused for good only against an end that
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use weir_types::{Offset, PartitionId, Transactor};
 
-use crate::{Caller, ChangeCount, Committed, GroupRefusal, limits};
+use crate::{Caller, Committed, GroupRefusal, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
@@ -21,8 +21,6 @@ pub struct Commit {
     pub caller: Option<Caller>,
     /// If there is one, the offsets are pending until its transaction ends.
     pub transactor: Option<Transactor>,
-    /// Makes it a rewind of the group as it was at this, its last change.
-    pub rewinds_from: Option<ChangeCount>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,
@@ -56,12 +54,8 @@ pub(crate) struct Screened {
 }
 
 impl Commit {
-    /// Takes the offsets and resets out of it. A member's fenced partition gets what `instead` says.
-    pub(crate) fn screen(
-        &mut self,
-        is_fenced: impl Fn(PartitionId) -> bool,
-        instead: impl Fn(PartitionId) -> Committed,
-    ) -> Screened {
+    /// Takes the offsets and resets out of it.
+    pub(crate) fn screen(&mut self, is_fenced: impl Fn(PartitionId) -> bool) -> Screened {
         let ends = &self.ends;
         let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
         let resets = self.resets.drain(..).map(|(id, to)| (id, resolve(to, ends.get(&id))));
@@ -78,7 +72,7 @@ impl Commit {
         let has_recreated_topics = self.caller.is_some() && !in_doubt.is_empty();
         if has_recreated_topics {
             // Told "nowhere", it might start at the end, past records that it has not read.
-            offsets.extend(in_doubt.into_iter().map(|partition| (partition, instead(partition))));
+            offsets.extend(in_doubt.into_iter().map(|partition| (partition, Committed::default())));
         }
         Screened { results, offsets, has_recreated_topics }
     }

@@ -10,23 +10,9 @@ use crate::classic::ClassicGroup;
 use crate::live::{LiveGroup, LiveGroups};
 use crate::subscription;
 use crate::{
-    Committed, ConsumerDescription, DescribedMember, Description, GroupCounters, GroupListing,
-    GroupRefusal, GroupReply, GroupRequest, GroupState, GroupType, Groups, Subscription, limits,
+    Committed, ConsumerDescription, DescribedMember, Description, GroupListing, GroupRefusal,
+    GroupReply, GroupState, GroupType, Groups, Subscription, limits,
 };
-
-/// Answers a request that needs only the stored offsets. `None` if it needs the coordinator.
-pub fn read_offsets(groups: &Groups, request: GroupRequest) -> Option<GroupReply> {
-    request.group().filter(|group| groups.split().holds(group))?;
-    Some(GroupReply::Offsets(match request {
-        GroupRequest::FetchOffsets { group, partitions, caller: None, only_stable: false } => {
-            offsets(groups, &group, partitions)
-        }
-        GroupRequest::FetchOffsetsAfter { group, after } => {
-            page_of_offsets(groups, &group, Bound::Excluded(after))
-        }
-        _ => return None,
-    }))
-}
 
 pub(crate) fn offsets(
     groups: &Groups,
@@ -83,22 +69,15 @@ fn listing(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupListin
 
 pub(crate) fn description(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupReply {
     let GroupListing { state, protocol_type, .. } = listing(groups, name, live);
-    let counters = groups.get(name).map_or_else(GroupCounters::default, |it| GroupCounters {
-        last_change: it.last_change,
-        ignored_commits: it.ignored_commits,
-    });
-    let without_members = Description { state, protocol_type, counters, ..Description::default() };
+    let without_members = Description { state, protocol_type, ..Description::default() };
     match (live, groups.get(name).and_then(|group| group.consumers.as_ref())) {
-        (Some(LiveGroup::Consumer(live)), _) => {
-            GroupReply::DescribedConsumers(live.describe(counters))
-        }
+        (Some(LiveGroup::Consumer(live)), _) => GroupReply::DescribedConsumers(live.describe()),
         (Some(LiveGroup::Classic(live)), _) => {
             GroupReply::Described(with_members(without_members, live))
         }
         (None, Some(consumers)) => GroupReply::DescribedConsumers(ConsumerDescription {
             state,
             epoch: consumers.progress.epoch,
-            counters,
             ..ConsumerDescription::default()
         }),
         (None, None) => GroupReply::Described(without_members),

@@ -13,7 +13,7 @@
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
 //! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
 //! `unanswered` until its client is known not to repeat it, and what it took among the `deleted_offsets`,
-//! for `undelete`. A transaction's offsets are `pending` until it ends. A `rewind` takes a stopped group back.
+//! for `undelete`. A transaction's offsets are `pending` until it ends.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -41,7 +41,6 @@ mod pending;
 mod queue;
 mod reply;
 mod request;
-mod rewind;
 mod rotation;
 mod shares;
 mod split;
@@ -51,12 +50,9 @@ mod subscription;
 mod topic_id_fence;
 mod unanswered;
 mod undelete;
-mod unrest;
 
 pub use assignor::{AssignmentJob, Targets};
-pub use change::{
-    Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome, LowerCommits,
-};
+pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;
@@ -66,7 +62,6 @@ pub use expiry::ExpiryRules;
 pub use format::offsets::{from_proto as unpack_offsets, to_proto as pack_offsets};
 pub use group_metadata::GroupMetadata;
 pub use groups::Groups;
-pub use inspection::read_offsets;
 pub use outbox::GroupEffect;
 pub use partition_set::{PartitionSet, Run};
 pub use reply::*;
@@ -78,7 +73,6 @@ pub use topic_id_fence::KnownTopics;
 pub use unanswered::{
     ANSWERED_AT_ONCE, Deleter, Deletion, NotNow, REPEATS_WITHIN, Unanswered, UnansweredSweep,
 };
-pub use unrest::Unrest;
 
 /// An ordered map whose clone shares all with it. A change copies only the nodes on its way.
 type PersistentMap<K, V> = immutable_chunkmap::map::Map<K, V, 32>;

@@ -5,7 +5,7 @@
 use weir_types::PartitionId;
 
 use crate::stored_group::Group;
-use crate::{Charge, Committed, GroupRefusal, Groups, LowerCommits, limits};
+use crate::{Charge, Committed, GroupRefusal, Groups, limits};
 
 impl Groups {
     /// Judges them as a plain commit would be judged now, and changes nothing.
@@ -13,7 +13,6 @@ impl Groups {
         &self,
         name: &str,
         Charge { user, limit }: &Charge,
-        lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
     ) -> Result<Vec<Result<(), GroupRefusal>>, GroupRefusal> {
         if !self.split.holds(name) {
@@ -33,28 +32,17 @@ impl Groups {
         let judge = |(partition, new): &(PartitionId, Committed)| {
             let is_below =
                 self.committed(name, *partition).is_some_and(|it| new.offset < it.offset);
-            if is_below && lower != LowerCommits::Taken {
-                Err(GroupRefusal::Backward)
-            } else {
-                Ok(())
-            }
+            if is_below { Err(GroupRefusal::Backward) } else { Ok(()) }
         };
         Ok(offsets.iter().map(judge).collect())
     }
 
-    /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7),
-    /// unless `lower` ones are taken.
-    pub fn publish(
-        &mut self,
-        name: &str,
-        user: &str,
-        lower: LowerCommits,
-        offsets: &[(PartitionId, Committed)],
-    ) {
+    /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7).
+    pub fn publish(&mut self, name: &str, user: &str, offsets: &[(PartitionId, Committed)]) {
         let publish = |group: &mut Group, _| {
             offsets
                 .iter()
-                .for_each(|(partition, new)| _ = group.commit(*partition, new, lower, usize::MAX))
+                .for_each(|(partition, new)| _ = group.commit(*partition, new, usize::MAX))
         };
         // Only a disaster can have passed its name on.
         _ = self.grow_within(name, user, 0, publish);
@@ -66,9 +54,7 @@ impl Groups {
         if self.committed(name, partition).map(|it| it.offset) > was.map(|it| it.offset) {
             let lower = |group: &mut Group, _| {
                 group.delete_offset(partition);
-                was.iter().for_each(|was| {
-                    _ = group.commit(partition, was, LowerCommits::Taken, usize::MAX)
-                });
+                was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
             };
             self.grow_within(name, "", 0, lower).expect("the group was just found");
         }

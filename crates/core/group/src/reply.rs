@@ -6,8 +6,8 @@ use bytes::Bytes;
 use weir_types::{PartitionId, TransactionRefusal};
 
 use crate::{
-    Assignor, ChangeCount, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration,
-    HeartbeatAnswer, MemberEpoch, PartitionSet,
+    Assignor, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration, HeartbeatAnswer,
+    MemberEpoch, PartitionSet,
 };
 
 /// The variant with the request's name, or `Refused` for the request as a whole.
@@ -79,13 +79,9 @@ pub enum GroupRefusal {
     #[error("the offset's metadata is longer than 4096 bytes")]
     MetadataTooLarge,
     #[error(
-        "no commit lowers this group's offsets; use `weir group rewind`, or `weir group alter --allow-rewind`"
+        "offsets never move backward; to replay, delete the group's offsets or use a new group"
     )]
     Backward,
-    #[error("the group has changed since its offsets were read; look, and ask again")]
-    Changed,
-    #[error("an open transaction may yet commit offsets of the group; wait for it, or abort it")]
-    InTransaction,
     #[error("the offset is beyond the end of its partition")]
     BeyondEnd,
     #[error("the partition's leader could not be asked where it ends; try again")]
@@ -177,16 +173,6 @@ pub struct Description {
     pub protocol_type: String,
     pub protocol: String,
     pub members: Vec<DescribedMember>,
-    pub counters: GroupCounters,
-}
-
-/// What the log has counted for one group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct GroupCounters {
-    /// A rewind must name it.
-    pub last_change: ChangeCount,
-    /// The commits of which some offset was not taken, for being lower.
-    pub ignored_commits: u64,
 }
 
 impl Description {
@@ -219,7 +205,6 @@ pub struct ConsumerDescription {
     pub epoch: MemberEpoch,
     pub assignor: Assignor,
     pub members: Vec<DescribedConsumer>,
-    pub counters: GroupCounters,
 }
 
 impl ConsumerDescription {

@@ -18,13 +18,11 @@ pub struct GroupCall {
     /// Who has logged in, or else the client's address.
     pub user: String,
     pub request: GroupRequest,
-    /// A replica that does not lead may answer it, as [`read_offsets`](crate::read_offsets) does.
-    pub may_follow: bool,
 }
 
 impl From<GroupRequest> for GroupCall {
     fn from(request: GroupRequest) -> Self {
-        Self { user: request.founder().unwrap_or_default().into(), request, may_follow: false }
+        Self { user: request.founder().unwrap_or_default().into(), request }
     }
 }
 
@@ -42,13 +40,16 @@ pub enum GroupRequest {
         partitions: Option<Vec<PartitionId>>,
         /// Only a member of a consumer group says who it is.
         caller: Option<Caller>,
-        /// If transactions have any offsets of the group pending, it is told only where.
-        only_stable: bool,
     },
     /// Asks for as many again.
     FetchOffsetsAfter {
         group: String,
         after: PartitionId,
+    },
+    /// In which of these partitions, or without a list of any, a transaction has an offset pending.
+    Unstable {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
     },
     Describe {
         group: String,
@@ -102,6 +103,7 @@ impl GroupRequest {
             | Self::Commit(Commit { group, .. })
             | Self::FetchOffsets { group, .. }
             | Self::FetchOffsetsAfter { group, .. }
+            | Self::Unstable { group, .. }
             | Self::Describe { group }
             | Self::Delete { group, .. }
             | Self::Peek { group, .. }
@@ -118,6 +120,7 @@ impl GroupRequest {
     pub fn is_read(&self) -> bool {
         match self {
             Self::FetchOffsets { .. }
+            | Self::Unstable { .. }
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
@@ -171,6 +174,7 @@ impl GroupRequest {
             }
             Self::Commit(_)
             | Self::FetchOffsets { .. }
+            | Self::Unstable { .. }
             | Self::DeleteOffsets { .. }
             | Self::Peek { .. }
             | Self::DeletionsAnswered(_) => {
@@ -204,9 +208,9 @@ impl GroupRequest {
             Self::Leave(leave) => leave.members.len(),
             Self::ConsumerHeartbeat(heartbeat) => heartbeat.items(),
             Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
-            Self::FetchOffsets { partitions, .. } | Self::Peek { partitions, .. } => {
-                partitions.as_ref().map_or(0, Vec::len)
-            }
+            Self::FetchOffsets { partitions, .. }
+            | Self::Unstable { partitions, .. }
+            | Self::Peek { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
             Self::DeletionsAnswered(deletions) => deletions.len(),
             Self::Heartbeat(_)

@@ -12,7 +12,7 @@ use weir_types::{PartitionId, TopicId};
 use crate::stored_consumers::Consumers;
 use crate::{
     Absences, ChangeCount, Committed, ConsumersChange, Delays, GroupMetadata, GroupRefusal,
-    LowerCommits, PersistentMap, limits,
+    PersistentMap, limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,8 +33,6 @@ pub(crate) struct Group {
     pub delays: Delays,
     /// Likewise. Kept apart, since a leader has a whole timeout to join and another to assign.
     pub delays_in_assigning: Delays,
-    /// The commits of which some offset was not taken, for being lower.
-    pub ignored_commits: u64,
     pub weight: usize,
 }
 
@@ -98,11 +96,10 @@ impl Group {
         &mut self,
         partition: PartitionId,
         new: &Committed,
-        lower: LowerCommits,
         most: usize,
     ) -> Result<(), GroupRefusal> {
         let old = self.offsets.get(&partition);
-        if lower != LowerCommits::Taken && old.is_some_and(|old| new.offset < old.offset) {
+        if old.is_some_and(|old| new.offset < old.offset) {
             return Err(GroupRefusal::Backward);
         }
         self.reweigh(old.map_or(0, Committed::weight), new.weight(), most)?;

@@ -27,7 +27,6 @@ pub struct History {
     pub(crate) shards: BTreeMap<ShardId, Arc<ShardHistory>>,
     /// Sorted by partition, then shard. Flat, because every seal copies it.
     pub(crate) holdings: Arc<Vec<Holding>>,
-    pub(crate) prefixes: crate::prefix::Prefixes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -117,7 +116,7 @@ pub enum HistoryRejection {
     NotAtEnd { end: LogIndex },
     #[error("partition {partition} must continue at offset {expected}, not {found}")]
     NotDense { partition: PartitionId, expected: Offset, found: Offset },
-    #[error("the inputs have been folded, swept or compacted since it was made")]
+    #[error("the fold's inputs have been folded or swept since it was made")]
     InputsChanged,
     #[error("the range is empty, or names objects of another range")]
     Malformed,

@@ -1,10 +1,11 @@
 //! Decides which of a range's runs share an object.
 //!
-//! To erase one run, the others in its object must be copied. Runs should therefore share an object only
-//! if they are likely to be released together. But each object costs a PUT, and only neighbours can be
-//! replayed with one GET. So the large ones lie apart, and the small ones share within a retention class.
+//! Nothing is ever rewritten, so an object stays for as long as any record in it does. Runs should
+//! therefore share one only if they will be released together. But each object costs a PUT, and
+//! only neighbours can be replayed with one GET, so the small ones share all the same.
 //!
-//! Invariant: the number of objects is bounded, however many topics there are.
+//! Invariants: the number of objects is bounded, however many topics there are. A topic shares one only
+//! if the range has too many larger topics for each to have a PUT, and likewise a retention class.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,15 +26,6 @@ use crate::{Aborts, Draft, Extent};
 const EXTENT_BYTES: usize = 1 << 20;
 /// A single connection to S3 carries under 100 MB/s.
 const OBJECT_BYTES: usize = 32 << 20;
-/// A partition or a topic with this much gets objects of its own. A PUT costs as much as keeping it for two days.
-const APART_BYTES: usize = 4 << 20;
-/// Smaller topics share objects of up to this much, which bounds what is copied to erase one of them.
-const SHARED_OBJECT_BYTES: usize = 8 << 20;
-/// So many classes of retention lie apart. The others share with those whose time is similar.
-const CLASSES_APART: RangeInclusive<usize> = 64..=512;
-
-// Cluster version 4 erases nothing from an object, so it keeps far more apart, by the rest of these.
-
 /// So many of a range's largest topics get objects of their own. A topic can be deleted, or have
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
@@ -44,6 +36,8 @@ const EXPIRING_APART: RangeInclusive<usize> = 64..=512;
 /// Otherwise a trickle to 512 topics would multiply by 512 the rate at which others' load cuts ranges,
 /// and neither sealing nor deletion would keep up.
 const ALL_APART_AFTER: Duration = Duration::from_secs(8);
+/// Of the topics that are left, so many classes of retention lie apart.
+const CLASSES_APART: RangeInclusive<usize> = 64..=512;
 /// Within those bounds, this many for each second that the range took to fill. A small log is cut
 /// every second or two at peak, and forty PUTs each time would cost more than they save.
 const TOPICS_APART_PER_S: f64 = 7.0;
@@ -63,12 +57,11 @@ pub struct FinishedRun {
     pub aborted: Vec<Aborted>,
 }
 
-/// A topic's limits. Unlike ones are kept apart, since their records are released at different times.
+/// A topic's limits. Unlike ones are kept apart, so that no topic keeps another's records alive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RetentionClass {
     pub time: Option<Duration>,
     pub bytes: Option<u64>,
-    pub is_compacted: bool,
 }
 
 /// Whole batches, with what an extent must know of them, so that none is looked at again.
@@ -113,15 +106,6 @@ enum Owner {
     SimilarTime(Option<u32>),
 }
 
-impl Owner {
-    fn of_class(class: RetentionClass, apart: &BTreeSet<RetentionClass>) -> Self {
-        match apart.contains(&class) {
-            true => Self::RetentionClass(class),
-            false => Self::SimilarTime(class.time.map(|it| it.as_millis().max(1).ilog2())),
-        }
-    }
-}
-
 /// Where each of a range's records goes.
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -145,41 +129,10 @@ pub struct ExtentDraft {
 }
 
 impl Layout {
-    /// For a cluster that erases released extents from the objects that they share.
-    pub fn shared(mut runs: Vec<FinishedRun>) -> Self {
-        runs.sort_by_key(|run| run.partition);
-        let classes_apart = largest(&runs, *CLASSES_APART.start(), |run| Some(run.retention_class));
-        let (large, small): (Vec<_>, Vec<_>) =
-            runs.into_iter().partition(|run| size(run) >= APART_BYTES);
-        let mut together = Vec::from_iter(large.into_iter().map(|run| vec![run]));
-
-        let total = |runs: &Vec<FinishedRun>| runs.iter().map(size).sum::<usize>();
-        let mut small_topics: BTreeMap<Owner, Vec<Vec<FinishedRun>>> = BTreeMap::new();
-        for topic in
-            group(small.into_iter(), 0, |_| 0, |a, b| a.partition.topic == b.partition.topic)
-        {
-            let class = topic[0].retention_class;
-            if total(&topic) >= APART_BYTES {
-                together.push(topic);
-            } else {
-                small_topics.entry(Owner::of_class(class, &classes_apart)).or_default().push(topic);
-            }
-        }
-        for topics in small_topics.into_values() {
-            let groups = group(topics.into_iter(), SHARED_OBJECT_BYTES, total, |_, _| true);
-            together.extend(groups.into_iter().map(|it| it.into_iter().flatten().collect()));
-        }
-        Self::of(together.into_iter())
-    }
-
-    /// For cluster version 4. `filling` is unknown only for the rare range that a move or a revival ends.
+    /// `filling` is unknown only for the rare range that a move or a revival ends.
     pub fn new(runs: Vec<FinishedRun>, filling: Option<Filling>) -> Self {
-        Self::of(by_owner(runs, filling).into_values())
-    }
-
-    fn of(together: impl Iterator<Item = Vec<FinishedRun>>) -> Self {
         let mut objects = Vec::new();
-        for mut runs in together {
+        for mut runs in by_owner(runs, filling).into_values() {
             runs.sort_by_key(|run| run.partition);
             let extents = runs.into_iter().flat_map(split_into_extents);
             objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
@@ -265,8 +218,10 @@ fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner,
             Owner::Partition(run.partition)
         } else if topics_apart.contains(&run.partition.topic) {
             Owner::Topic(run.partition.topic)
+        } else if classes_apart.contains(&run.retention_class) {
+            Owner::RetentionClass(run.retention_class)
         } else {
-            Owner::of_class(run.retention_class, &classes_apart)
+            Owner::SimilarTime(run.retention_class.time.map(|it| it.as_millis().max(1).ilog2()))
         };
         owned.entry(owner).or_default().push(run);
     }
@@ -338,23 +293,19 @@ mod tests {
         lay_out(topics, Filling { age, interval }, time).objects.len()
     }
 
-    fn run(partition: PartitionId, time: Option<Duration>, bytes: usize) -> FinishedRun {
-        FinishedRun {
-            partition,
-            retention_class: RetentionClass { time, ..RetentionClass::default() },
+    fn lay_out(topics: u32, filling: Filling, time: impl Fn(u32) -> Option<Duration>) -> Layout {
+        let run = |topic| FinishedRun {
+            partition: PartitionId::new(TopicId(topic), 0),
+            retention_class: RetentionClass { time: time(topic), bytes: None },
             chunks: vec![Chunk {
-                bytes: vec![0; bytes].into(),
+                bytes: vec![0; 1000].into(),
                 base: Offset(0),
                 end: Offset(1),
                 max_timestamp: Timestamp(0),
                 arrival: None,
             }],
             aborted: Vec::new(),
-        }
-    }
-
-    fn lay_out(topics: u32, filling: Filling, time: impl Fn(u32) -> Option<Duration>) -> Layout {
-        let run = |topic| run(PartitionId::new(TopicId(topic), 0), time(topic), 1000);
+        };
         Layout::new((0..topics).map(run).collect(), Some(filling))
     }
 
@@ -388,25 +339,26 @@ mod tests {
         assert_eq!(layout.objects.len(), 512);
     }
 
-    /// The size of each object, in KiB. A run is its topic and its size, and odd topics are compacted.
-    fn shared(runs: impl IntoIterator<Item = (u32, usize)>) -> Vec<usize> {
-        let runs = runs.into_iter().zip(0..).map(|((topic, kib), index)| {
-            let mut run = run(PartitionId::new(TopicId(topic), index), Some(WEEK), kib << 10);
-            run.retention_class.is_compacted = topic % 2 == 1;
-            run
-        });
-        let size = |extents: &Vec<ExtentDraft>| extents.iter().map(|it| it.batch_bytes >> 10).sum();
-        Layout::shared(runs.collect()).objects.iter().map(size).collect()
+    /// An object stays for as long as any topic in it keeps its records.
+    fn assert_all_apart(topics: u32, age: Duration) {
+        let filling = Filling { age, interval: Duration::from_secs(60) };
+        for extents in lay_out(topics, filling, |_| Some(WEEK)).objects {
+            let topic = extents[0].partition.topic;
+            let is_alone = extents.iter().all(|it| it.partition.topic == topic);
+            assert!(is_alone, "a lengthened neighbour would keep the records of {topic:?}");
+        }
+    }
+
+    /// A known issue, like the next.
+    #[test]
+    #[should_panic(expected = "a lengthened neighbour would keep")]
+    fn six_hundred_topics_that_expire_lie_apart() {
+        assert_all_apart(600, Duration::from_secs(60));
     }
 
     #[test]
-    fn thousands_of_small_topics_fill_a_few_objects_for_each_retention_class() {
-        assert_eq!(shared((0..2500).map(|topic| (topic, 8))), [8192, 1808, 8192, 1808]);
-    }
-
-    #[test]
-    fn a_large_partition_and_a_large_topic_share_no_object() {
-        let runs = [(0, 1), (2, 5000), (2, 20), (4, 3000), (4, 3000), (6, 300)];
-        assert_eq!(shared(runs), [5000, 6000, 321]);
+    #[should_panic(expected = "a lengthened neighbour would keep")]
+    fn a_hundred_topics_that_expire_lie_apart_in_a_range_that_filled_in_a_second() {
+        assert_all_apart(100, Duration::from_secs(1));
     }
 }

@@ -49,8 +49,6 @@ pub struct Upload {
     /// The checkpoint on which its own may be a delta, and the shard's uptime there, in seconds.
     pub base: Option<(ObjectRef, u32)>,
     pub attempt: Attempt,
-    /// Whether the cluster erases from shared objects, which says how the range is laid out.
-    pub has_remnants: bool,
     /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
     pub rank: Option<u64>,
     /// What its first run made of the range. Later runs send the same bytes, though the cluster
@@ -61,20 +59,8 @@ pub struct Upload {
 
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
-        let (log_digest, retries_after, base, has_remnants, rank, layout, progress) =
-            Default::default();
-        Self {
-            range,
-            last_term,
-            log_digest,
-            retries_after,
-            base,
-            attempt,
-            has_remnants,
-            rank,
-            layout,
-            progress,
-        }
+        let (log_digest, retries_after, base, rank, layout, progress) = Default::default();
+        Self { range, last_term, log_digest, retries_after, base, attempt, rank, layout, progress }
     }
 }
 

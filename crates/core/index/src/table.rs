@@ -9,7 +9,7 @@ use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp};
 
 use crate::{Aborts, Extent, ObjectKey, ObjectRef, Place};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Table {
     objects: Vec<ObjectRef>,
     rows: Vec<Row>,
@@ -123,12 +123,6 @@ impl Table {
     pub fn extents_of(&self, partition: PartitionId) -> impl Iterator<Item = Extent> {
         let first = self.rows.partition_point(|row| row.partition < partition);
         let rows = self.rows[first..].iter().take_while(move |row| row.partition == partition);
-        rows.map(|row| self.extent(row))
-    }
-
-    pub fn extents_in(&self, object: &ObjectKey) -> impl Iterator<Item = Extent> {
-        let number = self.objects.iter().position(|it| it.key == *object);
-        let rows = self.rows.iter().filter(move |row| Some(row.object as usize) == number);
         rows.map(|row| self.extent(row))
     }
 

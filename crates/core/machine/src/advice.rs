@@ -32,19 +32,14 @@ pub enum Remedy {
 }
 
 impl View {
-    /// The catalog's comes first, since no shard can be revived without it. That of a shard which must
-    /// wait for another comes last.
+    /// The catalog's comes first, since no shard can be revived without it.
     pub fn advice(&self) -> Vec<Advice> {
         if self.is_catalog_losing_its_leader() {
             return Vec::new();
         }
         let shards = self.catalog.shards().iter();
         let shards = shards.map(|(&id, info)| LogId::Shard(id, info.incarnation));
-        let all = [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log));
-        let (later, first): (Vec<_>, Vec<_>) = all.partition(
-            |it| matches!(it.log, LogId::Shard(id, _) if self.catalog.awaited_target(id).is_some()),
-        );
-        [first, later].concat()
+        [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log)).collect()
     }
 
     /// The broker, of those that are up, that has most of the log.
@@ -105,11 +100,14 @@ impl View {
         })
     }
 
-    /// Most of its voters are down or have lost their copies, so within an election's time it will need advice
-    /// too. Its leader counts them as in sync for a while yet.
+    /// Most of its voters are down and out of sync, so within an election's time it will need advice too.
     fn is_catalog_losing_its_leader(&self) -> bool {
         let held = self.catalog_leader().and_then(|it| self.holding(it, LogId::Catalog));
-        held.is_some() && !self.is_majority_up(LogId::Catalog)
+        held.is_some_and(|Holding { remains: Remains { voters, .. }, .. }| {
+            let in_sync = &self.logs[&LogId::Catalog].in_sync;
+            let lost = voters.iter().filter(|&it| !self.is_up(*it) && !in_sync.contains(it));
+            lost.count() > voters.len().saturating_sub(1) / 2
+        })
     }
 
     fn advise(&self, log: LogId) -> Option<Advice> {

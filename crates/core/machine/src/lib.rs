@@ -16,7 +16,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod advice;
-pub mod broker_set;
 pub mod disk_standing;
 pub mod duties;
 mod format;
@@ -46,7 +45,6 @@ pub use interface::request::{
     Fetch, FetchPartition, Fetched, Found, Isolation, Lookup, Reply, Request,
 };
 pub use interface::shard_event::{ShardEvent, ShardNews};
-pub use interface::subscription::{QuietPartition, Subscription};
 pub use interface::traffic::Traffic;
 pub use interface::view::{
     AccessRules, BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View,

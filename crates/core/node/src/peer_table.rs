@@ -34,7 +34,6 @@ pub(crate) struct PeerTable {
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
     pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
     last_heard: BTreeMap<BrokerId, Moment>,
-    revivers: BTreeSet<BrokerId>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
@@ -42,17 +41,7 @@ pub(crate) struct PeerTable {
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
         self.last_heard.insert(from, now);
-        // Every turn goes through these two, so they must not grow with the cluster.
-        if heartbeat.awaited.is_empty() {
-            self.awaited_by.remove(&from);
-        } else {
-            self.awaited_by.insert(from, heartbeat.awaited);
-        }
-        if heartbeat.broker.reviving.is_empty() {
-            self.revivers.remove(&from);
-        } else {
-            self.revivers.insert(from);
-        }
+        self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
         if !heartbeat.broker.ready {
@@ -156,7 +145,7 @@ impl PeerTable {
     }
 
     pub fn is_anybody_reviving(&self, log: LogId) -> bool {
-        self.revivers.iter().any(|&broker| self.is_reviving(broker, log))
+        self.brokers.keys().any(|&broker| self.is_reviving(broker, log))
     }
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_log::Membership;
-use weir_types::{BootId, BrokerId, Moment, Position, timing};
+use weir_types::{BootId, BrokerId, Moment, timing};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
@@ -94,13 +94,9 @@ pub(crate) struct NodeOrders {
     pub avoids_leading: bool,
     /// Its log has been given up, or is about to be.
     pub is_silenced: bool,
-    pub expects_more_entries: bool,
-    pub applied_at_once: Option<u64>,
     pub stood_in_for: BTreeSet<BrokerId>,
     pub limping: BTreeSet<BrokerId>,
     pub quarantined: BTreeSet<BrokerId>,
-    /// A peer, and how far it has said that it is committed.
-    pub catch_up_from: Option<(BrokerId, Position)>,
 }
 
 /// These only decide when something is tried. No setting of them is unsafe.

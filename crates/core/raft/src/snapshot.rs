@@ -13,7 +13,6 @@ use weir_types::{BrokerId, Moment};
 
 use crate::message::{Offer, Rpc, Snapshot, SnapshotPart};
 use crate::raft_core::RaftCore;
-use crate::repair::catching_up;
 
 #[derive(Default)]
 pub(crate) struct Snapshots(Option<SnapshotDownload>);
@@ -40,7 +39,7 @@ impl Snapshots {
         let is_heeded = match message {
             Rpc::InstallSnapshot { term, .. } => !is_mute && term >= raft.term(),
             Rpc::CopiedCheckpoint(..) => is_mute,
-            _ => !raft.store().damage.is_empty() || catching_up::wanted(raft).is_some(),
+            _ => !raft.store().damage.is_empty(),
         };
         let Some(snapshot) = snapshot_in(&mut message) else { return Some(message) };
         let Some(offer) = snapshot.offer else { return Some(message) };

@@ -14,7 +14,7 @@ use super::leader::transactions::Write;
 
 impl ShardMachine {
     pub(super) fn group(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {
-        let GroupCall { user, request, may_follow } = call;
+        let GroupCall { user, request } = call;
         if let Err(refusal) = request.check() {
             return self.around.out.reply(ticket, Reply::Group(Ok(GroupReply::Refused(refusal))));
         }
@@ -25,7 +25,7 @@ impl ShardMachine {
                 }
                 None => self.commit(now, ticket, commit),
             },
-            request => self.coordinate(now, ticket, GroupCall { user, request, may_follow }),
+            request => self.coordinate(now, ticket, GroupCall { user, request }),
         }
     }
 

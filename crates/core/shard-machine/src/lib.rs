@@ -184,7 +184,7 @@ impl ShardMachine {
                     replica.tell_ends(now, from, request);
                 }
             }
-            Body::Transactions(notes) => self.take_notes(now, notes),
+            Body::Transactions(notes) => self.take_notes(notes),
             Body::Ends(response) => self.commits.answered(now, response),
             _ => unreachable!("it is addressed to the node"),
         }
@@ -284,7 +284,6 @@ impl Machine for ShardMachine {
         }
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
-            (ShardEvent::Tick(pace), Some(replica)) => replica.tick(now, pace),
             (ShardEvent::ProduceInTransaction(produce), _) => {
                 self.write_in_transaction(now, produce.0, Write::Records(produce.1))
             }
@@ -398,7 +397,7 @@ impl Machine for ShardMachine {
     }
 
     fn paced_until(&self) -> Moment {
-        self.placement.replica.as_ref().map_or(Moment::START, |it| it.paced_until())
+        self.placement.replica.as_ref().map_or(Moment::START, |it| it.next_entry_at)
     }
 
     fn sample(&mut self) -> Sample {

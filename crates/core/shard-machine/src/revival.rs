@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::{Command, FinalSeals, Outcome, PlacementEpoch, Rejection, UnarchivedTopics};
+use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
 use weir_index::{BucketError, HistoryRejection, Seal};
 use weir_machine::Refusal;
 use weir_machine::duties::Duty;
@@ -20,9 +20,7 @@ use weir_machine::interface::job::{
 use weir_machine::interface::shard_event::Purpose;
 use weir_machine::revival_plan::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use weir_shard::{RangeEnd, Salvaged};
-use weir_types::{
-    CatalogVersion, Incarnation, LogId, LogIndex, Moment, PartitionId, Position, ShardId,
-};
+use weir_types::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId};
 
 use super::placement::is_replaced;
 use super::revival_pause::RevivalPause;
@@ -60,7 +58,6 @@ struct ShardRevival {
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     adopted: CatalogVersion,
-    opened: BTreeMap<PartitionId, PlacementEpoch>,
     try_at: Moment,
     failure: Option<String>,
 }
@@ -189,12 +186,6 @@ impl ShardRevival {
         if let Some(lost) = turn.catalog.lost_change(&self.unarchived, self.adopted) {
             return self.propose(turn, log, lost);
         }
-        let opened = |partition| self.opened.get(&partition).copied();
-        let news = |lost| turn.catalog.news_of_hand_over(lost);
-        let lost = turn.catalog.lost_hand_overs(id, self.adopted, opened).find_map(news);
-        if let Some(lost) = lost {
-            return self.propose(turn, log, lost);
-        }
         self.step = match std::mem::take(&mut self.step) {
             // The entries after the damage can be kept, once that has been downloaded.
             Step::Begin
@@ -247,7 +238,7 @@ impl ShardRevival {
                     ..LogSpan::default()
                 };
                 let contents = UploadContents {
-                    runs: range.runs(|topic| turn.catalog.retention_class(topic)).into(),
+                    runs: range.runs(|topic| turn.catalog.retention_class(topic)),
                     checkpoint: range.after.clone(),
                     ..UploadContents::default()
                 };
@@ -274,7 +265,6 @@ impl ShardRevival {
         match range {
             Ok(range) => {
                 (self.unarchived, self.adopted) = (range.unarchived.clone(), range.adopted);
-                self.opened = range.opened.clone();
                 self.step = Step::Upload(rest, range);
             }
             // The log has changed under the salvage, which begins again.

@@ -1,7 +1,7 @@
 //! Transactions' requests, writes and notes on their way to the shard's leader, and its writes on their way on.
 
 use weir_machine::{Refusal, Reply};
-use weir_transaction::{Notes, TransactionReply, TransactionRequest};
+use weir_transaction::{Notes, TransactionRequest};
 use weir_types::{Moment, Ticket, Transactor};
 
 use super::ShardMachine;
@@ -9,13 +9,6 @@ use crate::leader::transactions::Write;
 
 impl ShardMachine {
     pub(super) fn transaction(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
-        if let (TransactionRequest::InDoubt, Some(replica)) = (&request, &self.placement.replica) {
-            let doubt = replica.shard().transactions().in_doubt(replica.shard().groups());
-            return self
-                .around
-                .out
-                .reply(ticket, Reply::Transaction(Ok(TransactionReply::InDoubt(doubt))));
-        }
         match self.placement.replica.as_mut().and_then(|it| it.transactions()) {
             Some((lead, _)) => lead.request(now, ticket, request),
             None => self.around.out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader))),
@@ -25,8 +18,7 @@ impl ShardMachine {
     pub(super) fn write_in_transaction(&mut self, now: Moment, from: Transactor, write: Write) {
         match (self.placement.replica.as_mut().and_then(|it| it.transactions()), write) {
             (Some((lead, shard)), write) => {
-                if let Some(write) = lead.write(now, shard, &self.around.view.catalog, from, write)
-                {
+                if let Some(write) = lead.write(now, shard, from, write) {
                     self.pass_on(now, write);
                 }
             }
@@ -37,9 +29,9 @@ impl ShardMachine {
     }
 
     /// A broker that does not lead says nothing.
-    pub(super) fn take_notes(&mut self, now: Moment, notes: Notes) {
+    pub(super) fn take_notes(&mut self, notes: Notes) {
         if let Some((lead, _)) = self.placement.replica.as_mut().and_then(|it| it.transactions()) {
-            lead.receive(now, notes);
+            lead.receive(notes);
         }
     }
 

@@ -83,7 +83,6 @@ impl Uploader {
             None => Upload {
                 log_digest: span.log_digest,
                 retries_after: span.retries_after,
-                has_remnants: turn.catalog.cluster_version().has_remnants(),
                 base: turn.catalog.history().base_for(range).zip(span.changes_since.map(|it| it.0)),
                 ..Upload::new(range, span.to.term, self.next_attempt(turn, owner))
             },

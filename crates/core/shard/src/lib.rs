@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `proposal_queue`, `admission`, `packing`, `compressing`, `compression_need`, `command`, `room` |
+//! | making an entry | `proposal_queue`, `admission`, `packing`, `compressing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `producers`, `uptime`, `checkpoint` |
 //! | a batch whose predecessor is missing | `gaps` |
 //! | commands and checkpoints as bytes | `format`, `delta` |
@@ -26,7 +26,6 @@ mod answer;
 mod checkpoint;
 mod command;
 mod compressing;
-mod compression_need;
 mod delta;
 mod fair_queue;
 mod format;
@@ -51,11 +50,9 @@ pub use admission::{Admission, RETRY_WINDOW, Timekeeper, room_for_arrivals};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
-pub use compression_need::CompressionNeed;
 pub use delta::delta_of;
 pub use gaps::excuses::{Excuses, RefusedBatch};
 pub use kept_checkpoints::KeptCheckpoints;
-pub use ledger::LOOKED_UP_TOGETHER;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};
 pub use producers::ageing::Clock;

@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_catalog::{PlacementEpoch, UnarchivedTopics};
+use weir_catalog::UnarchivedTopics;
 use weir_index::{FinishedRun, RetentionClass};
 use weir_log::Entry;
 use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
-    Aborted, CatalogVersion, LogDigest, LogIndex, PartitionId, Position, Term, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    Aborted, CatalogVersion, LogDigest, LogIndex, Position, Term, TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
@@ -51,8 +50,6 @@ pub struct Salvaged {
     pub unarchived: UnarchivedTopics,
     /// The version of the assignment that had those.
     pub adopted: CatalogVersion,
-    /// See [`Shard::opened`]. Only for the partitions that have moved here.
-    pub opened: BTreeMap<PartitionId, PlacementEpoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,19 +118,7 @@ impl Salvage {
         let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
         let (adopted, log_digest, contents) =
             (shard.adopted(), shard.log_digest(), contents.finish());
-        let moved = shard.ledger.partitions.iter().filter(|(_, it)| it.placement_epoch.moves > 0);
-        let opened = moved.filter_map(|(&id, _)| Some((id, shard.opened(id)?))).collect();
-        Ok(Salvaged {
-            to: last,
-            log_digest,
-            end,
-            contents,
-            aborted,
-            after,
-            unarchived,
-            adopted,
-            opened,
-        })
+        Ok(Salvaged { to: last, log_digest, end, contents, aborted, after, unarchived, adopted })
     }
 }
 

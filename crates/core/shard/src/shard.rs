@@ -17,12 +17,12 @@ use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
     CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
-    Stripped, format, prefetch_whole,
+    Stripped, format,
 };
 
 use crate::command::{self, Decoded};
 use crate::kept_checkpoints::KeptCheckpoints;
-use crate::ledger::partition::{Span, Spans};
+use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
@@ -56,7 +56,7 @@ pub struct Range {
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
-    pub(crate) spans: Spans,
+    pub(crate) spans: FxHashMap<PartitionId, Span>,
     /// Those whose markers it holds.
     pub aborted: Arc<AbortedByPartition>,
 }
@@ -245,15 +245,14 @@ impl Shard {
     ) -> Result<(), Undecodable> {
         let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
         let mut outcomes = [AppendOutcome::Refused(Refusal::NotLeader); LOOKED_UP_TOGETHER];
-        let mut guesses = Default::default();
         while !rows.is_done() {
-            rows.prefetch();
             while batches.len() < LOOKED_UP_TOGETHER && !rows.is_done() {
                 batches.push(rows.next().ok_or(Undecodable::Malformed)?);
             }
-            self.ledger.warm_up(&batches, &mut guesses);
-            for ((row, &guess), outcome) in batches.iter().zip(&guesses).zip(&mut outcomes) {
-                *outcome = self.ledger.append_row(row, guess);
+            self.ledger.warm_up(&batches);
+            for (row, outcome) in batches.iter().zip(&mut outcomes) {
+                *outcome =
+                    self.ledger.append(row.partition, &row.header, row.fingerprint, row.user);
                 if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;
@@ -339,12 +338,6 @@ impl Shard {
         &self.ledger.unarchived
     }
 
-    /// Brings what [`Self::bounds`] will need for these into the processor's cache.
-    #[inline]
-    pub fn warm_up_bounds(&self, partitions: impl Iterator<Item = PartitionId>) {
-        partitions.filter_map(|id| self.ledger.partitions.get(&id)).for_each(prefetch_whole);
-    }
-
     pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
         self.ledger.bounds(partition)
     }
@@ -354,11 +347,6 @@ impl Shard {
     pub fn placement_epoch(&self, partition: PartitionId) -> Option<PlacementEpoch> {
         let is_final = matches!(self.outgoing_moves().get(partition), Some((_, MoveStage::Final)));
         self.ledger.placement_epoch(partition).filter(|_| !is_final)
-    }
-
-    /// Likewise, once all its producers have come, and so it may have taken records.
-    pub fn opened(&self, partition: PartitionId) -> Option<PlacementEpoch> {
-        self.placement_epoch(partition).filter(|_| self.awaited_chunks(partition) == Some(0))
     }
 
     pub fn outgoing_moves(&self) -> &OutgoingMoves {

@@ -17,11 +17,10 @@ use weir_types::{
     Transactor,
 };
 
-use crate::id_state::Fate;
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
 use crate::{
     Change, Marker, Note, Outbox, Outcome, Participant, QuestionId, Route, Routes, TransactionKey,
-    TransactionReply, TransactionRequest, TransactionalIds, Transactions,
+    TransactionReply, TransactionRequest, TransactionalIds,
 };
 
 /// A partition that the catalog has not heard of by then was lost with its log's end. If it does
@@ -108,7 +107,7 @@ impl Coordinator {
         }
     }
 
-    /// `request` must be for a coordinator.
+    /// `request` must not be for a partition.
     pub fn request(
         &mut self,
         now: Moment,
@@ -124,9 +123,7 @@ impl Coordinator {
             }
             TransactionRequest::Describe { id } => return Some(Read::Describe(ticket, id)),
             TransactionRequest::List { after } => return Some(Read::List(ticket, after)),
-            TransactionRequest::Producers(_) | TransactionRequest::InDoubt => {
-                unreachable!("a participant answers that")
-            }
+            TransactionRequest::Producers(_) => unreachable!("its partition answers that"),
         };
         self.propose(change, Asker::Client(ticket, now + LONGEST_HOLD), out);
         None
@@ -187,14 +184,13 @@ impl Coordinator {
                 out.notes.push((from, Note::Enlisted(question, verified)));
             }
             Read::Inquire(from, key, participants) => {
-                let note = match ids.find(&key.id, split).map(|state| state.fate_of(&key)) {
-                    Ok(Fate::Open) | Err(OnAnotherShard) => return,
-                    Ok(Fate::Decided(decision)) => {
-                        Note::Marker(Marker { key, decision, participants })
-                    }
-                    Ok(Fate::Unknown) | Err(_) => Note::Disowned(key),
+                let fate = match ids.find(&key.id, split) {
+                    Ok(state) => state.fate_of(&key),
+                    Err(OnAnotherShard) => None,
+                    Err(_) => Some(Decision::Abort),
                 };
-                out.notes.push((from, note));
+                let marker = fate.map(|decision| Marker { key, decision, participants });
+                out.notes.extend(marker.map(|it| (from, Note::Marker(it))));
             }
         }
     }
@@ -230,15 +226,14 @@ impl Coordinator {
         self.held.entry(id).or_default().push(Held { asker, until, then });
     }
 
-    /// `wall` is the time of day, if the brokers agree on one. The ids may weigh `limit`.
+    /// `wall` is the time of day, if the brokers agree on one.
     pub fn poll(
         &mut self,
         (now, wall): (Moment, Option<Timestamp>),
-        (ledger, limit): (&Transactions, usize),
+        ids: &TransactionalIds,
         routes: &dyn Routes,
         out: &mut Outbox,
     ) {
-        let ids = &ledger.ids;
         if std::mem::replace(&mut self.losses, ids.losses) < ids.losses {
             self.stirred.extend(self.open.keys().cloned());
         }
@@ -261,8 +256,8 @@ impl Coordinator {
             self.changes.splice(..0, self.completed.drain(..).map(|it| (it, Asker::Nobody)));
         }
         if now >= self.expire_at {
-            let is_pressed = wall.is_some_and(|wall| self.expire(wall, ledger, limit));
-            self.expire_at = now + if is_pressed { REPEAT_AFTER } else { EXPIRE_EVERY };
+            self.expire_at = now + EXPIRE_EVERY;
+            wall.into_iter().for_each(|wall| self.expire(wall, ids));
         }
     }
 
@@ -381,28 +376,16 @@ impl Coordinator {
         }
     }
 
-    /// Looks at the next few ids. True if some of their users are running out of room.
-    fn expire(&mut self, wall: Timestamp, ledger: &Transactions, limit: usize) -> bool {
-        let (after, mut is_pressed) = (self.expire_after.take(), false);
-        for (count, (id, state)) in (1..=IDS_IN_AN_EXPIRY).zip(ledger.ids.after(after.as_deref())) {
-            let lifetime = match state.number {
-                TransactionNumber(1) => {
-                    limits::single_use_lifetime(ledger.ids.percent_used(&state.user, limit))
-                }
-                _ => limits::ID_LIFETIME,
-            };
-            is_pressed |= lifetime < limits::ID_LIFETIME;
-            // Until its markers are sealed, a restore needs to hear of its commits.
-            let is_needed =
-                state.transactions().count() + ledger.fallbacks.commits_of(id).count() > 0;
-            if state.used < wall - lifetime.max(state.timeout) && !is_needed {
+    /// Looks at the next few ids.
+    fn expire(&mut self, wall: Timestamp, ids: &TransactionalIds) {
+        let after = self.expire_after.take();
+        for (id, state) in ids.after(after.as_deref()).take(IDS_IN_AN_EXPIRY) {
+            if state.used < wall - limits::ID_LIFETIME && state.transactions().count() == 0 {
                 let expire = Change::Expire { id: id.clone(), used: state.used };
                 self.changes.push((expire, Asker::Nobody));
             }
-            // After a short page it starts again, or new ids that count upward would keep it at the end.
-            self.expire_after = (count == IDS_IN_AN_EXPIRY).then(|| id.clone());
+            self.expire_after = Some(id.clone());
         }
-        is_pressed
     }
 }
 

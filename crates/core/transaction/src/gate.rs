@@ -9,12 +9,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
 use weir_types::{Moment, Term, TransactionNumber, TransactionRefusal, Transactor};
 
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
 use crate::{Change, Note, Outbox, Participant, Parts, QuestionId, Routes, TransactionKey};
+
+/// A part is asked about so often, once it has been open for as long. Only after a disaster does that end one.
+const INQUIRE_EVERY: Duration = Duration::from_secs(2);
 
 /// What the gate must know of its shard, as far as the log has been applied.
 pub trait Ledger {
@@ -37,6 +41,10 @@ pub struct Gate<W> {
     /// Those whose first write waits for the marker of the transaction before.
     behind_markers: BTreeSet<Arc<str>>,
     sweep_at: Moment,
+    /// The transactions that had parts at the last inquiry, and since when they are known to.
+    seen: BTreeMap<TransactionKey, Moment>,
+    oldest: Option<(TransactionKey, Duration)>,
+    inquire_at: Moment,
 }
 
 struct Held<W> {
@@ -62,8 +70,20 @@ pub struct Leaving<W> {
 
 impl<W> Gate<W> {
     pub fn new(now: Moment, term: Term) -> Self {
-        let (lines, questions, stirred, behind_markers) = Default::default();
-        Self { term, last_serial: 0, lines, questions, stirred, behind_markers, sweep_at: now }
+        let (lines, questions, stirred, behind_markers, seen, oldest) = Default::default();
+        let (last_serial, sweep_at, inquire_at) = (0, now, now);
+        Self {
+            term,
+            last_serial,
+            lines,
+            questions,
+            stirred,
+            behind_markers,
+            sweep_at,
+            seen,
+            oldest,
+            inquire_at,
+        }
     }
 
     /// Gives the write back if it need not wait.
@@ -186,22 +206,51 @@ impl<W> Gate<W> {
                 self.lines.insert(id, line);
             }
         }
+        if now >= self.inquire_at {
+            self.inquire(now, ledger.parts(), routes, out);
+        }
         leaving
     }
 
-    pub fn next_wake(&self) -> Moment {
+    pub fn next_wake(&self, parts: &Parts) -> Moment {
         if !self.stirred.is_empty() {
             Moment::START
         } else if !self.lines.is_empty() {
             self.sweep_at
+        } else if !parts.is_empty() || !self.seen.is_empty() {
+            self.inquire_at
         } else {
             Moment::NEVER
         }
     }
 
+    /// The transaction that has held readers back for longest, and for how long at least, as of the last inquiry.
+    pub fn oldest(&self) -> Option<(&TransactionKey, Duration)> {
+        self.oldest.as_ref().map(|(key, age)| (key, *age))
+    }
+
     /// For a leader that gives up.
     pub fn into_held(self) -> impl Iterator<Item = W> {
         self.lines.into_values().flatten().map(|held| held.write)
+    }
+
+    fn inquire(&mut self, now: Moment, parts: &Parts, routes: &dyn Routes, out: &mut Outbox) {
+        self.inquire_at = now + INQUIRE_EVERY;
+        let mut open = BTreeMap::<_, Vec<_>>::new();
+        for (participant, part) in parts.all() {
+            open.entry(&part.key).or_default().push(participant.clone());
+        }
+        let seen = std::mem::take(&mut self.seen);
+        for (key, participants) in open {
+            let since = seen.get(key).copied();
+            self.seen.insert(key.clone(), since.unwrap_or(now));
+            if let Some(shard) = since.and_then(|_| routes.coordinator(&key.id)) {
+                out.notes.push((shard, Note::Inquire(key.clone(), participants)));
+            }
+        }
+        let written = parts.all().filter(|(_, it)| it.first.is_some() || !it.offsets.is_empty());
+        let oldest = written.map(|(_, it)| (self.seen[&it.key], &it.key)).min();
+        self.oldest = oldest.map(|(since, key)| (key.clone(), now - since));
     }
 }
 

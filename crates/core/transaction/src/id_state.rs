@@ -16,7 +16,6 @@ use weir_types::{
 };
 
 use crate::limits::{self, LAST_EPOCH};
-use crate::note::Serial;
 use crate::{Description, Init, Participant, TransactionKey, TransactionState};
 
 type Judged<T> = Result<T, TransactionRefusal>;
@@ -35,9 +34,9 @@ pub(crate) struct IdState {
     /// Of the last transaction that was opened.
     pub number: TransactionNumber,
     pub open: Option<Transaction>,
-    /// Oldest first. A transaction opens only while none is here but the one before it.
+    /// Oldest first. A transaction opens only while one at most is here.
     pub ending: Vec<(Decision, Transaction)>,
-    /// The runs of transactions that were committed, oldest first. Each stays until its markers are sealed.
+    /// The latest runs of transactions that were committed, oldest first.
     pub commits: VecDeque<(ProducerId, Range<TransactionNumber>)>,
 }
 
@@ -51,14 +50,6 @@ pub(crate) struct Transaction {
     pub is_doomed: bool,
 }
 
-/// What a coordinator knows of a transaction.
-pub(crate) enum Fate {
-    Open,
-    Decided(Decision),
-    /// It was aborted, or the log has lost its decision.
-    Unknown,
-}
-
 impl IdState {
     pub fn new(init: &Init) -> Self {
         let instance = ProducerEpoch { producer: init.fresh, epoch: 0 };
@@ -69,11 +60,6 @@ impl IdState {
     pub fn weight(&self, id: &str) -> usize {
         let transactions = self.transactions().map(|it| weight_of(id, it.participants.iter()));
         limits::ID_OVERHEAD + id.len() + self.user.len() + transactions.sum::<usize>()
-    }
-
-    /// What it takes besides, until its commits are sealed.
-    pub fn weight_of_runs(&self) -> usize {
-        self.commits.len().saturating_sub(2) * limits::RUN_OVERHEAD
     }
 
     pub fn transactions(&self) -> impl Iterator<Item = &Transaction> {
@@ -114,9 +100,8 @@ impl IdState {
     ) -> Judged<()> {
         self.check(instance)?;
         // Within one epoch, a participant could not tell this transaction's writes from the last one's.
-        // And a shard remembers only two commits, for a participant that still lacks its marker.
         let is_too_soon =
-            self.ending.iter().any(|(_, it)| it.instance == instance || it.number != self.number);
+            self.ending.len() > 1 || self.ending.iter().any(|(_, it)| it.instance == instance);
         if self.open.is_none() && is_too_soon {
             return Err(Concurrent);
         }
@@ -197,30 +182,23 @@ impl IdState {
     }
 
     /// The log's end is lost, and with it any later epochs and numbers. So no producer may go on with this producer id.
-    /// What was open may have been committed since, which its participants find out by inquiring.
     pub fn lose_track(&mut self) {
-        self.open = None;
+        self.decide(Decision::Abort);
         (self.instance.epoch, self.previous, self.last_decision) = (i16::MAX, None, None);
     }
 
-    pub fn fate_of(&self, key: &TransactionKey) -> Fate {
+    /// What a participant is to do with its part in this transaction. `None` while that is open.
+    pub fn fate_of(&self, key: &TransactionKey) -> Option<Decision> {
         if self.open.as_ref().is_some_and(|it| it.key(&key.id) == *key) {
-            return Fate::Open;
+            return None;
         }
         if let Some((decision, _)) = self.ending.iter().find(|(_, it)| it.key(&key.id) == *key) {
-            return Fate::Decided(*decision);
+            return Some(*decision);
         }
-        self.run_of(key.serial()).map_or(Fate::Unknown, |_| Fate::Decided(Decision::Commit))
-    }
-
-    /// Every shard has sealed all that it had when this one was committed. By then all but the one
-    /// before it had their markers, so no restore can bring back a part of theirs.
-    pub fn settle(&mut self, committed: Serial) {
-        self.commits.drain(..self.run_of(committed).unwrap_or(0).saturating_sub(1));
-    }
-
-    fn run_of(&self, (producer, number): Serial) -> Option<usize> {
-        self.commits.iter().rposition(|(of, run)| *of == producer && run.contains(&number))
+        let has_it = |(producer, run): &(ProducerId, Range<TransactionNumber>)| {
+            *producer == key.instance.producer && run.contains(&key.number)
+        };
+        Some(if self.commits.iter().any(has_it) { Decision::Commit } else { Decision::Abort })
     }
 
     pub fn describe(&self, id: &Arc<str>, with_participants: bool) -> Description {
@@ -263,6 +241,9 @@ impl IdState {
                     run.end = number.next()
                 }
                 _ => self.commits.push_back((producer, number..number.next())),
+            }
+            if self.commits.len() > limits::RUNS_OF_COMMITS {
+                self.commits.pop_front();
             }
         }
         self.ending.push((decision, open));

@@ -7,11 +7,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use weir_group::{Shares, Split};
-use weir_types::TransactionRefusal::{Full, OnAnotherShard, Unavailable, UnknownProducer};
+use weir_types::TransactionRefusal::{Full, OnAnotherShard, UnknownProducer};
 use weir_types::{Timestamp, TransactionProtocol, TransactionRefusal};
 
 use crate::id_state::IdState;
-use crate::note::Serial;
 use crate::{Change, Description, Init, Outcome, limits};
 
 /// A clone shares every id with the original until one of them changes it.
@@ -20,8 +19,6 @@ pub struct TransactionalIds {
     ids: immutable_chunkmap::map::Map<Arc<str>, Arc<IdState>, 32>,
     /// What each user's ids weigh.
     weights: Shares,
-    /// Their runs of commits have as much room again.
-    runs: Shares,
     /// The highest that an entry has had.
     pub(crate) losses: u64,
 }
@@ -45,16 +42,7 @@ impl TransactionalIds {
                 return Ok(outcome);
             }
         }
-        let state = self.find(id, split)?;
-        // It waits for the seals that let it forget some.
-        if matches!(change, Change::Add(..))
-            && state.open.is_none()
-            && state.weight_of_runs() > 0
-            && self.runs.room(&state.user, limit) == 0
-        {
-            return Err(Unavailable);
-        }
-        let room = self.weights.room(&state.user, limit);
+        let room = self.weights.room(&self.find(id, split)?.user, limit);
         let outcome = self.edit(id, |state| {
             match change {
                 Change::Init(init) => state.init(init)?,
@@ -86,7 +74,7 @@ impl TransactionalIds {
         outcome
     }
 
-    /// The log goes on from an earlier point than it had reached. Forgets what is open, and fences every producer.
+    /// The log goes on from an earlier point than it had reached. Aborts what is open, and fences every producer.
     pub fn lose_track(&mut self) {
         for id in Vec::from_iter(self.after(None).map(|(id, _)| id.clone())) {
             self.edit(&id, IdState::lose_track);
@@ -103,18 +91,8 @@ impl TransactionalIds {
         }
     }
 
-    pub(crate) fn settle(&mut self, id: &str, committed: Serial) {
-        if self.get(id).is_some_and(|it| it.commits.len() > 2) {
-            self.edit(id, |state| state.settle(committed));
-        }
-    }
-
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.after(None).map(|(id, _)| &**id)
-    }
-
-    pub fn losses(&self) -> u64 {
-        self.losses
     }
 
     pub fn count(&self) -> usize {
@@ -122,7 +100,7 @@ impl TransactionalIds {
     }
 
     pub fn weight(&self) -> usize {
-        self.weights.total() + self.runs.total()
+        self.weights.total()
     }
 
     /// The user who is nearest to being refused new ids, and how near, in percent.
@@ -160,14 +138,12 @@ impl TransactionalIds {
 
     pub(crate) fn insert(&mut self, id: Arc<str>, state: IdState) {
         self.weights.replace(&state.user, 0, state.weight(&id));
-        self.runs.replace(&state.user, 0, state.weight_of_runs());
         assert!(self.ids.insert_cow(id, Arc::new(state)).is_none(), "an id is inserted once");
     }
 
     fn remove(&mut self, id: &str) {
         let state = self.ids.remove_cow(id).expect("it was just found");
         self.weights.replace(&state.user, state.weight(id), 0);
-        self.runs.replace(&state.user, state.weight_of_runs(), 0);
     }
 
     fn admit(&self, init: &Init, limit: usize, split: &Split) -> Result<(), TransactionRefusal> {
@@ -180,24 +156,20 @@ impl TransactionalIds {
     }
 
     /// Half of a user's share is kept for transactions, so that a flood of new ids does not stop the old ones.
-    pub(crate) fn percent_used(&self, user: &str, limit: usize) -> usize {
+    fn percent_used(&self, user: &str, limit: usize) -> usize {
         let for_new_ids = self.weights.share(user, limit) / 2;
         (self.weights.held(user) * 100).checked_div(for_new_ids).unwrap_or(100)
     }
 
     fn edit<T>(&mut self, id: &str, edit: impl FnOnce(&mut IdState) -> T) -> T {
         let state = Arc::make_mut(self.ids.get_mut_cow(id).expect("it was just found"));
-        let weigh = |state: &IdState| [state.weight(id), state.weight_of_runs()];
-        let (user, before) = (state.user.clone(), weigh(state));
+        let (user, weight) = (state.user.clone(), state.weight(id));
         let result = edit(state);
-        let changes = before.into_iter().zip(weigh(state));
-        for (shares, (old, new)) in [&mut self.weights, &mut self.runs].into_iter().zip(changes) {
-            if user == state.user {
-                shares.replace(&user, old, new);
-            } else {
-                shares.replace(&user, old, 0);
-                shares.replace(&state.user, 0, new);
-            }
+        if user == state.user {
+            self.weights.replace(&user, weight, state.weight(id));
+        } else {
+            self.weights.replace(&user, weight, 0);
+            self.weights.replace(&state.user, 0, state.weight(id));
         }
         result
     }

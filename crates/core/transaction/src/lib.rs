@@ -1,11 +1,11 @@
-//! Transactions: their coordinator, and what their participants keep (transaction/README.md).
+//! Transactions: their coordinator, and what their participants keep (docs/design/transactions.md).
 //!
 //! Every shard plays both roles. Nothing here does I/O or reads a clock.
 //!
 //! | role | on every replica, changed only by the log | only on the leader |
 //! |---|---|---|
 //! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
-//! | participant | [`Parts`] | [`Gate`], [`Inquirer`] |
+//! | participant | [`Parts`] | [`Gate`] |
 //! | a group's shard, for restores | [`Fallbacks`] | [`Settler`] |
 //!
 //! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
@@ -20,7 +20,6 @@ mod format;
 mod gate;
 mod id_state;
 mod ids;
-mod inquirer;
 pub mod limits;
 mod note;
 mod outbox;
@@ -33,7 +32,6 @@ pub use coordinator::{Asker, Coordinator, Read};
 pub use fallback::{Fallbacks, Settler};
 pub use gate::{Gate, Leaving, Ledger};
 pub use ids::TransactionalIds;
-pub use inquirer::Inquirer;
 pub use note::{Marker, Note, Notes, QuestionId, TransactionKey};
 pub use outbox::{Outbox, Route, Routes};
 pub use parts::{AbortedByPartition, MovedParts, Part, Parts};

@@ -28,19 +28,10 @@ pub const LAST_EPOCH: i16 = i16::MAX - 1;
 pub(crate) const ID_OVERHEAD: usize = 256;
 /// What a participant weighs, besides the names that its part holds.
 pub(crate) const PARTICIPANT_OVERHEAD: usize = 64;
-/// What an unbroken run of commits weighs, beyond the two that any id may have.
-pub(crate) const RUN_OVERHEAD: usize = 32;
+/// An id remembers so many unbroken runs of commits, for a participant that has lost a marker.
+pub(crate) const RUNS_OF_COMMITS: usize = 8;
 /// Pending offsets may take one part in so many of what the groups may.
 pub(crate) const PENDING_SHARE: usize = 4;
-
-/// How long an id that has had just one transaction is kept, when its user has so much of the room for ids.
-///
-/// Some applications take a new id for every transaction. Each two percent beyond half of the room
-/// halve the time, so the idlest go first, and the user is refused only if all were used in the last minute.
-pub(crate) fn single_use_lifetime(percent_used: usize) -> Duration {
-    let halvings = (percent_used.saturating_sub(50) / 2).min(20);
-    (ID_LIFETIME / (1 << halvings)).max(Duration::from_secs(60))
-}
 
 /// What the ids of a shard may weigh, given its log's quota.
 pub fn stored_bytes(quota: u64) -> usize {
@@ -51,8 +42,6 @@ pub fn stored_bytes(quota: u64) -> usize {
 /// only three times, and others sleep for far longer than a marker takes.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(3);
 assert_ascending!(timing::ELECTION_MAX, LONGEST_HOLD, timing::clients::REQUEST_TIMEOUT);
-/// A part whose coordinator has lost its decision waits so long for a shard that knows of a commit.
-pub(crate) const LONGEST_DOUBT: Duration = Duration::from_secs(30);
 /// Leaders look at their deadlines so often, while they have any.
 pub(crate) const SWEEP_EVERY: Duration = Duration::from_millis(25);
 /// A note that has had no answer for so long is sent again.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use weir_types::{
-    Decision, Incarnation, LogIndex, ProducerEpoch, ProducerId, ShardId, Term, TransactionNumber,
+    Decision, Incarnation, LogIndex, ProducerEpoch, ShardId, Term, TransactionNumber,
     TransactionRefusal, Transactor,
 };
 
@@ -31,13 +31,8 @@ pub enum Note {
     Marker(Marker),
     /// These participants have no part in that transaction any more, and will never have one.
     Marked(TransactionKey, Vec<Participant>),
-    /// To the coordinator: these have had their parts for a while. It says nothing if the transaction is open.
+    /// To the coordinator: these have had their parts for a while. It answers with a marker, unless the transaction is open.
     Inquire(TransactionKey, Vec<Participant>),
-    /// From the coordinator: the transaction is not open, and it knows of no decision.
-    Disowned(TransactionKey),
-    /// To every shard, about one that is disowned. A shard that has had its commit answers with a marker.
-    AskForCommit(TransactionKey, Vec<Participant>),
-    NoCommit(TransactionKey),
     /// To every shard: how far must it be sealed for the bucket to have all that it has now?
     AskSealGoal(QuestionId),
     SealGoal(QuestionId, Incarnation, LogIndex),
@@ -56,15 +51,6 @@ pub struct TransactionKey {
     pub id: Arc<str>,
     pub number: TransactionNumber,
     pub instance: ProducerEpoch,
-}
-
-/// Names one of an id's transactions. No two ids share a producer id.
-pub(crate) type Serial = (ProducerId, TransactionNumber);
-
-impl TransactionKey {
-    pub(crate) fn serial(&self) -> Serial {
-        (self.instance.producer, self.number)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -27,9 +27,6 @@ pub trait Routes {
 
     fn shards(&self) -> Vec<ShardId>;
 
-    /// It rises when any shard loses records.
-    fn losses(&self) -> u64;
-
     /// How far it is sealed, unless it has another incarnation.
     fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex>;
 }

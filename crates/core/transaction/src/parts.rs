@@ -43,8 +43,6 @@ pub struct Part {
     /// In a group: its pending offsets, and who sent them.
     pub offsets: BTreeMap<PartitionId, Committed>,
     pub user: Arc<str>,
-    /// Those offsets replace the group's even if they are lower.
-    pub may_rewind: bool,
 }
 
 /// The parts that a partition takes to another shard.
@@ -93,11 +91,8 @@ impl Parts {
 
     pub fn begin(&mut self, participant: &Participant, key: &TransactionKey) {
         if self.get(participant, key.instance.producer).is_none() {
-            let (first, offsets, user, may_rewind) = Default::default();
-            self.insert(
-                participant.clone(),
-                Part { key: key.clone(), first, offsets, user, may_rewind },
-            );
+            let (first, offsets, user) = Default::default();
+            self.insert(participant.clone(), Part { key: key.clone(), first, offsets, user });
         }
     }
 
@@ -142,7 +137,6 @@ impl Parts {
         &mut self,
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
-        may_rewind: bool,
         offsets: impl Iterator<Item = &'a (PartitionId, Committed)>,
     ) -> Result<(), GroupRefusal> {
         let participant = Participant::Group(group.into());
@@ -155,10 +149,8 @@ impl Parts {
         }
         let room = self.pending.room(&part.user, charge.limit / limits::PENDING_SHARE);
         let most = part.weight() + room;
-        part.may_rewind |= may_rewind;
         for (partition, new) in offsets {
-            if may_rewind || part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset)
-            {
+            if part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset) {
                 part.offsets.insert(*partition, new.clone());
             }
         }
@@ -170,37 +162,14 @@ impl Parts {
         Ok(())
     }
 
-    /// Drops the group's pending offsets in partitions where a later commit has won.
-    pub fn supersede(
-        &mut self,
-        group: &str,
-        partitions: impl Iterator<Item = PartitionId> + Clone,
-    ) {
-        let Some(host) = self.hosts.get_mut(&Participant::Group(group.into())) else { return };
-        for part in host.parts.values_mut() {
-            for dropped in partitions.clone().filter_map(|it| part.offsets.remove(&it)) {
-                self.pending.replace(&part.user, dropped.weight(), 0);
-            }
-        }
-    }
-
-    /// None of the offsets that are pending now will lower the group's.
-    pub fn forbid_rewinds(&mut self, group: &str) {
-        if !self.hosts.is_empty()
-            && let Some(host) = self.hosts.get_mut(&Participant::Group(group.into()))
-        {
-            host.parts.values_mut().for_each(|part| part.may_rewind = false);
-        }
-    }
-
-    pub fn has_group(&self, group: &str) -> bool {
-        self.hosts.contains_key(&Participant::Group(group.into()))
-    }
-
-    /// The partitions in which the group has an offset pending, in order.
-    pub fn unstable(&self, group: &str) -> Vec<PartitionId> {
+    /// Those of these partitions, or without a list of all, in which the group has an offset pending.
+    pub fn unstable(&self, group: &str, among: Option<&[PartitionId]>) -> Vec<PartitionId> {
         let pending = self.of(&Participant::Group(group.into())).flat_map(|it| it.offsets.keys());
-        Vec::from_iter(BTreeSet::from_iter(pending.copied()))
+        let mut pending = BTreeSet::from_iter(pending.copied());
+        if let Some(among) = among {
+            pending = among.iter().copied().filter(|it| pending.contains(it)).collect();
+        }
+        Vec::from_iter(pending)
     }
 
     /// The groups that have parts, in any order.

@@ -1,6 +1,5 @@
 //! What clients ask about transactions, and what they are told. Kafka's codes are chosen at the wire.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use weir_types::{
     Transactor,
 };
 
-/// All but the last three go to the shard that coordinates the id.
+/// All but the last two go to the shard that coordinates the id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransactionRequest {
     Init(Init),
@@ -30,8 +29,6 @@ pub enum TransactionRequest {
     },
     /// To the partition's shard.
     Producers(PartitionId),
-    /// To any replica of a shard, which answers from what it has applied.
-    InDoubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,15 +61,6 @@ pub enum TransactionReply {
     /// Sorted, and without participants. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
     Listed(Vec<Description>),
     Producers(Vec<DescribedProducer>),
-    InDoubt(InDoubt),
-}
-
-/// The transactions on one shard of which another may not have sealed its share.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct InDoubt {
-    pub ids: BTreeSet<Arc<str>>,
-    /// Each offset of a group that they have raised or may yet raise, and what it was before.
-    pub safe_offsets: Vec<(String, PartitionId, Option<Offset>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,17 +1,12 @@
 //! All that a shard's ledger holds of transactions, and how that bears on its groups.
 
-use std::collections::BTreeMap;
-
-use weir_group::{Charge, Committed, GroupOutcome, Groups, LowerCommits};
+use weir_group::{Charge, Committed, GroupOutcome, Groups};
 use weir_types::{
     Aborted, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
     TopicId,
 };
 
-use crate::{
-    Change, Fallbacks, InDoubt, Marker, Outcome, Part, Participant, Parts, TransactionKey,
-    TransactionalIds,
-};
+use crate::{Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionalIds};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transactions {
@@ -50,38 +45,23 @@ impl Transactions {
                 participants.iter().filter(is_here).for_each(|it| self.parts.begin(it, key));
             }
             Change::Mark(marker) => self.mark_groups(marker, groups, partitions),
-            Change::Settle => {
-                for (id, commits) in self.fallbacks.settle() {
-                    commits.into_iter().for_each(|it| self.ids.settle(&id, it));
-                }
-            }
-            _ => {
-                self.commit_completed_by(change).inspect(|key| self.fallbacks.note_commit(key));
-                return Some(self.ids.apply(change, now, limit, groups.split()));
-            }
+            Change::Settle => self.fallbacks.settle(),
+            _ => return Some(self.ids.apply(change, now, limit, groups.split())),
         }
         None
     }
 
-    /// A commit of offsets within a transaction. One that is below the group's own is refused, unless
-    /// `lower` ones are taken.
+    /// A commit of offsets within a transaction. One that is below the group's own is refused.
     pub fn hold_offsets(
         &mut self,
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
-        lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
-        groups: &mut Groups,
+        groups: &Groups,
     ) -> GroupOutcome {
-        let held = groups.screen_pending(group, charge, lower, offsets).and_then(|results| {
-            groups.count_ignored(group, lower, &results);
+        let held = groups.screen_pending(group, charge, offsets).and_then(|results| {
             let passed = offsets.iter().zip(&results).filter(|(_, result)| result.is_ok());
-            self.parts.hold_offsets(
-                (group, instance),
-                charge,
-                lower == LowerCommits::Taken,
-                passed.map(|(it, _)| it),
-            )?;
+            self.parts.hold_offsets((group, instance), charge, passed.map(|(it, _)| it))?;
             Ok(results)
         });
         held.map_or_else(GroupOutcome::Refused, GroupOutcome::Each)
@@ -106,49 +86,32 @@ impl Transactions {
             Decision::Abort => {
                 self.parts.note_abort(id, Aborted { marker: end, first, producer: by })
             }
-            Decision::Commit => self.fallbacks.note_commit(&key),
+            Decision::Commit => self.fallbacks.note_commit(&key.id),
         }
         Some(first)
     }
 
-    pub fn in_doubt(&self, groups: &Groups) -> InDoubt {
-        let committed = self.fallbacks.older_ids.keys().chain(self.fallbacks.newer_ids.keys());
-        let ids = committed.chain(self.parts.all().map(|(_, part)| &part.key.id));
+    /// Those with a transaction here of which another shard may not have sealed its share. Some come twice.
+    pub fn ids_in_doubt(&self) -> impl Iterator<Item = &str> {
+        let committed = self.fallbacks.older_ids.iter().chain(&self.fallbacks.newer_ids);
+        committed.chain(self.parts.all().map(|(_, part)| &part.key.id)).map(|id| &**id)
+    }
 
-        let now = |group, id| groups.committed(group, id).map(|it| it.offset);
-        let mut safe = BTreeMap::new();
-        for group in self.parts.groups() {
-            safe.extend(
-                self.parts.unstable(group).into_iter().map(|id| ((group, id), now(group, id))),
-            );
-        }
-        let replaced = self.fallbacks.offsets().into_iter();
-        let replaced = replaced.map(|(place, was)| (place, was.as_ref().map(|it| it.offset)));
-        safe.extend(replaced.filter(|&((group, id), was)| now(group, id) > was));
-        InDoubt {
-            ids: ids.cloned().collect(),
-            safe_offsets: safe
-                .into_iter()
-                .map(|((group, id), was)| (group.into(), id, was))
-                .collect(),
-        }
+    /// Each offset that such a transaction has raised, and what it was before.
+    pub fn safe_offsets(&self, groups: &Groups) -> Vec<(&str, PartitionId, Option<Offset>)> {
+        let all = self.fallbacks.offsets().into_iter();
+        let all = all.map(|((group, id), was)| (group, id, was.as_ref().map(|it| it.offset)));
+        all.filter(|&(group, id, was)| groups.committed(group, id).map(|it| it.offset) > was)
+            .collect()
     }
 
     /// For a restore: takes the groups back to their safe offsets.
     pub fn fall_back(&mut self, groups: &mut Groups) {
-        for ((group, partition), was) in self.fallbacks.offsets() {
+        for ((group, partition), was) in std::mem::take(&mut self.fallbacks).offsets() {
             groups.fall_back(group, partition, was.as_ref());
         }
-        self.fallbacks.retain(|_, _| false);
         // Even if these were committed, their records may be lost.
         self.parts.retain(|it| it.partition().is_some());
-    }
-
-    /// The coordinator notes it too, so as to learn when its markers are sealed.
-    fn commit_completed_by(&self, change: &Change) -> Option<TransactionKey> {
-        let Change::Complete { id, number } = change else { return None };
-        let (decision, it) = self.ids.get(id)?.ending.iter().find(|it| it.1.number == *number)?;
-        (*decision == Decision::Commit).then(|| it.key(id))
     }
 
     fn mark_groups(&mut self, marker: &Marker, groups: &mut Groups, partitions: &dyn Partitions) {
@@ -162,9 +125,8 @@ impl Transactions {
             for &(partition, _) in &offsets {
                 self.fallbacks.note(group, partition, groups.committed(group, partition));
             }
-            self.fallbacks.note_commit(&marker.key);
-            let lower = if part.may_rewind { LowerCommits::Taken } else { LowerCommits::Refused };
-            groups.publish(group, &part.user, lower, &offsets);
+            self.fallbacks.note_commit(&marker.key.id);
+            groups.publish(group, &part.user, &offsets);
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
                 groups.set_topics_aside(|topic| partitions.is_deleted(topic));
             }

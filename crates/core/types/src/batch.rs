@@ -1,7 +1,7 @@
 //! Kafka's record batch, format v2: the unit that Weir stores and serves.
 //!
 //! A batch is kept as its producer sent it. Only its base offset and leader epoch are stamped,
-//! and the batch's own checksum covers neither. Only compaction rewrites one (`sparse_batch`).
+//! and the batch's own checksum covers neither.
 
 use std::num::NonZeroU32;
 
@@ -244,11 +244,10 @@ impl<'a> BatchView<'a> {
         Offset(u64::from_be_bytes(self.field(at::BASE_OFFSET)))
     }
 
-    /// The offset after this batch's last. Compaction can leave fewer records than offsets.
+    /// The offset after this batch's last record.
     #[inline]
     pub fn end_offset(self) -> Offset {
-        let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
-        Offset(self.base_offset().0.saturating_add(u64::from(last_delta) + 1))
+        Offset(self.base_offset().0.saturating_add(self.record_count().into()))
     }
 
     #[inline]
@@ -303,15 +302,13 @@ impl<'a> BatchView<'a> {
         self.attributes() & attribute::COMPRESSION != 0
     }
 
-    /// A batch that names another format fails too, since the checksum does not cover that field.
     pub fn checksum_holds(self) -> bool {
-        self.0[at::MAGIC] == FORMAT_V2
-            && u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
+        u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
     }
 
     /// The time by which a record expires and is searched for, given the one `written` in it. That
     /// is the batch's if the record has none, or if its topic goes by the broker's clock.
-    pub fn time_of_record(self, written: Timestamp) -> Timestamp {
+    pub(crate) fn time_of_record(self, written: Timestamp) -> Timestamp {
         let has_append_time = self.append_time().is_some();
         if has_append_time || written == Timestamp::UNSET { self.max_timestamp() } else { written }
     }

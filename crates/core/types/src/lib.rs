@@ -25,7 +25,6 @@ mod producer_id;
 mod reading;
 mod record;
 pub mod sample;
-mod sparse_batch;
 mod stripped;
 mod time;
 pub mod timing;
@@ -51,12 +50,9 @@ pub use keyed_map::KeyedMap;
 pub use limit::Limit;
 pub use log_digest::LogDigest;
 pub use marker::MarkerTag;
-pub use prefetch::{
-    prefetch, prefetch_after, prefetch_at, prefetch_end, prefetch_start, prefetch_whole,
-};
+pub use prefetch::{prefetch, prefetch_after, prefetch_whole};
 pub use producer_id::Pipelining;
-pub use record::{Record, RecordTime};
-pub use sparse_batch::SparseBatch;
+pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use transaction::{

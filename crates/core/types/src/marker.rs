@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use crate::batch::{at, attribute, put, renew_checksum};
 use crate::{
-    Batch, BatchBuilder, BatchView, Decision, Fingerprint, ProducerEpoch, Sequence, Timestamp,
+    Batch, BatchBuilder, Decision, Fingerprint, ProducerEpoch, Sequence, Timestamp,
     TransactionNumber,
 };
 
@@ -38,7 +38,7 @@ impl Batch {
         let sequence = Sequence { producer: of.producer, epoch: of.epoch, first: -1 };
         let plain = BatchBuilder::default()
             .sequence(sequence)
-            .keyed_record(time, Some(&key), Some(&value), &[])
+            .keyed_record(time, Some(&key), &value)
             .build();
         let mut bytes = Vec::from(plain.bytes);
         put(
@@ -48,18 +48,5 @@ impl Batch {
         );
         renew_checksum(&mut bytes);
         Self { bytes: bytes.into(), fingerprint: Some(tag.0), ..plain }
-    }
-}
-
-impl BatchView<'_> {
-    /// What a marker says. `None` if it cannot be read.
-    pub fn decision(self) -> Option<Decision> {
-        let mut decision = None;
-        self.for_each_record(|record| {
-            let is_named = |it: &Decision| record.key == Some(&[0, 0, 0, *it as u8]);
-            decision = [Decision::Abort, Decision::Commit].into_iter().find(is_named);
-        })
-        .ok()?;
-        decision
     }
 }

@@ -1,4 +1,4 @@
-//! The records inside a batch. Weir opens a batch only to validate it, to search it by time and to compact it.
+//! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -19,34 +19,16 @@ pub struct RecordTime {
     pub epoch: LeaderEpoch,
 }
 
-/// One record of a stored batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record<'a> {
-    pub offset: Offset,
-    /// As its producer wrote it. [`BatchView::time_of_record`] gives the one that counts.
-    pub written_time: Timestamp,
-    pub key: Option<&'a [u8]>,
-    /// `None` in a tombstone.
-    pub value: Option<&'a [u8]>,
-    /// Its key, value and headers, as they are encoded.
-    pub body: &'a [u8],
-}
-
 impl<'a> BatchView<'a> {
-    /// Shows `visit` the records of a stored batch, in order. It may see some before a failure.
-    #[inline]
-    pub fn for_each_record(self, visit: impl FnMut(Record)) -> Result<(), BadBatch> {
-        self.walk(Effort::FULL, Reading::Lenient, visit).map(drop)
-    }
-
     /// The first record at or after offset `from` whose timestamp is at least `time`.
     pub fn find_time(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
         if self.max_timestamp() < time || self.end_offset() <= from {
             return None;
         }
         let mut found = None;
-        self.for_each_record(|Record { offset, written_time, .. }| {
-            let timestamp = self.time_of_record(written_time);
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
+            let offset = self.base_offset() + delta.into();
+            let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
                 found = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
             }
@@ -61,8 +43,9 @@ impl<'a> BatchView<'a> {
             return None;
         }
         let mut found = None;
-        self.for_each_record(|Record { offset, written_time, .. }| {
-            if offset >= from && written_time < ArrivalTime::COUNTS_BEFORE {
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
+            let offset = self.base_offset() + delta.into();
+            if offset >= from && written < ArrivalTime::COUNTS_BEFORE {
                 found.get_or_insert(offset);
             }
         })
@@ -73,8 +56,9 @@ impl<'a> BatchView<'a> {
     /// The first record among `offsets` that has their highest timestamp.
     pub fn newest_among(self, offsets: Range<Offset>) -> Option<RecordTime> {
         let mut newest: Option<RecordTime> = None;
-        self.for_each_record(|Record { offset, written_time, .. }| {
-            let timestamp = self.time_of_record(written_time);
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
+            let offset = self.base_offset() + delta.into();
+            let timestamp = self.time_of_record(written);
             if offsets.contains(&offset) && newest.is_none_or(|it| timestamp > it.timestamp) {
                 newest = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
             }
@@ -85,36 +69,29 @@ impl<'a> BatchView<'a> {
 
     /// Of a stored batch: what [`Batch::fingerprint`](crate::Batch::fingerprint) gives for its retry.
     pub fn fingerprint(self) -> Option<Fingerprint> {
-        let records = self.walk(Effort::FULL, Reading::Lenient, |_| {}).ok()?;
+        let records = self.walk(Effort::FULL, Reading::Lenient, |_, _, _| {}).ok()?;
         Some(Fingerprint::of(undated(&records)))
     }
 
-    /// Shows `visit` each record, and returns them all, inflated. Fails unless the batch holds exactly the
-    /// well-formed records that its header counts, at rising offsets up to its last. So they are dense if
-    /// the header says that they are.
+    /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.
+    /// Fails unless the batch holds exactly the well-formed, densely numbered records that its header counts.
+    /// Returns the records, inflated.
     pub(crate) fn walk(
         self,
         effort: Effort,
         reading: Reading,
-        mut visit: impl FnMut(Record),
+        mut visit: impl FnMut(u32, Timestamp, bool),
     ) -> Result<Cow<'a, [u8]>, BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
         let records = compression.inflate(&self.bytes()[at::RECORDS..], effort, reading)?;
         let base_time = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
-        let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA)).into();
 
-        let (mut fields, mut next_delta) = (Fields(&records), 0);
-        for _ in 0..self.record_count() {
-            let in_order = |it: &Record| (next_delta..=last_delta).contains(&it.offset.0);
-            let deltas =
-                fields.record(reading).filter(in_order).ok_or(BadBatch::LiesAboutRecords)?;
-            next_delta = deltas.offset.0 + 1;
-            visit(Record {
-                offset: Offset(self.base_offset().0.wrapping_add(deltas.offset.0)),
-                written_time: Timestamp(base_time.wrapping_add(deltas.written_time.0)),
-                ..deltas
-            });
+        let mut fields = Fields(&records);
+        for delta in 0..self.record_count() {
+            let (time_delta, has_key) =
+                fields.record(delta, reading).ok_or(BadBatch::LiesAboutRecords)?;
+            visit(delta, Timestamp(base_time.wrapping_add(time_delta)), has_key);
         }
         if fields.0.is_empty() { Ok(records) } else { Err(BadBatch::LiesAboutRecords) }
     }
@@ -135,9 +112,9 @@ pub(crate) fn undated(inflated: &[u8]) -> impl Iterator<Item = &[u8]> {
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
-    /// Reads a whole record. Its offset and time are counted from those of its batch.
+    /// Reads a whole record, and returns its timestamp delta and whether it has a key.
     #[inline(always)]
-    fn record(&mut self, reading: Reading) -> Option<Record<'a>> {
+    fn record(&mut self, offset_delta: u32, reading: Reading) -> Option<(i64, bool)> {
         let start = self.0;
         let size = self.int()?;
         // sarama fails on a size that takes more bytes than it needs. Only that can end in a zero.
@@ -154,10 +131,11 @@ impl<'a> Fields<'a> {
         if reading == Reading::Strict && (overflows || attributes >= 0x80) {
             return None;
         }
-        let offset = Offset(record.int()?.try_into().ok()?);
-        let body = record.0;
+        if i64::from(record.int()?) != i64::from(offset_delta) {
+            return None;
+        }
         let key = record.nullable()?;
-        let value = record.nullable()?;
+        let _value = record.nullable()?;
         let headers = u32::try_from(record.int()?).ok()?;
         for _ in 0..headers {
             let name_size = record.int()?;
@@ -168,8 +146,7 @@ impl<'a> Fields<'a> {
             }
             let _value = record.nullable()?;
         }
-        let written_time = Timestamp(time_delta);
-        record.0.is_empty().then_some(Record { offset, written_time, key, value, body })
+        record.0.is_empty().then_some((time_delta, key.is_some()))
     }
 
     #[inline(always)]

@@ -1,4 +1,4 @@
-//! What producers, groups, shards and the index all say of transactions (transaction/README.md).
+//! What producers, groups, shards and the index all say of transactions (docs/design/transactions.md).
 
 use std::sync::Arc;
 

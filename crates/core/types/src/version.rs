@@ -75,11 +75,6 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
-    /// Whether released extents are erased from the objects that they share, so that topics may share more.
-    pub fn has_remnants(self) -> bool {
-        self >= Self::FIFTH
-    }
-
     /// A cluster has one broker, or else three voters in every log that takes a client's write.
     pub fn demands_three_voters(self) -> bool {
         self >= Self::FIFTH
@@ -87,11 +82,6 @@ impl ClusterVersion {
 
     /// Shards keep each producer for as long as it may retry, and a move carries any number of them.
     pub fn has_producer_table(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether the catalog holds over a million partitions and users, and not 200,000.
-    pub fn has_higher_limits(self) -> bool {
         self >= Self::FIFTH
     }
 
@@ -110,16 +100,6 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
-    /// Whether a group can be rewound, or set to take lower commits.
-    pub fn can_rewind(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a topic that asks for compaction gets it.
-    pub fn has_compaction(self) -> bool {
-        self >= Self::FIFTH
-    }
-
     /// Whether shards coordinate transactions, and take part in them.
     pub fn has_transactions(self) -> bool {
         self >= Self::FIFTH
@@ -132,26 +112,6 @@ impl ClusterVersion {
 
     /// Whether a heartbeat may name its broker's admin port.
     pub fn announces_admin_ports(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a heartbeat gives the brokers that its sender hears as runs of ids.
-    pub fn sends_brokers_as_runs(self) -> bool {
-        self >= Self(5)
-    }
-
-    /// Whether a broker may fetch the catalog from a peer that does not lead it.
-    pub fn fetches_the_catalog_from_any_peer(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a moved partition takes records before its hand-over is archived.
-    pub fn opens_moved_partitions_at_once(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a broker that is cut off can ask through the bucket if the others run.
-    pub fn answers_brokers_that_are_cut_off(self) -> bool {
         self >= Self::FIFTH
     }
 

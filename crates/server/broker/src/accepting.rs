@@ -11,7 +11,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -20,19 +20,15 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
-use weir_bucket::Bucket;
 use weir_catalog::BrokerInfo;
-use weir_kafka::{
-    Arrival, Closed, ConnectionId, Listener, Security, audit, log_in, log_in_by_certificate,
-};
+use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
 use weir_node::{AccessRules, Event};
 
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
-use crate::connection_slots::{ConnectionSlots, Login};
-use crate::last_heard::LastHeard;
+use crate::connection_slots::{ConnectionSlots, LastHeard};
 use crate::node_handle::NodeHandle;
-use crate::security::{Certified, ClientTls};
+use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
 use crate::{descriptors, silent_peers};
@@ -48,7 +44,6 @@ const LEAST_GRACE: Duration = Duration::from_millis(100);
 const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Then the client is hung up on, and tries another broker. A refusal would pass for a wrong password.
 const WAITS_FOR_RULES: Duration = Duration::from_secs(2);
-const LOOKS_AT_SESSIONS_EVERY: Duration = Duration::from_millis(500);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
@@ -99,20 +94,13 @@ impl Acceptor {
     }
 
     /// Run it on the threads for logins: a handshake takes as much processor as hundreds of produces.
-    pub async fn accept(self, ports: Vec<Port>, bucket: Arc<dyn Bucket>) -> Result<()> {
+    pub async fn accept(self, ports: Vec<Port>) -> Result<()> {
         self.node.wait_for(|view| view.caught_up).await;
         let acceptor = Arc::new(self);
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
-        if ports.iter().any(|port| port.listener.methods.oauth) {
-            tokio::spawn(acceptor.clone().hang_up_on_expired_tokens());
-        }
-        if ports.iter().any(|port| port.listener.methods.certificate) {
-            tokio::spawn(acceptor.clone().hang_up_on_revoked_certificates());
-        }
-        tokio::spawn(crate::silent_leaders::watch(acceptor.node.clone()));
-        tokio::spawn(silent_peers::watch(acceptor.node.clone(), bucket));
+        tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 
@@ -126,8 +114,6 @@ impl Acceptor {
         let advice = || format!("cannot serve Kafka clients; check {section}.listen");
         let socket = socket.listen(BACKLOG).with_context(advice)?;
         weir_process::sockets::ask_for_timestamps(socket.as_raw_fd());
-        crate::lost_resets::allow_repeats(&socket);
-        self.node.listens.send_replace(true);
         tracing::info!(address = %socket.local_addr()?, "serving Kafka clients");
         let mut was_empty_at = Instant::now();
         loop {
@@ -154,19 +140,16 @@ impl Acceptor {
             let file = self.unauthenticated.make_room_in(&self.files).await;
             let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None, file).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
-            let (counted, section) = (self.counts.accepted(), section.clone());
+            let counted = self.counts.accepted();
             tokio::spawn(async move {
                 let advanced = slot.last_heard.clone();
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls, advanced)).await
                 {
-                    Ok((mut arrival, certified)) => {
+                    Ok(mut arrival) => {
                         arrival.note_connected_after(was_empty_at);
-                        acceptor.admit(arrival, certified, id, from, counted, slot.leave()).await
+                        acceptor.admit(arrival, id, from, counted, slot.leave()).await
                     }
-                    Err(why) => {
-                        audit_failure(from, &section, &why);
-                        report(from, counted, why)
-                    }
+                    Err(why) => report(from, counted, why),
                 }
             });
         }
@@ -188,7 +171,7 @@ impl Acceptor {
         listener: Listener,
         tls: Option<ClientTls>,
         advanced: LastHeard,
-    ) -> Result<(Arrival<Socket>, Option<Certified>), Closed> {
+    ) -> Result<Arrival<Socket>, Closed> {
         stream.set_nodelay(true)?;
         // A van that drives into a tunnel never says goodbye.
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
@@ -197,9 +180,9 @@ impl Acceptor {
         let kernel = ClientSocket { socket: stream.as_raw_fd(), last_read, versions };
         let mut tcp = Tcp::new(stream);
         tcp.last_read = Some(kernel.last_read.clone());
-        let (socket, certified) = match tls {
-            Some(tls) => tls.accept(tcp).await?,
-            None => (Socket::Plain(tcp), None),
+        let socket = match tls {
+            Some(tls) => tls.accept(tcp).await.map_err(Closed::of_tls)?,
+            None => Socket::Plain(tcp),
         };
         // Whole steps count and bytes do not, since those could be trickled.
         let has_advanced = || advanced.is_now();
@@ -208,14 +191,11 @@ impl Acceptor {
             timeout(WAITS_FOR_RULES, self.wait_for_rules()).await.map_err(|_| Closed::Behind)?;
         }
         let view = || self.node.view();
-        let security = self.security.as_deref();
-        let (user, certified) = certified.unzip();
-        let mut arrival = match user {
-            Some(user) => log_in_by_certificate(user, &view(), socket, id, from, listener),
-            None => log_in(security, view, &has_advanced, socket, id, from, listener).await?,
-        };
+        let mut arrival =
+            log_in(self.security.as_deref(), view, &has_advanced, socket, id, from, listener)
+                .await?;
         arrival.consult(kernel);
-        Ok((arrival, certified))
+        Ok(arrival)
     }
 
     /// Only for those that are known of by now, since the rules may never stop changing.
@@ -234,15 +214,12 @@ impl Acceptor {
     async fn admit(
         &self,
         mut arrival: Arrival<Socket>,
-        certified: Option<Certified>,
         id: ConnectionId,
         from: SocketAddr,
         counted: Counted,
         file: OwnedSemaphorePermit,
     ) {
-        let (session, certified) = (arrival.session(), certified.map(Arc::new));
-        let login = arrival.identity().map(|identity| Login { identity, session, certified });
-        let slot = self.clients.take(id, arrival.user(), login, file).await;
+        let slot = self.clients.take(id, arrival.user(), arrival.identity(), file).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
@@ -267,35 +244,8 @@ impl Acceptor {
             sleep(LAST_ANSWER_WITHIN).await;
             // The earlier view alone does not know the users who are newer.
             let views = [earlier, self.node.view()];
-            self.clients.end_logins(|login| {
-                let exists = views.iter().any(|view| login.identity.exists(view.catalog.access()));
-                (!exists).then_some(Closed::UserDeleted)
-            });
-        }
-    }
-
-    /// From here, so that no request has to look at a clock.
-    async fn hang_up_on_expired_tokens(self: Arc<Self>) {
-        loop {
-            sleep(LOOKS_AT_SESSIONS_EVERY).await;
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.clients.end_logins(|login| login.session.as_ref()?.ending(now));
-        }
-    }
-
-    /// No ACL stops a super user, or tells a stolen certificate from the one that replaces it.
-    async fn hang_up_on_revoked_certificates(self: Arc<Self>) {
-        let unchecked = |it: &Login| it.certified.as_ref().filter(|it| it.needs_a_check()).cloned();
-        loop {
-            sleep(LOOKS_AT_SESSIONS_EVERY).await;
-            let unchecked = self.clients.pick_from_logins(unchecked);
-            for certified in &unchecked {
-                certified.check();
-                tokio::task::yield_now().await;
-            }
-            if unchecked.iter().any(|it| it.ending().is_some()) {
-                self.clients.end_logins(|login| login.certified.as_ref()?.ending());
-            }
+            self.clients
+                .close_those_of(|it| views.iter().all(|view| !it.exists(view.catalog.access())));
         }
     }
 
@@ -315,14 +265,4 @@ impl Acceptor {
             }
         }
     }
-}
-
-fn audit_failure(from: SocketAddr, port: &str, why: &Closed) {
-    let user = match why {
-        // It hung up, as a load balancer's check does, or this broker did for reasons of its own.
-        Closed::Io(_) | Closed::Evicted | Closed::Behind => return,
-        Closed::WrongPassword { user } => user.as_deref(),
-        _ => None,
-    };
-    audit::failed_login(audit::Who { user, from }, port, &why.to_string());
 }

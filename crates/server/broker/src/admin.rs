@@ -15,17 +15,14 @@ use weir_archive::TransactionsInDoubt;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
 use weir_log::Standing;
-use weir_node::{Event, Holding, Reply, Request, RevivalPlan};
-use weir_transaction::{TransactionReply, TransactionRequest};
+use weir_node::{Event, Holding, RevivalPlan};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
-use crate::costly_sum::CostlySum;
 use crate::node_handle::NodeHandle;
 use crate::orders::{Answer, Orders};
 use crate::pauses::PauseWatch;
 use crate::security::RELOCKING;
-use crate::status::CompactionStatus;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
@@ -83,9 +80,8 @@ pub struct Upgrade {
 pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) -> Router {
     let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
     let (viewed, read) = (node.clone(), bucket.clone());
-    let compaction = Arc::<CostlySum<_>>::default();
     let through_the_catalog = Router::new()
-        .route("/v1/status", get(move |orders, query| status(orders, query, compaction)))
+        .route("/v1/status", get(status))
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
         .route("/v1/drain", post(drain))
@@ -98,10 +94,7 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
         .route("/readyz", get(ready))
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
-        .route(
-            "/v1/transactions/in-doubt",
-            get(move |query| transactions_in_doubt(query, viewed, read)),
-        )
+        .route("/v1/transactions/in-doubt", get(move || transactions_in_doubt(viewed, read)))
         .with_state(node)
         .merge(through_the_catalog)
 }
@@ -110,7 +103,6 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
 /// replicas in sync, so that any one broker may be stopped.
 async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Answer {
     let view = node.view();
-    node.wait_to_listen_if_caught_up().await;
     let waits_for_others =
         || query.as_deref() == Some("cluster") && !Status::of(node.me, &view).is_whole();
     let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
@@ -136,16 +128,13 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
 async fn status(
     State(orders): State<Orders>,
     RawQuery(query): RawQuery,
-    compaction: Arc<CostlySum<Option<CompactionStatus>>>,
 ) -> Result<Json<Status>, Answer> {
     let is_current = query.as_deref() == Some("current");
     if is_current {
         orders.catch_up().await?;
     }
-    let view = orders.node.fresh_view().await;
-    orders.node.wait_to_listen_if_caught_up().await;
-    let compaction = Option::clone(&compaction.get(|| CompactionStatus::of(&view.catalog)));
-    Ok(Json(Status { is_current, compaction, ..Status::of(orders.node.me, &view) }))
+    let status = Status::of(orders.node.me, &*orders.node.fresh_view().await);
+    Ok(Json(Status { is_current, ..status }))
 }
 
 async fn resume(State(orders): State<Orders>) -> Answer {
@@ -251,25 +240,14 @@ async fn upgrade(
     orders.propose(|_| Ok(Command::Upgrade { to })).await
 }
 
-/// It asks this broker's replicas. Without `?replicas`, it also reads every shard's last checkpoint from the bucket.
+/// It reads every shard's last checkpoint from the bucket.
 async fn transactions_in_doubt(
-    RawQuery(query): RawQuery,
     node: NodeHandle,
     bucket: Arc<S3Bucket>,
 ) -> Result<Json<TransactionsInDoubt>, Answer> {
     let catalog = node.view().catalog.clone();
-    let found = match query.as_deref() {
-        Some("replicas") => Ok(TransactionsInDoubt::default()),
-        _ => TransactionsInDoubt::find(&*bucket, &catalog).await,
-    };
-    let mut found = found.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
-    for &shard in catalog.shards().keys() {
-        let reply = node.ask(Request::Transaction(shard, TransactionRequest::InDoubt)).await;
-        if let Reply::Transaction(Ok(TransactionReply::InDoubt(doubt))) = reply {
-            found.add(doubt, &catalog);
-        }
-    }
-    Ok(Json(found))
+    let found = TransactionsInDoubt::find(&*bucket, &catalog).await;
+    found.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
 }
 
 async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {

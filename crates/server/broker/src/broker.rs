@@ -9,8 +9,8 @@ use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
-use weir_archive::{CompactionConfig, CompactionStats, MaintenanceConfig, compact};
-use weir_bucket::{S3Bucket, Uplink};
+use weir_archive::MaintenanceConfig;
+use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{Accounts, BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
 use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
@@ -18,13 +18,12 @@ use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
 use crate::accepting::{Acceptor, Port};
-use crate::admin_port::{self, AdminTls, Hosts, Logins};
+use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
 use crate::descriptors::{for_clients, for_small_gets, threads_within_limit};
 use crate::driver::{Driver, Outlets};
-use crate::entry_ticks::EntryTicks;
 use crate::log_thread::LogThread;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
@@ -83,7 +82,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     broker.start_peers(&outlets, ports.peer)?;
     let (acceptor, kafka) = (broker.start_client_threads(files)?, broker.kafka_ports(ports.kafka)?);
     broker.start_background();
-    broker.start_admin_port(ports.admin, routes, kafka[0].tls.clone())?;
+    broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 
     let serving = broker.serve_clients(kafka, acceptor, idle_log, told_to_stop);
@@ -118,17 +117,11 @@ struct Broker<'a> {
     /// It has its own connections, so that no upload waits behind a download (I10).
     cold_bucket: Arc<S3Bucket>,
     cold: ColdReader,
-    /// Likewise, and so that no other work waits for a connection that its threads serve.
-    compaction_bucket: Arc<S3Bucket>,
-    uplink: Uplink,
-    links: Links,
-    compaction: Arc<std::sync::Mutex<CompactionStats>>,
     bytes_by_rack: BytesByRack,
     meters: Meters,
     accounts: Accounts,
     connections: ConnectionCounts,
     expiries: Expiries,
-    ticks: Arc<EntryTicks>,
     /// `None` on an open cluster.
     security: Option<Arc<Security>>,
 }
@@ -140,16 +133,14 @@ impl<'a> Broker<'a> {
         config: NodeConfig,
         node: NodeHandle,
     ) -> Result<Self> {
-        let uplink = Uplink::default();
-        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink));
+        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_threads = pools.cold.handle().clone();
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
             .with_searches_on(pools.inflating.handle().clone());
-        let security = settings.logins(pools.logins.handle(), &node)?;
+        let security = settings.logins(pools.logins.handle())?;
         Ok(Self {
             expiries: Expiries::default(),
-            ticks: Arc::new(EntryTicks::new(config.entry_pace)),
             security,
             settings,
             config,
@@ -158,10 +149,6 @@ impl<'a> Broker<'a> {
             bucket,
             cold_bucket,
             cold,
-            compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink)),
-            uplink,
-            links: Links::default(),
-            compaction: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
             accounts: Accounts::default(),
@@ -184,22 +171,16 @@ impl<'a> Broker<'a> {
                 ..wire_config(settings)
             },
             nap: settings.tuning.client_nap,
-            ticks: self.ticks.clone(),
         };
         pools
             .background
             .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
-        pools.background.spawn(crate::open_transactions::report(node.clone()));
+        if settings.producers.transactions {
+            pools.background.spawn(crate::open_transactions::report(node.clone()));
+        }
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
         let gauges = crate::saturation::Gauges {
-            link: crate::link_watch::LinkWatch {
-                node: node.clone(),
-                links: self.links.clone(),
-                uplink: self.uplink.clone(),
-                try_again_after: settings.balance.after,
-                is_thin: false.into(),
-            },
             node: node.clone(),
             threads: threads.clone(),
             cold: self.cold.clone(),
@@ -215,7 +196,6 @@ impl<'a> Broker<'a> {
         let start = |tls, section: &str| {
             ClientTls::start(
                 tls,
-                &self.settings.client_certificates,
                 section,
                 self.pools.logins.handle(),
                 self.node.clone(),
@@ -225,11 +205,11 @@ impl<'a> Broker<'a> {
         let usual = start(self.settings.tls.clone(), "tls")?;
         let port = |(settings, socket): (KafkaListener, _)| {
             let section = settings.section();
-            let KafkaListener { name, tls, methods, .. } = settings;
+            let KafkaListener { name, tls, has_logins, .. } = settings;
             let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
-            let tls = tls.map(|it| it.for_logins_by(methods));
-            let name = name.map(Arc::from);
-            let listener = Listener { name, has_tls: tls.is_some(), methods };
+            let (name, has_transactions) =
+                (name.map(Arc::from), self.settings.producers.transactions);
+            let listener = Listener { name, has_tls: tls.is_some(), has_transactions, has_logins };
             Ok(Port { socket, section, listener, tls })
         };
         bound.into_iter().map(port).collect()
@@ -242,8 +222,6 @@ impl<'a> Broker<'a> {
             log_capacity: self.config.log_capacity,
             bucket: self.bucket.clone(),
             cold_bucket: self.cold_bucket.clone(),
-            compaction_bucket: self.compaction_bucket.clone(),
-            compaction: self.compaction.clone(),
             cold: self.cold.clone(),
             bytes_by_rack: self.bytes_by_rack.clone(),
             meters: self.meters.clone(),
@@ -252,33 +230,20 @@ impl<'a> Broker<'a> {
             expiries: self.expiries.clone(),
             bucket_name: self.settings.bucket.name.clone(),
             secret: self.settings.secret()?,
-            requires_tls: self.settings.admin_requires_tls,
         };
         let observed = observe::routes(parts, self.pools.admin.handle())?;
         Ok(admin::routes(self.node.clone(), self.bucket.clone(), self.pools.admin.handle())
             .merge(observed))
     }
 
-    fn start_admin_port(
-        &self,
-        listener: std::net::TcpListener,
-        routes: Router,
-        tls: Option<ClientTls>,
-    ) -> Result<()> {
+    fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
         let secured = self.settings.secret()?.zip(self.security.clone());
         let logins = secured.map(|(secret, users)| {
-            Logins::new(
-                secret,
-                users,
-                self.node.clone(),
-                self.connections.clone(),
-                self.settings.admin_requires_tls,
-            )
+            Logins::new(secret, users, self.node.clone(), self.connections.clone())
         });
-        let tls = AdminTls::new(tls, self.settings.secret()?.as_ref());
         let _entered = self.pools.admin.enter();
         let listener = TcpListener::from_std(listener)?;
-        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins, tls));
+        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins));
         Ok(())
     }
 
@@ -294,10 +259,9 @@ impl<'a> Broker<'a> {
         let first = threads::MachineThread::new(0)?;
         let outlets = Arc::new(Outlets {
             node: self.node.clone(),
-            links: self.links.clone(),
+            links: Links::default(),
             views,
             threads: Arc::new(ShardThreads::start(first.clone(), count)?),
-            ticks: self.ticks.clone(),
             reader: log.reader(),
             bucket: self.bucket.clone(),
             bucket_jobs: Default::default(),
@@ -341,9 +305,6 @@ impl<'a> Broker<'a> {
         let inflating = self.pools.inflating.handle().clone();
         let this = maintenance::ThisBroker::new(self.node.clone(), inflating.clone());
         background.spawn(crate::cold_alarm::run(this, self.bucket.clone(), self.cold.clone()));
-        let this = Arc::new(maintenance::ThisBroker::new(self.node.clone(), inflating.clone()));
-        let (bucket, config) = (self.compaction_bucket.clone(), compaction_config(self.settings));
-        self.pools.compaction.spawn(compact(bucket, this, config, self.compaction.clone()));
         let config = maintenance_config(self.settings);
         background.spawn(maintenance::run(
             self.node.clone(),
@@ -355,7 +316,6 @@ impl<'a> Broker<'a> {
             let every = self.settings.tuning.chore_interval;
             background.spawn(keep_passwords_open(self.node.clone(), security, every));
         }
-        background.spawn(weir_kafka::audit::close_windows());
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }
@@ -368,11 +328,7 @@ impl<'a> Broker<'a> {
         log: oneshot::Receiver<Log>,
         told: impl Future<Output = ()>,
     ) -> Result<()> {
-        let told = async {
-            told.await;
-            weir_kafka::audit::close_window();
-        };
-        let accepting = self.pools.logins.spawn(acceptor.accept(kafka, self.bucket.clone()));
+        let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
         let stopping = stopping::stop_when_told(told, &self.node, &*self.bucket, &self.config, log);
         let mut unsupported = self.node.unsupported.subscribe();
         tokio::select! {
@@ -427,18 +383,8 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
         chore_interval,
         backup_window,
         orphan_interval,
-        range_spans: settings.seal.interval.saturating_mul(2),
         home: Some(settings.bucket.home()),
         ..MaintenanceConfig::default()
-    }
-}
-
-fn compaction_config(settings: &Settings) -> CompactionConfig {
-    CompactionConfig {
-        interval: settings.tuning.chore_interval,
-        memory_bytes: settings.compaction_memory() as usize,
-        seed: rand::random(),
-        ..CompactionConfig::default()
     }
 }
 

@@ -16,12 +16,11 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use weir_cold::ColdReader;
-use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, ThreadWish, Wire, WireConfig};
+use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, Wire, WireConfig};
 
 use crate::awake_time::AwakeTime;
 use crate::connection_counts::Counted;
 use crate::connection_slots::ConnectionSlot;
-use crate::entry_ticks::EntryTicks;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
@@ -40,7 +39,6 @@ pub(crate) struct ClientThreads {
     pub cold: ColdReader,
     pub wire: WireConfig,
     pub nap: Duration,
-    pub ticks: Arc<EntryTicks>,
 }
 
 /// A connection that has logged in, between two threads.
@@ -75,7 +73,7 @@ impl ClientThreads {
     pub fn spawn(&self, of_each_role: usize) -> io::Result<Arc<Dealer>> {
         let (admin, requests) = mpsc::unbounded_channel();
         let name = "admin-requests".into();
-        self.spawn_one(name, Routes::default(), Arc::default(), None, async move |wire, _| {
+        self.spawn_one(name, Routes::default(), Arc::default(), async move |wire, _| {
             weir_process::lower_thread_priority(OTHERS_NICER);
             answer_forwarded(wire, requests).await;
         })?;
@@ -90,18 +88,13 @@ impl ClientThreads {
 
             let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
             let (name, at) = (format!("producers-{number}"), here(Role::Producer));
-            self.spawn_one(name, both_routes, at.awake(), Some(number), |wire, pauses| {
+            self.spawn_one(name, both_routes, at.awake(), |wire, pauses| {
                 at.serve_all(wire, pauses, producing)
             })?;
 
             let (name, at) = (format!("consumers-{number}"), here(Role::Consumer));
-            self.spawn_one(name, routes.clone(), at.awake(), None, async move |wire, pauses| {
-                // Light users go apart to the last one, which others need only under a high load.
-                if number > 1 && number == of_each_role - 1 {
-                    weir_process::ask_for_short_turns();
-                } else {
-                    weir_process::lower_thread_priority(OTHERS_NICER);
-                }
+            self.spawn_one(name, routes.clone(), at.awake(), async move |wire, pauses| {
+                weir_process::lower_thread_priority(OTHERS_NICER);
                 spawn_local(answer_forwarded(wire.clone(), requests));
                 at.serve_all(wire, pauses, consuming).await;
             })?;
@@ -114,19 +107,11 @@ impl ClientThreads {
         name: String,
         routes: Routes,
         awake: Arc<AwakeTime>,
-        among_producers: Option<usize>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>, Rc<ShortPauses>) + Send + 'static,
     ) -> io::Result<()> {
-        let Self { node, cold, wire, nap, ticks } = self.clone();
+        let Self { node, cold, wire, nap } = self.clone();
         let (router, answers) = node.add_router();
-        let coalescing = PollCoalescing {
-            nap,
-            answers: answers.clone(),
-            awake,
-            ticks,
-            among_producers,
-            node: node.clone(),
-        };
+        let coalescing = PollCoalescing { nap, answers: answers.clone(), awake };
         threads::dedicated(name, Some(coalescing), move || {
             let pauses = Rc::new(ShortPauses::new());
             let client = NodeClient::open(node, cold, router, answers, pauses.clone());
@@ -138,8 +123,7 @@ impl ClientThreads {
 impl Dealer {
     pub async fn deal(&self, connection: LoggedIn) {
         let Threads { in_use, doors } = self.threads_for(connection.arrival.role());
-        let thread = in_use.choose(connection.arrival.id(), connection.arrival.wish().goes_apart);
-        let _ = doors[thread].send(connection).await;
+        let _ = doors[in_use.thread_for(connection.arrival.id())].send(connection).await;
     }
 
     pub async fn follow_the_load(self: Arc<Self>) {
@@ -186,9 +170,9 @@ impl Here {
         let LoggedIn { arrival, from, mut slot, counted } = connection;
         let id = arrival.id();
         let here = self.clone();
-        let belongs_here = move |ThreadWish { role, goes_apart }| {
+        let belongs_here = move |role| {
             here.in_use().spread_if_swamped(here.number);
-            role == here.role && here.in_use().choose(id, goes_apart) == here.number
+            role == here.role && here.in_use().thread_for(id) == here.number
         };
         // In a task of its own, so that its turns touch nothing of this one.
         let mut task = spawn_local(async move { arrival.serve(wire, &belongs_here).await });
@@ -229,14 +213,8 @@ async fn answer_forwarded(
 pub(crate) fn report(from: SocketAddr, counted: Counted, why: Closed) {
     thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
     counted.closed(&why);
-    let is_turned_away = matches!(
-        why,
-        Closed::WrongPassword { .. }
-            | Closed::LoginFailed(_)
-            | Closed::NotLoggedIn { .. }
-            | Closed::BadCertificate(_)
-            | Closed::BadToken(_)
-    );
+    let is_turned_away =
+        matches!(why, Closed::WrongPassword | Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
     if is_turned_away && LAST.get().is_none_or(|last| last.elapsed() > Duration::from_secs(10)) {
         LAST.set(Some(Instant::now()));
         tracing::warn!(%from, "{why}");

@@ -15,11 +15,7 @@ impl Clock {
     }
 
     pub fn now(self) -> Moment {
-        self.moment(Instant::now())
-    }
-
-    pub fn moment(self, instant: Instant) -> Moment {
-        Moment::START + (instant - self.start)
+        Moment::START + self.start.elapsed()
     }
 
     pub fn instant(self, moment: Moment) -> Instant {

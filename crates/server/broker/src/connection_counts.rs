@@ -47,11 +47,7 @@ impl ConnectionCounts {
 
     /// At the admin port, which takes the same passwords.
     pub fn wrong_password(&self) {
-        *self
-            .lock()
-            .failed_logins
-            .entry(Closed::WrongPassword { user: None }.reason().into())
-            .or_default() += 1;
+        *self.lock().failed_logins.entry(Closed::WrongPassword.reason().into()).or_default() += 1;
     }
 
     fn lock(&self) -> MutexGuard<'_, ConnectionTotals> {

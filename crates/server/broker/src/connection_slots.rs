@@ -9,16 +9,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_access::Principal;
-use weir_kafka::{Closed, ConnectionId, TokenSession};
-
-use crate::last_heard::{LastHeard, uptime};
-use crate::security::Certified;
+use weir_kafka::{Closed, ConnectionId};
 
 pub(crate) struct ConnectionSlots {
     pub limit: usize,
@@ -44,17 +41,10 @@ struct User;
 struct Occupant {
     user: Weak<User>,
     last_heard: LastHeard,
-    login: Option<Login>,
+    identity: Option<Principal>,
     /// Dropping this ends the connection, and so does sending another reason than eviction.
     stay: oneshot::Sender<Closed>,
     must_reset: Arc<AtomicBool>,
-}
-
-/// What keeps a connection's login good.
-pub(crate) struct Login {
-    pub identity: Principal,
-    pub session: Option<TokenSession>,
-    pub certified: Option<Arc<Certified>>,
 }
 
 /// Counts toward the limit until it is dropped.
@@ -67,6 +57,10 @@ pub(crate) struct ConnectionSlot {
     _permit: OwnedSemaphorePermit,
     file: OwnedSemaphorePermit,
 }
+
+/// In microseconds of [`uptime`].
+#[derive(Clone, Default)]
+pub(crate) struct LastHeard(Arc<AtomicU64>);
 
 impl ConnectionSlots {
     pub fn new(limit: usize, grace: fn(usize) -> Duration) -> Self {
@@ -82,7 +76,7 @@ impl ConnectionSlots {
         &self,
         id: ConnectionId,
         user: String,
-        login: Option<Login>,
+        identity: Option<Principal>,
         file: OwnedSemaphorePermit,
     ) -> ConnectionSlot {
         let permit = self.make_room_in(&self.free).await;
@@ -103,7 +97,7 @@ impl ConnectionSlots {
         let must_reset = Arc::<AtomicBool>::default();
         let occupant = Occupant {
             user: known.clone(),
-            login,
+            identity,
             last_heard: last_heard.clone(),
             stay,
             must_reset: must_reset.clone(),
@@ -120,18 +114,11 @@ impl ConnectionSlots {
         }
     }
 
-    pub fn pick_from_logins<T>(&self, pick: impl Fn(&Login) -> Option<T>) -> Vec<T> {
-        let occupants = self.occupants.lock().expect("nothing panics while it is locked");
-        occupants.by_idleness.values().filter_map(|it| pick(it.login.as_ref()?)).collect()
-    }
-
-    /// Closes each connection for whose login `ending` gives a reason.
-    pub fn end_logins(&self, ending: impl Fn(&Login) -> Option<Closed>) {
+    pub fn close_those_of(&self, is_deleted: impl Fn(&Principal) -> bool) {
         let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
-        let all = &mut occupants.by_idleness;
-        let ended = all.iter().filter_map(|(&key, it)| Some((key, ending(it.login.as_ref()?)?)));
-        for (key, why) in Vec::from_iter(ended) {
-            let _ = all.remove(&key).expect("it was found").stay.send(why);
+        let must_go = |_: &_, it: &mut Occupant| it.identity.as_ref().is_some_and(&is_deleted);
+        for (_, occupant) in occupants.by_idleness.extract_if(.., must_go) {
+            let _ = occupant.stay.send(Closed::UserDeleted);
         }
     }
 
@@ -206,6 +193,21 @@ impl ConnectionSlot {
             outcome = work => outcome,
         }
     }
+}
+
+impl LastHeard {
+    pub fn is_now(&self) {
+        self.0.store(uptime().as_micros() as u64, Relaxed);
+    }
+
+    fn get(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
 }
 
 #[cfg(test)]

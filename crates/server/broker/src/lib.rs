@@ -12,7 +12,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_leaders`, `silent_peers`, `majority_witness`, `lost_resets` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_peers` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
@@ -31,22 +31,14 @@ mod broker;
 mod client_threads;
 mod clock;
 mod cold_alarm;
-mod compaction;
-mod congestion;
 mod connection_counts;
 mod connection_slots;
-mod costly_sum;
 mod descriptors;
 mod driver;
-mod entry_ticks;
 mod founding;
-mod last_heard;
-mod link_watch;
 mod log_thread;
-mod lost_resets;
 mod mailbox;
 mod maintenance;
-mod majority_witness;
 mod node_client;
 mod node_handle;
 mod observe;
@@ -65,7 +57,6 @@ mod security;
 mod settings;
 mod shard_threads;
 mod short_pauses;
-mod silent_leaders;
 mod silent_peers;
 mod socket;
 mod status;
@@ -78,7 +69,7 @@ mod versions;
 mod waiting_users;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
-pub use admin_port::AdminCaller;
+pub use admin_port::send_signed;
 pub use broker::run;
 pub use founding::{
     Founded, IfRunning, found, grow, holds_log, note_as_founded, restore, restore_arrived,
@@ -88,4 +79,3 @@ pub use security::read_secret;
 pub use settings::{Overrides, Settings, settings_reference};
 pub use status::{BrokerStatus, CopyStatus, LogStatus, MoveStatus, ShardStatus, Status, Survivors};
 pub use weir_jobs::GrowthError;
-pub use weir_kafka::audit::TARGET as AUDIT;

@@ -2,7 +2,6 @@
 //! bucket.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -74,10 +73,6 @@ impl LocalBroker for ThisBroker {
 
     fn latest_wall(&self) -> Option<Timestamp> {
         self.node.view().time.at_the_latest()
-    }
-
-    fn count_rewritten(&self, bytes: u64) {
-        self.node.rewritten_bytes.fetch_add(bytes, Relaxed);
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {

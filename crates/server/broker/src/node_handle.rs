@@ -1,9 +1,7 @@
 //! How any thread reaches the node and the shards: through their mailboxes, and the node's view.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use weir_kafka::Probed;
@@ -13,7 +11,6 @@ use weir_node::{
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
-use crate::congestion::Congestion;
 use crate::mailbox::Mailbox;
 use crate::versions::Versions;
 
@@ -26,16 +23,10 @@ pub(crate) struct NodeHandle {
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
-    pub congestion: Congestion,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
-    pub silent_leader_replaced: watch::Sender<()>,
-    /// Whether the port for Kafka clients has begun to listen.
-    pub listens: watch::Sender<bool>,
     /// Why this broker must not join its peers. The process then ends.
     pub unsupported: watch::Sender<Option<String>>,
-    /// What maintenance has copied in the bucket, in order to erase its neighbours.
-    pub rewritten_bytes: Arc<AtomicU64>,
     mailboxes: Arc<Mailboxes>,
 }
 
@@ -66,21 +57,8 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, probed, silent_leader_replaced, unsupported, rewritten_bytes, mailboxes) =
-            Default::default();
-        let this = Self {
-            me,
-            clock,
-            views,
-            versions,
-            congestion: Congestion::default(),
-            probed,
-            silent_leader_replaced,
-            listens: watch::Sender::new(false),
-            unsupported,
-            rewritten_bytes,
-            mailboxes,
-        };
+        let (versions, probed, unsupported, mailboxes) = Default::default();
+        let this = Self { me, clock, views, versions, probed, unsupported, mailboxes };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);
@@ -96,16 +74,6 @@ impl NodeHandle {
         let mut views = self.views.clone();
         let view = views.wait_for(|view| holds(view)).await;
         view.expect("the node outlives the other threads").clone()
-    }
-
-    /// The port for Kafka clients opens a moment after the broker has caught up, on another thread.
-    /// Whoever is told that it has caught up must not be refused there.
-    pub async fn wait_to_listen_if_caught_up(&self) {
-        let mut listens = self.listens.subscribe();
-        tokio::select! {
-            _ = listens.wait_for(|&it| it) => {}
-            _ = self.wait_for(|view| !view.caught_up) => {}
-        }
     }
 
     pub fn inbox(&self) -> &Inbox<Event> {
@@ -136,12 +104,6 @@ impl NodeHandle {
 
     pub fn post_to_every_shard(&self, mut input: impl FnMut() -> Input<ShardEvent>) {
         read(&self.mailboxes.shards).values().for_each(|inbox| inbox.post([input()]));
-    }
-
-    pub fn tick_paced_shards(&self, pace: Duration) {
-        for inbox in read(&self.mailboxes.shards).values().filter(|it| it.has_promised_a_look()) {
-            inbox.post([Input::Event(ShardEvent::Tick(pace))]);
-        }
     }
 
     pub fn answer(&self, router: RouterId, answers: Answers) {

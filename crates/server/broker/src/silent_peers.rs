@@ -14,16 +14,12 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
-use weir_bucket::Bucket;
 use weir_catalog::Address;
 use weir_kafka::Probed;
 use weir_node::View;
-use weir_types::BrokerId;
 
-use crate::majority_witness::{self, Majority};
 use crate::node_handle::NodeHandle;
 use crate::security::cryptography;
 
@@ -32,68 +28,21 @@ const AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Version 0 of the request, which needs no login.
 const API_VERSIONS: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0];
 
-pub(crate) async fn watch(node: NodeHandle, bucket: Arc<dyn Bucket>) {
-    let (verdict, majority) = watch::channel(Majority::default());
-    tokio::spawn(majority_witness::ask_while_cut_off(node.clone(), bucket.clone(), verdict));
-    tokio::spawn(majority_witness::answer_while_one_is_missing(node.clone(), bucket));
-    probe_while_in_doubt(node, majority).await;
-}
-
-async fn probe_while_in_doubt(node: NodeHandle, majority: watch::Receiver<Majority>) {
+pub(crate) async fn probe_while_in_doubt(node: NodeHandle) {
     let is_in_doubt = |view: &View| {
         let mut shards = view.catalog.shards().keys();
         view.is_cut_off(node.me) || shards.any(|&it| view.may_lead_unheard(it).next().is_some())
     };
-    let mut ports = Ports::default();
     loop {
         if !is_in_doubt(&node.view()) {
-            ports = Ports::default();
             node.probed.send_replace(BTreeMap::new());
         }
         let view = node.wait_for(is_in_doubt).await;
         let silent = view.catalog.brokers().iter().filter(|&(&id, _)| !view.is_up(id));
         let probes = silent.map(|(&id, it)| probe(&it.kafka).map(move |found| (id, found)));
-        let mut found = BTreeMap::from_iter(join_all(probes).await);
-        ports.correct(Instant::now(), &mut found, *majority.borrow(), view.catalog.brokers().len());
-        node.probed.send_replace(found);
+        let probes = join_all(probes);
+        node.probed.send_replace(probes.await.into_iter().collect());
         sleep(AGAIN_AFTER).await;
-    }
-}
-
-/// What the probes have shown of a majority since the doubt began.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Ports {
-    #[default]
-    ShowedNone,
-    ShowOne,
-    LostItAt(Instant),
-}
-
-impl Ports {
-    /// What the bucket says counts where the ports show no majority, unless they have lost one since.
-    fn correct(
-        &mut self,
-        now: Instant,
-        found: &mut BTreeMap<BrokerId, Probed>,
-        majority: Majority,
-        brokers: usize,
-    ) {
-        if found.values().filter(|&&it| it == Probed::Running).count() * 2 > brokers {
-            *self = Self::ShowOne;
-            return;
-        }
-        if *self == Self::ShowOne {
-            *self = Self::LostItAt(now);
-        }
-        let is_outdated = |asked_at| matches!(*self, Self::LostItAt(at) if asked_at < at);
-        for probed in found.values_mut() {
-            *probed = match (majority, *probed) {
-                // Behind a proxy, one that is out of reach looks dead.
-                (Majority::RanAfter(asked_at), _) if !is_outdated(asked_at) => Probed::Running,
-                (Majority::Silent, Probed::Unreachable) => Probed::SeemsOff,
-                (_, probed) => probed,
-            };
-        }
     }
 }
 
@@ -187,26 +136,5 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         cryptography().signature_verification_algorithms.supported_schemes()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_answer_through_the_bucket_does_not_outweigh_ports_that_closed_after_the_question() {
-        let (start, mut ports) = (Instant::now(), Ports::default());
-        let at = |second| start + Duration::from_secs(second);
-        let mut verdict = |now, probed, asked| {
-            let mut found = BTreeMap::from([(BrokerId(1), probed), (BrokerId(2), probed)]);
-            ports.correct(at(now), &mut found, Majority::RanAfter(at(asked)), 3);
-            found[&BrokerId(1)]
-        };
-        assert_eq!(verdict(1, Probed::Down, 0), Probed::Running);
-        assert_eq!(verdict(2, Probed::Running, 1), Probed::Running);
-        assert_eq!(verdict(3, Probed::Down, 1), Probed::Down);
-        assert_eq!(verdict(4, Probed::Down, 2), Probed::Down);
-        assert_eq!(verdict(5, Probed::Down, 4), Probed::Running);
     }
 }

@@ -17,7 +17,7 @@ use weir_archive::{archived_catalog, check_not_lately_running};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, Catalog};
 
-use crate::{AdminCaller, Settings, Status, clock};
+use crate::{Settings, Status, clock, send_signed};
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
@@ -52,9 +52,10 @@ pub async fn unsealed_bytes(
 
 /// Of those brokers of the archive's present generation that answer.
 async fn statuses(settings: &Settings, catalog: &Catalog) -> Result<Vec<Status>> {
-    let client = AdminCaller::new(settings.secret()?, ANSWERS_WITHIN)?;
+    let secret = settings.secret()?;
+    let client = reqwest::Client::builder().no_proxy().timeout(ANSWERS_WITHIN).build()?;
     let status = async |url: String| -> Option<Status> {
-        client.send(client.get(url)).await.ok()?.json().await.ok()
+        send_signed(client.get(url), secret.as_ref()).await.ok()?.json().await.ok()
     };
     let urls = catalog.brokers().values().map(|info| format!("http://{}/v1/status", info.admin));
     let is_archived = |status: &Status| {

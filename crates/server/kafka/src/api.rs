@@ -51,7 +51,7 @@ apis! {
     Produce:                 3..=13,  9, 100 * MIB;
     Fetch:                   4..=17, 12,   4 * MIB;
     ListOffsets:             1..=11,  6,   2 * MIB;
-    Metadata:                0..=13,  9,   2 * MIB;
+    Metadata:                0..=12,  9,   2 * MIB;
     OffsetCommit:            2..=10,  8,   4 * MIB;
     OffsetFetch:             1..=10,  6,   2 * MIB;
     FindCoordinator:         0..=5,   3,   MIB;
@@ -146,21 +146,30 @@ impl Api {
     }
 
     /// The answer to ApiVersions.
-    pub fn advertise(is_secured: bool) -> ApiVersionsResponse {
+    pub fn advertise(is_secured: bool, has_transactions: bool) -> ApiVersionsResponse {
         let range = |api: &Self| {
             // Unless Produce v0 is listed, librdkafka silently stops compressing.
             let oldest = if *api == Self::Produce { 0 } else { *api.versions().start() };
+            let newest = match api {
+                Self::FindCoordinator | Self::InitProducerId if !has_transactions => 4,
+                _ => *api.versions().end(),
+            };
             ApiVersion::default()
                 .with_api_key(api.key() as i16)
                 .with_min_version(oldest)
-                .with_max_version(*api.versions().end())
+                .with_max_version(newest)
         };
         let offered = Self::ALL.iter().take_while(|&&api| is_secured || api != Self::SaslHandshake);
+        let of_transactions = Self::AddPartitionsToTxn..=Self::ListTransactions;
+        let offered = offered.filter(|&api| has_transactions || !of_transactions.contains(api));
+        let response = ApiVersionsResponse::default().with_api_keys(offered.map(range).collect());
+        if !has_transactions {
+            return response;
+        }
         let (name, level) = TRANSACTION_VERSION;
         let supported = SupportedFeatureKey::default().with_name(name.into());
         let finalized = FinalizedFeatureKey::default().with_name(name.into());
-        ApiVersionsResponse::default()
-            .with_api_keys(offered.map(range).collect())
+        response
             // Old Java clients reject a lowest version of 0.
             .with_supported_features(vec![supported.with_min_version(1).with_max_version(level)])
             .with_finalized_features(vec![

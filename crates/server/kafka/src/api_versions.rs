@@ -13,9 +13,10 @@ use crate::response::Response;
 pub fn api_versions(
     frame: &Frame,
     is_secured: bool,
+    has_transactions: bool,
     profile: &mut ClientProfile,
 ) -> Result<Response, Closed> {
-    let advertised = Api::advertise(is_secured);
+    let advertised = Api::advertise(is_secured, has_transactions);
     if Api::ApiVersions.serves(frame.version) {
         *profile = ClientProfile::of(frame.version, &frame.decode::<ApiVersionsRequest>()?);
         return frame.encode_response(&advertised, frame.version);

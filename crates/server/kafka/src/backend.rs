@@ -22,8 +22,6 @@ pub enum Probed {
     /// It has just fallen silent, and its first probe has not ended.
     NotYet,
     Down,
-    /// It cannot be reached, and no majority answers through the bucket.
-    SeemsOff,
     /// Its machine is off, or this port is behind a cut too.
     Unreachable,
     Running,
@@ -72,11 +70,6 @@ pub trait Backend: 'static {
     /// Of a broker that this one does not hear, while it is cut off or knows no leader of a shard.
     fn probed(&self, _silent: BrokerId) -> Probed {
         Probed::Running
-    }
-
-    /// Ends when a leader has next gone silent, and the view names its successors.
-    fn silent_leader_is_replaced(&self) -> impl Future<Output = ()> + 'static {
-        std::future::pending()
     }
 
     /// For a request that is found now, in a socket that this thread was waiting on. It is known

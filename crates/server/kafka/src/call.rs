@@ -15,7 +15,6 @@ use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
 use crate::accounts::mutations;
-use crate::audit::{self, Who};
 use crate::budget::{ALLOWANCE, Account};
 use crate::client::Client;
 use crate::codes::{self, Code};
@@ -37,11 +36,10 @@ impl<B> Wire<B> {
         operation: Operation,
         on: Resource,
     ) -> Result<(), Code> {
-        if client.can(view, operation, on) { Ok(()) } else { Err(self.deny(client, operation, on)) }
+        if client.can(view, operation, on) { Ok(()) } else { Err(self.deny(on)) }
     }
 
-    pub(crate) fn deny(&self, client: &Client, operation: Operation, on: Resource) -> Code {
-        audit::denial(Who::of(client), operation, on);
+    pub(crate) fn deny(&self, on: Resource) -> Code {
         self.meters.tally().denied(on);
         codes::forbidden(on)
     }
@@ -106,11 +104,7 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     pub fn may_create(&self, topic: &str) -> Result<(), Code> {
-        if self.can_create(topic) {
-            Ok(())
-        } else {
-            Err(self.wire.deny(self.client, Operation::Create, Resource::Topic(topic)))
-        }
+        if self.can_create(topic) { Ok(()) } else { Err(self.wire.deny(Resource::Topic(topic))) }
     }
 
     pub fn can_create(&self, topic: &str) -> bool {
@@ -185,21 +179,10 @@ impl<'a, B: Backend> Call<'a, B> {
         shard: ShardId,
         request: GroupRequest,
     ) -> Result<GroupReply, Refusal> {
-        let may_follow = self.client.profile.get().crashes_if_its_coordinator_has_moved()
-            && matches!(
-                request,
-                GroupRequest::FetchOffsets { caller: None, only_stable: false, .. }
-                    | GroupRequest::FetchOffsetsAfter { .. }
-            );
-        let call = GroupCall { user: self.client.user(), request, may_follow };
-        let ask = async |call| match self.wire.backend.ask(Request::Group(shard, call)).await {
+        let call = GroupCall { user: self.client.user(), request };
+        match self.wire.backend.ask(Request::Group(shard, call)).await {
             Reply::Group(reply) => reply,
             other => mismatched(other),
-        };
-        // A coordinator may learn only now that it has been replaced.
-        match (may_follow.then(|| call.clone()), ask(call).await) {
-            (Some(again), Err(Refusal::NotLeader)) => ask(again).await,
-            (_, reply) => reply,
         }
     }
 
@@ -210,13 +193,7 @@ impl<'a, B: Backend> Call<'a, B> {
             return Ok(GroupReply::Refused(refusal));
         }
         let shard = request.group().and_then(|group| self.view().catalog.shard_of_group(group));
-        let shard = shard.ok_or(Refusal::CatchingUp)?;
-        let audited = audit::of_group_request(Who::of(self.client), &self.view().catalog, &request);
-        let reply = self.ask_shard(shard, request).await;
-        if let Some(change) = audited {
-            change.settle_group_request(&reply);
-        }
-        reply
+        self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
     }
 
     pub async fn ask_transaction(
@@ -238,16 +215,10 @@ impl<'a, B: Backend> Call<'a, B> {
         deadline: Instant,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
-        let by = self.client.pass.as_ref().map(|pass| pass.requester(&self.view().catalog));
+        let by = self.client.pass.as_ref().map(|pass| pass.requester());
         let mutations = mutations(&self.view().catalog, &command);
-        let audited = audit::of_command(Who::of(self.client), &self.view().catalog, &command);
         let command = self.view().catalog.requested_by(by, command, seen);
-        let reply =
-            self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await;
-        if let (Some(change), Reply::Catalog(reply)) = (audited, &reply) {
-            change.settle_command(reply);
-        }
-        match reply {
+        match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 if outcome.is_ok() {
                     let account = self.client.account();

@@ -27,8 +27,6 @@ pub enum Closed {
     OffsetsOverdue,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
-    #[error("another broker has gone silent, and closing makes the client ask who leads now")]
-    LeaderWentSilent,
     #[error(
         "the client sat on memory, with requests or unread responses, and its user had no more"
     )]
@@ -40,18 +38,7 @@ pub enum Closed {
     #[error("the client failed to log in: {0}")]
     LoginFailed(&'static str),
     #[error("the client failed to log in: wrong user name or password")]
-    WrongPassword {
-        /// Whom it claimed to be, if there is such a user.
-        user: Option<String>,
-    },
-    #[error("the client's certificate was refused: {0}")]
-    BadCertificate(String),
-    #[error("the client's token was refused: {0}")]
-    BadToken(String),
-    #[error("the client's token has expired, and it has not sent a new one")]
-    TokenExpired,
-    #[error("no known key fits the client's token, and the provider's latest keys cannot be had")]
-    NoKeys,
+    WrongPassword,
     #[error("the TLS handshake failed: {0}")]
     Tls(std::io::Error),
     #[error("it had been idle longest, and a new connection needed its place")]
@@ -66,13 +53,10 @@ pub enum Closed {
 
 impl Closed {
     /// All that [`reason`](Self::reason) gives.
-    pub const REASONS: [&str; 12] = [
+    pub const REASONS: [&str; 9] = [
         "socket",
         "tls",
         "wrong_password",
-        "bad_token",
-        "token_expired",
-        "no_keys",
         "no_login",
         "bad_request",
         "stalled",
@@ -93,11 +77,8 @@ impl Closed {
     pub fn reason(&self) -> &'static str {
         match self {
             Self::Io(_) => "socket",
-            Self::Tls(_) | Self::BadCertificate(_) => "tls",
-            Self::WrongPassword { .. } => "wrong_password",
-            Self::BadToken(_) => "bad_token",
-            Self::TokenExpired => "token_expired",
-            Self::NoKeys => "no_keys",
+            Self::Tls(_) => "tls",
+            Self::WrongPassword => "wrong_password",
             Self::NotLoggedIn { .. } | Self::LoginFailed(_) => "no_login",
             Self::ImpossibleSize { .. }
             | Self::UnknownApi { .. }
@@ -112,7 +93,6 @@ impl Closed {
             | Self::CoordinatorMoved
             | Self::OffsetsOverdue
             | Self::CutOff
-            | Self::LeaderWentSilent
             | Self::Behind => "sent_elsewhere",
         }
     }

@@ -16,8 +16,8 @@ use crate::api::Api;
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
-pub const NO_TRANSACTIONS_YET: &str =
-    "transactions need cluster version 5; run `weir upgrade finish`";
+pub const NO_TRANSACTIONS_HERE: &str =
+    "transactions are off at this broker; set producers.transactions, or remove transactional.id";
 
 /// For a transaction, or a user's transactional ids, at their size limit. No client retries it.
 pub const TRANSACTION_FULL: Code = Code::PolicyViolation;
@@ -181,8 +181,6 @@ pub enum Unfit {
     BadAcks,
     /// Its timestamps are too far from a clock that may itself be wrong.
     ClockInDoubt,
-    /// See `quirks::silent_leaders`.
-    LeaderWentSilent,
     NoTransactions,
     TransactionalId(Code),
     Batch(BadBatch),
@@ -194,8 +192,8 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
-        Unfit::ClockInDoubt | Unfit::LeaderWentSilent => (Code::NotLeaderOrFollower, None),
-        Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_YET.into())),
+        Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
+        Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
     }
@@ -321,8 +319,6 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
-        GroupRefusal::Changed => Code::InvalidUpdateVersion,
-        GroupRefusal::InTransaction => Code::UnstableOffsetCommit,
         GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
         // Every client tries again, and none goes looking for another coordinator.
         GroupRefusal::EndUnknown | GroupRefusal::Busy | GroupRefusal::MatchAgain(_) => {
@@ -350,7 +346,6 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Superseded
         | Rejection::RevivalCalledOff
         | Rejection::AwaitsShards
-        | Rejection::AwaitsTarget(_)
         | Rejection::TooFewVoters
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
@@ -372,9 +367,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::Access(BadChange::BadName) => Code::InvalidRequest,
         Rejection::Access(BadChange::ReservedName) => Code::UnacceptableCredential,
         Rejection::Access(BadChange::NoSuchPassword) => Code::ResourceNotFound,
-        Rejection::Access(BadChange::Full)
-        | Rejection::TooManyQuotas
-        | Rejection::TooManyRewindableGroups => Code::PolicyViolation,
+        Rejection::Access(BadChange::Full) | Rejection::TooManyQuotas => Code::PolicyViolation,
         // No command that a Kafka client can cause is rejected so.
         Rejection::UnknownShard(_)
         | Rejection::UnknownBroker(_)

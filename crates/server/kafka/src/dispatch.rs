@@ -14,8 +14,8 @@ use crate::groups::{
 };
 use crate::response::Response;
 use crate::{
-    Backend, Closed, fetch, metadata, offsets, producer_id, reauthentication, transactions,
-    undelete, unsupported,
+    Backend, Closed, fetch, metadata, offsets, producer_id, security, transactions, undelete,
+    unsupported,
 };
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
@@ -31,7 +31,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ApiVersions => {
             let (is_secured, mut profile) =
                 (call.wire.config.security.is_some(), call.client.profile.get());
-            let response = api_versions(&call.frame, is_secured, &mut profile);
+            let has_transactions = call.client.listener.has_transactions;
+            let response = api_versions(&call.frame, is_secured, has_transactions, &mut profile);
             call.client.profile.set(profile);
             async { response }.boxed_local()
         }
@@ -85,8 +86,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::AlterPartitionReassignments => run(call, unsupported::reassign),
         Api::ShareGroupHeartbeat => run(call, unsupported::share_group),
 
-        Api::SaslHandshake => run(call, reauthentication::handshake),
-        Api::SaslAuthenticate => reauthentication::authenticate(call).boxed_local(),
+        Api::SaslHandshake => run(call, security::late_handshake),
+        Api::SaslAuthenticate => run(call, security::late_authenticate),
         Api::DescribeAcls => run(call, acls::describe),
         Api::CreateAcls => run(call, acls::create),
         Api::DeleteAcls => run(call, acls::delete),

@@ -8,8 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `listener`, `connection`, `closed` |
-//! | who the client is | `login`, `security`, `tokens`, `reauthentication`, `pass` |
+//! | one client's socket | `listener`, `login`, `connection`, `security`, `pass`, `closed` |
 //! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
@@ -19,7 +18,7 @@
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
-//! | what the operator sees | `meters`, `audit` |
+//! | what the operator sees | `meters` |
 //! | the rest of the broker | `backend` |
 
 mod accounts;
@@ -27,7 +26,6 @@ mod admin;
 mod answered;
 mod api;
 mod api_versions;
-pub mod audit;
 mod backend;
 mod budget;
 mod call;
@@ -54,12 +52,10 @@ mod pass;
 mod produce;
 mod producer_id;
 mod quirks;
-mod reauthentication;
 mod received;
 mod response;
 mod routing;
 mod security;
-mod tokens;
 mod transactions;
 mod undelete;
 mod unsent;
@@ -76,20 +72,19 @@ use weir_types::BrokerId;
 pub use accounts::{Accounts, Name, Usage};
 pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
-pub use connection::{Arrival, Role, ThreadWish};
+pub use connection::{Arrival, Role};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
 pub use groups::assignment::assigned_partitions;
-pub use listener::{Listener, Methods};
-pub use login::{log_in, log_in_by_certificate};
+pub use listener::Listener;
+pub use login::log_in;
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
 pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
-pub use tokens::{TokenSession, Tokens};
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};
@@ -191,7 +186,7 @@ impl<B: Backend> Wire<B> {
         let (security, view) = (self.config.security.as_deref(), || self.backend.view());
         let arrival = log_in(security, view, &|| (), stream, connection, peer, listener).await?;
         // It moves once if it comes to consume, as it would in a broker.
-        let Some(consumer) = arrival.serve(self.clone(), &|it| it.role == Role::Producer).await?
+        let Some(consumer) = arrival.serve(self.clone(), &|role| role == Role::Producer).await?
         else {
             return Ok(());
         };

@@ -12,30 +12,15 @@ pub struct Listener {
     /// `None` for the one that every broker has.
     pub name: Option<Arc<str>>,
     pub has_tls: bool,
+    /// The broker offers transactions. A client hears that before it logs in.
+    pub has_transactions: bool,
     /// Of no effect on an open cluster.
-    pub methods: Methods,
-}
-
-/// The ways in which a client may log in. Where there is none, it is anonymous.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Methods {
-    pub password: bool,
-    pub certificate: bool,
-    pub oauth: bool,
-}
-
-impl Methods {
-    pub const NONE: Self = Self { password: false, certificate: false, oauth: false };
-    pub const PASSWORD: Self = Self { password: true, ..Self::NONE };
-
-    pub fn has_sasl(self) -> bool {
-        self.password || self.oauth
-    }
+    pub has_logins: bool,
 }
 
 impl Default for Listener {
     fn default() -> Self {
-        Self { name: None, has_tls: false, methods: Methods::PASSWORD }
+        Self { name: None, has_tls: false, has_transactions: false, has_logins: true }
     }
 }
 
@@ -48,6 +33,17 @@ pub(crate) struct Endpoint {
 }
 
 impl Listener {
+    /// Why its clients can have no transaction, if they cannot.
+    pub(crate) fn refuses_transactions(&self, view: &View) -> Option<&'static str> {
+        if !self.has_transactions {
+            Some(crate::codes::NO_TRANSACTIONS_HERE)
+        } else if !view.catalog.cluster_version().has_transactions() {
+            Some("transactions need cluster version 5; run `weir upgrade finish`")
+        } else {
+            None
+        }
+    }
+
     pub(crate) fn reaches(&self, view: &View, id: BrokerId) -> bool {
         self.address(view, id).is_some()
     }

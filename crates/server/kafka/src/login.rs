@@ -20,44 +20,32 @@ use weir_node::View;
 use crate::Security;
 use crate::api::Api;
 use crate::api_versions::api_versions;
+use crate::call::text;
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
-use crate::security::failure;
-use crate::tokens::{OAUTHBEARER, TokenSession, lifetime_ms};
-use crate::{Arrival, Closed, ConnectionId, Listener, Methods};
+use crate::{Arrival, Closed, ConnectionId, Listener};
 
 const LARGEST_FRAME: usize = 4 << 10;
 /// A client asks again only to step down to a version that we have.
 const MOST_API_VERSIONS: usize = 4;
 
 /// Slows down a guesser, and a client that would otherwise retry in a tight loop.
-const BEFORE_A_REFUSAL: Duration = Duration::from_millis(100);
+const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
 
-const METHODS: [(&str, Method); 4] = [
+/// PLAIN comes last, and is left out without TLS.
+const METHODS: [(&str, Method); 3] = [
     ("SCRAM-SHA-256", Method::Scram(Mechanism::Sha256)),
     ("SCRAM-SHA-512", Method::Scram(Mechanism::Sha512)),
     ("PLAIN", Method::Plain),
-    (OAUTHBEARER, Method::Bearer),
 ];
 
 #[derive(Clone, Copy)]
 enum Method {
     Scram(Mechanism),
     Plain,
-    Bearer,
-}
-
-impl Method {
-    fn is_offered_by(self, Listener { methods, has_tls, .. }: &Listener) -> bool {
-        match self {
-            Self::Scram(_) => methods.password,
-            Self::Plain => methods.password && *has_tls,
-            Self::Bearer => methods.oauth,
-        }
-    }
 }
 
 /// Needs nothing of a client thread, and should not run on one. `view` gives the latest.
@@ -73,55 +61,30 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
 ) -> Result<Arrival<S>, Closed> {
     let mut profile = ClientProfile::default();
     let incarnation = view().catalog.incarnation();
-    let mut session = None;
     let identity = match security {
         None => None,
-        Some(security) if listener.methods == Methods::NONE => {
+        Some(security) if !listener.has_logins => {
             Some(security.gate.anonymous(view().catalog.access()))
         }
-        Some(_) if !listener.methods.has_sasl() => {
-            return Err(Closed::LoginFailed("this listener takes only certificates"));
-        }
         Some(security) => {
-            let (stream, profile, listener) = (&mut stream, &mut profile, &listener);
+            let (stream, profile, has_tls) = (&mut stream, &mut profile, listener.has_tls);
             let mut login = Login {
                 view,
                 has_advanced,
                 security,
                 stream,
                 profile,
-                listener,
-                largest_frame: LARGEST_FRAME,
+                has_tls,
+                has_transactions: listener.has_transactions,
                 is_bare: false,
                 unanswered: None,
-                claimed: None,
-                expiry: None,
             };
             let identity = timeout(Security::DEADLINE, login.run()).await;
-            session = login.expiry.map(TokenSession::until);
             Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
         }
     };
-    let pass = identity.map(|identity| {
-        let mut pass = Box::new(Pass::new(identity, peer.ip(), incarnation));
-        pass.session = session;
-        pass
-    });
+    let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip(), incarnation)));
     Ok(Arrival::new(stream, connection, peer, listener, pass, profile))
-}
-
-/// For a client whose certificate has shown TLS who it is. It uses no SASL.
-pub fn log_in_by_certificate<S: AsyncRead + AsyncWrite + Unpin>(
-    identity: Principal,
-    view: &View,
-    stream: S,
-    connection: ConnectionId,
-    peer: SocketAddr,
-    listener: Listener,
-) -> Arrival<S> {
-    assert!(listener.methods.certificate, "no other listener asks for one");
-    let pass = Box::new(Pass::new(identity, peer.ip(), view.catalog.incarnation()));
-    Arrival::new(stream, connection, peer, listener, Some(pass), ClientProfile::default())
 }
 
 struct Login<'a, V, S> {
@@ -130,14 +93,11 @@ struct Login<'a, V, S> {
     security: &'a Security,
     stream: &'a mut S,
     profile: &'a mut ClientProfile,
-    listener: &'a Listener,
-    largest_frame: usize,
+    has_tls: bool,
+    has_transactions: bool,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
-    claimed: Option<String>,
-    /// Of the bearer token that has been accepted, since 1970.
-    expiry: Option<Duration>,
 }
 
 impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
@@ -147,61 +107,38 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let outcome = match method {
             Method::Scram(mechanism) => self.scram(mechanism, &token).await?,
             Method::Plain => self.plain(&token).await.map(|identity| (identity, String::new())),
-            Method::Bearer => return self.bearer(&token).await,
         };
         if let Ok((identity, last_word)) = outcome {
             return self.send_token(&last_word).await.map(|()| identity);
         }
-        self.refuse(&Denied.to_string()).await?;
-        Err(Closed::WrongPassword { user: self.claimed.take() })
-    }
-
-    /// Where Kafka takes a further round trip to say `invalid_token`, this says at once what is wrong.
-    async fn bearer(&mut self, message: &[u8]) -> Result<Principal, Closed> {
-        let tokens = self.security.tokens.as_ref().expect("the listener takes them");
-        match tokens.check(message).await {
-            Ok((identity, expiry)) => {
-                self.expiry = Some(expiry);
-                self.send_token("").await.map(|()| identity)
-            }
-            Err(why @ Closed::BadToken(_)) => self.refuse(&why.to_string()).await.and(Err(why)),
-            Err(why) => Err(why),
-        }
-    }
-
-    async fn refuse(&mut self, why: &str) -> Result<(), Closed> {
-        sleep(BEFORE_A_REFUSAL).await;
+        sleep(AFTER_A_WRONG_PASSWORD).await;
         if let Some(frame) = self.unanswered.take() {
-            // A guesser who has hung up by now has failed all the same.
-            let _ = self.send(frame.encode_response(&failure(why), frame.version)?).await;
+            let refusal = SaslAuthenticateResponse::default()
+                .with_error_code(Code::SaslAuthenticationFailed.code())
+                .with_error_message(Some(text(format!("Authentication failed: {Denied}"))));
+            self.send(frame.encode_response(&refusal, frame.version)?).await?;
         }
-        Ok(())
+        Err(Closed::WrongPassword)
     }
 
     async fn handshake(&mut self) -> Result<Method, Closed> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                let response = api_versions(&frame, true, self.profile)?;
+                let response = api_versions(&frame, true, self.has_transactions, self.profile)?;
                 self.send(response).await?;
                 frame = self.receive_frame().await?;
             }
         }
         let request: SaslHandshakeRequest = decode_only(&frame, Api::SaslHandshake)?;
-        let offered =
-            Vec::from_iter(METHODS.into_iter().filter(|(_, it)| it.is_offered_by(self.listener)));
+        let offered = if self.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
         let chosen = offered.iter().find(|(name, _)| *name == request.mechanism.as_str());
         let response = SaslHandshakeResponse::default()
             .with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect())
             .with_error_code(chosen.map_or(Code::UnsupportedSaslMechanism.code(), |_| 0));
         self.send(frame.encode_response(&response, frame.version)?).await?;
         self.is_bare = frame.version == 0;
-        let &(_, method) = chosen.ok_or(Closed::LoginFailed(
-            "its mechanism is not among this listener's methods, or is PLAIN without TLS",
-        ))?;
-        if let Method::Bearer = method {
-            self.largest_frame = Api::SaslAuthenticate.max_bytes();
-        }
+        let &(_, method) = chosen.ok_or(Closed::LoginFailed("use SCRAM, or PLAIN with TLS"))?;
         Ok(method)
     }
 
@@ -228,10 +165,8 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         self.security.check(verifier, password.into()).await.map(|()| identity)
     }
 
-    fn claim(&mut self, user: &str, mechanisms: &[Mechanism]) -> (Principal, Verifier) {
-        let view = (self.view)();
-        self.claimed = crate::audit::known_user(view.catalog.access(), user).map(String::from);
-        self.security.gate.claim(view.catalog.access(), user, mechanisms)
+    fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Principal, Verifier) {
+        self.security.gate.claim((self.view)().catalog.access(), user, mechanisms)
     }
 
     async fn receive_token(&mut self) -> Result<Bytes, Closed> {
@@ -250,7 +185,6 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         };
         let response = SaslAuthenticateResponse::default()
             .with_auth_bytes(token.to_owned().into())
-            .with_session_lifetime_ms(self.expiry.map_or(0, lifetime_ms))
             .with_error_message(None);
         self.send(frame.encode_response(&response, frame.version)?).await
     }
@@ -264,7 +198,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
     /// One frame, with its length.
     async fn receive(&mut self) -> Result<Bytes, Closed> {
         let size = self.stream.read_i32().await?;
-        if size as usize > self.largest_frame {
+        if size as usize > LARGEST_FRAME {
             return Err(Closed::ImpossibleSize { size });
         }
         let mut frame = size.to_be_bytes().to_vec();

@@ -10,7 +10,7 @@ use weir_access::{Operation, Operations, Principal, Requester, Resource};
 use weir_catalog::{Catalog, Topic};
 use weir_types::{Incarnation, TopicId};
 
-use crate::{Closed, TokenSession};
+use crate::Closed;
 
 /// Eight bytes each.
 const TOPICS_REMEMBERED: usize = 1024;
@@ -19,8 +19,6 @@ const TOPICS_REMEMBERED: usize = 1024;
 pub struct Pass {
     identity: Principal,
     host: IpAddr,
-    /// `None` unless it came with a token.
-    pub session: Option<TokenSession>,
     /// Of the catalog that let it in. A revival can take back users, and the count of changes.
     incarnation: Incarnation,
     /// The version of the ACLs at which the two fields below hold.
@@ -34,7 +32,6 @@ impl Pass {
         Self {
             identity,
             host,
-            session: None,
             incarnation,
             as_of: Cell::new(None),
             user_exists: Cell::new(false),
@@ -50,8 +47,8 @@ impl Pass {
         &self.identity
     }
 
-    pub fn requester(&self, catalog: &Catalog) -> Requester {
-        self.identity.requester(catalog.access(), self.host)
+    pub fn requester(&self) -> Requester {
+        Requester { principal: self.identity.clone(), host: self.host }
     }
 
     pub fn is_anonymous(&self) -> bool {

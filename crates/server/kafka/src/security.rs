@@ -6,14 +6,16 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kafka_protocol::messages::SaslAuthenticateResponse;
+use kafka_protocol::messages::{
+    SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
+};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use weir_access::{Denied, Gate, Mechanism, Operation, Resource, Verifier};
 use weir_catalog::Catalog;
 
-use crate::Tokens;
-use crate::call::text;
+use crate::Backend;
+use crate::call::Call;
 use crate::codes::Code;
 use crate::pass::Pass;
 
@@ -23,8 +25,6 @@ const HASHES_AT_ONCE: usize = 2;
 #[derive(Debug)]
 pub struct Security {
     pub gate: Gate,
-    /// `None` if no listener takes tokens.
-    pub tokens: Option<Arc<Tokens>>,
     hashers: Handle,
     turns: Arc<Semaphore>,
 }
@@ -35,7 +35,7 @@ impl Security {
 
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
     pub fn new(gate: Gate, hashers: Handle) -> Self {
-        Self { gate, tokens: None, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
+        Self { gate, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
     }
 
     /// For the admin port: whether this is the password of a user who may describe the cluster.
@@ -66,9 +66,17 @@ impl Security {
     }
 }
 
-/// Clients show `why` to their users.
-pub fn failure(why: &str) -> SaslAuthenticateResponse {
-    SaslAuthenticateResponse::default()
-        .with_error_code(Code::SaslAuthenticationFailed.code())
-        .with_error_message(Some(text(format!("Authentication failed: {why}"))))
+/// A connection logs in once, or on an open cluster not at all.
+pub async fn late_handshake<B: Backend>(
+    _: &Call<'_, B>,
+    _: SaslHandshakeRequest,
+) -> SaslHandshakeResponse {
+    SaslHandshakeResponse::default().with_error_code(Code::IllegalSaslState.code())
+}
+
+pub async fn late_authenticate<B: Backend>(
+    _: &Call<'_, B>,
+    _: SaslAuthenticateRequest,
+) -> SaslAuthenticateResponse {
+    SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code())
 }

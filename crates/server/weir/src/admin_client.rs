@@ -1,6 +1,5 @@
 //! A client of a broker's admin port.
 
-use std::error::Error;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_access::Secret;
-use weir_broker::{AdminCaller, Settings, Slowdown, Status, Top, read_secret};
+use weir_broker::{Settings, Slowdown, Status, Top, read_secret, send_signed};
 use weir_types::ShardId;
 
 use crate::dev::ClusterFile;
@@ -30,7 +29,8 @@ pub struct AdminArgs {
 #[derive(Clone)]
 pub struct Admin {
     url: String,
-    client: AdminCaller,
+    client: reqwest::Client,
+    secret: Option<Secret>,
     secret_file: Option<PathBuf>,
 }
 
@@ -74,22 +74,20 @@ pub fn has_not_caught_up(status: &Status) -> String {
 
 impl Admin {
     pub fn new(url: &str, secret: Option<Secret>) -> Result<Self> {
-        let client = AdminCaller::new(secret, Duration::from_secs(5))?;
-        Ok(Self { url: String::new(), client, secret_file: None }.at(url))
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let client =
+            reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
+        Ok(Self {
+            url: format!("{scheme}{}", url.trim_end_matches('/')),
+            client,
+            secret,
+            secret_file: None,
+        })
     }
 
     /// Another broker of the same cluster.
-    pub fn at(self, url: &str) -> Self {
-        let scheme = if url.contains("://") { "" } else { "http://" };
-        Self { url: format!("{scheme}{}", url.trim_end_matches('/')), ..self }
-    }
-
-    /// Another broker's URL for a browser, which does not switch to TLS by itself as this client may have.
-    pub fn for_a_browser(&self, url: &str) -> String {
-        match url.strip_prefix("http://") {
-            Some(address) if self.client.uses_only_tls() => format!("https://{address}"),
-            _ => url.into(),
-        }
+    pub fn at(self, url: &str) -> Result<Self> {
+        Self::new(url, self.secret)
     }
 
     /// The flags that take another command to this broker, quoted for a shell.
@@ -123,7 +121,7 @@ impl Admin {
 
     /// What `/readyz` says.
     pub async fn is_ready(&self) -> bool {
-        let response = self.client.send(self.client.get(format!("{}/readyz", self.url))).await;
+        let response = self.client.get(format!("{}/readyz", self.url)).send().await;
         response.is_ok_and(|response| response.status().is_success())
     }
 
@@ -136,11 +134,6 @@ impl Admin {
         self.get("transactions/in-doubt").await
     }
 
-    /// Only those that this broker's replicas know of.
-    pub async fn transactions_in_doubt_here(&self) -> Result<weir_archive::TransactionsInDoubt> {
-        self.get("transactions/in-doubt?replicas").await
-    }
-
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let response = self.send(self.client.get(format!("{}/v1/{path}", self.url))).await?;
         response.json().await.with_context(|| self.advice())
@@ -151,13 +144,7 @@ impl Admin {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let sent = self.client.send(request).await;
-        if let Err(error) = &sent
-            && let Some(rustls::Error::InvalidCertificate(why)) = tls_error(error)
-        {
-            let advice = "give --secret-file the brokers' file, or name a proxy's authority in SSL_CERT_FILE";
-            bail!(NotAdmitted(format!("TLS at {} is not trusted ({why}); {advice}", self.url)));
-        }
+        let sent = send_signed(request, self.secret.as_ref()).await;
         let response = sent.with_context(|| self.advice())?;
         let status = response.status();
         if status.is_success() {
@@ -175,10 +162,4 @@ impl Admin {
     fn advice(&self) -> String {
         format!("no broker answers at {}; give --admin the admin port of a running one", self.url)
     }
-}
-
-fn tls_error<'a>(error: &'a (dyn Error + 'static)) -> Option<&'a rustls::Error> {
-    // The `source` of an I/O error passes over the one that it wraps.
-    let wrapped = error.downcast_ref().and_then(std::io::Error::get_ref).map(|it| it as _);
-    error.downcast_ref().or_else(|| tls_error(wrapped.or(error.source())?))
 }

@@ -10,7 +10,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("Try it", &["dev"]),
     (
         "Records, topics and clients",
-        &["produce", "consume", "topic", "group", "transaction", "user", "acl", "quota"],
+        &["produce", "consume", "topic", "group", "user", "acl", "quota"],
     ),
     ("Run a cluster", &["found", "broker", "status", "top", "settings", "upgrade"]),
     ("Change its shape", &["grow", "drain", "add-shards", "move"]),

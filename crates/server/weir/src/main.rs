@@ -64,10 +64,10 @@ enum Command {
     /// Print a topic's records, one on each line
     #[command(after_help = "Example:\n  weir consume scans --from 2h --follow")]
     Consume(kafka::consume::Args),
-    /// Create, list, describe, alter, trim, delete and undelete topics
+    /// Create, list, describe, alter, trim and delete topics
     #[command(after_help = "Example:\n  weir topic create scans --partitions 100")]
     Topic(kafka::topic::Args),
-    /// List consumer groups, show their lag, and advance, rewind, delete or undelete them
+    /// List consumer groups, show their lag, and advance or delete them
     #[command(after_help = "Example:\n  weir group describe billing")]
     Group(kafka::group::Args),
     /// List, describe and abort transactions

@@ -40,7 +40,7 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     if broker != status.me {
         let other =
             status.broker(broker).with_context(|| format!("there is no broker {broker}"))?;
-        admin = admin.at(&other.admin);
+        admin = admin.at(&other.admin)?;
     }
     let mut log = None;
     if let Some(id) = args.shard.map(ShardId) {

@@ -65,7 +65,7 @@ pub async fn drain(DrainArgs { watch, broker, undo }: DrainArgs) -> Result<()> {
     if !others().any(|other| other.id == status.me)
         && let Some(other) = others().next()
     {
-        admin = admin.at(&other.admin);
+        admin = admin.at(&other.admin)?;
     }
     admin.post("drain", &Drain { broker, undo }).await?;
     if undo {

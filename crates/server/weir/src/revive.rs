@@ -8,8 +8,6 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use futures::future::join_all;
-use tokio::time::timeout;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy, RevivalPlan, Stakes};
 use weir_types::{BrokerId, Incarnation, LogId, ShardId, assert_ascending, timing};
@@ -78,13 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     // Afterwards the shards soon forget them.
     print_transactions(&admin, &targets).await;
-    let mut plans = Vec::from_iter(&args.plan);
-    while !plans.is_empty() {
-        // Each revival can change who waits for whom.
-        let status = admin.status().await.ok();
-        let awaited = |shard| Target(shard).survivors(status.as_ref()?).ok()?.awaits;
-        let left = Vec::from_iter(plans.iter().map(|it| it.shard));
-        let plan = plans.remove(next_to_revive(&left, awaited));
+    for plan in &args.plan {
         let target = Target(plan.shard);
         let refused = || format!("{target} was not revived; a new --dry-run says what is at stake");
         let (survivor, status) =
@@ -97,15 +89,6 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// The first of these logs that waits for none of the others, as a move's source does for its target.
-fn next_to_revive(
-    left: &[Option<ShardId>],
-    awaited: impl Fn(Option<ShardId>) -> Option<ShardId>,
-) -> usize {
-    let is_ready = |&log: &_| awaited(log).is_none_or(|it| !left.contains(&Some(it)));
-    left.iter().position(is_ready).unwrap_or(0)
 }
 
 async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result<()> {
@@ -132,28 +115,12 @@ async fn print_transactions(admin: &Admin, targets: &[Target]) {
     if targets.iter().all(|it| it.0.is_none()) {
         return;
     }
-    let sealed = timeout(WAIT_FOR_TRANSACTIONS, admin.transactions_in_doubt()).await;
-    let mut doubt = sealed.ok().and_then(Result::ok).unwrap_or_else(|| {
-        println!("The bucket could not be asked which transactions may be torn, if any are used.");
-        Default::default()
-    });
-    // Only the replicas know of a transaction that began after the last seals.
-    if let Ok(status) = admin.status().await {
-        let ask = async |broker| {
-            let admin = admin_of(admin, &status, broker)?;
-            timeout(WAIT_FOR_TRANSACTIONS, admin.transactions_in_doubt_here()).await?
-        };
-        let up = status.brokers.iter().filter(|it| it.up).map(|it| it.id);
-        for (broker, answer) in up.clone().zip(join_all(up.map(&ask)).await) {
-            match answer {
-                Ok(more) => doubt.merge(more),
-                Err(_) => println!(
-                    "Broker {broker} could not be asked for its latest transactions, if any are used."
-                ),
-            }
-        }
+    match tokio::time::timeout(WAIT_FOR_TRANSACTIONS, admin.transactions_in_doubt()).await {
+        Ok(Ok(doubt)) => crate::torn::print_for_revival(&doubt),
+        _ => println!(
+            "The bucket could not be asked which transactions may be torn, if any are used."
+        ),
     }
-    crate::torn::print_for_revival(&doubt);
 }
 
 /// A plan is made by what its survivor sees, since that broker will check it. Across a cut link,
@@ -211,7 +178,7 @@ fn admin_of(admin: &Admin, status: &Status, broker: BrokerId) -> Result<Admin> {
     let url = announced.or(status.broker(broker).map(|it| &it.admin)).with_context(|| {
         format!("broker {} does not know broker {broker}; give --admin its admin port", status.me)
     })?;
-    Ok(admin.clone().at(url))
+    admin.clone().at(url)
 }
 
 /// A log may lack a leader only for an election, and advice only until its brokers have been heard.
@@ -438,19 +405,5 @@ impl std::fmt::Display for Target {
             Some(id) => write!(f, "shard {id}"),
             None => f.write_str("the catalog"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_source_of_a_doubtful_move_is_revived_after_its_target() {
-        let shard = |id| Some(ShardId(id));
-        let awaited = |log: Option<ShardId>| log.filter(|it| it.0 < 2).map(|it| ShardId(it.0 + 1));
-        assert_eq!(next_to_revive(&[None, shard(0), shard(1), shard(2)], awaited), 0);
-        assert_eq!(next_to_revive(&[shard(0), shard(1), shard(2), shard(3)], awaited), 2);
-        assert_eq!(next_to_revive(&[shard(0), shard(1)], awaited), 1);
     }
 }

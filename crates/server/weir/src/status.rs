@@ -8,7 +8,7 @@ use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use weir_broker::{BrokerStatus, LogStatus, Slowdown, Status};
-use weir_types::{BrokerId, ClusterId};
+use weir_types::BrokerId;
 
 use crate::admin_client::{Admin, AdminArgs, NotAdmitted};
 use crate::progress::Progress;
@@ -44,7 +44,7 @@ pub async fn run(args: Args) -> Result<()> {
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
-        print_brokers(&status, &admin);
+        print_brokers(&status);
         print_logs(&status);
         print_troubles(&status, &admin.slowdowns().await);
     }
@@ -83,7 +83,7 @@ async fn until(
     }
 }
 
-fn print_brokers(status: &Status, admin: &Admin) {
+fn print_brokers(status: &Status) {
     let width = status.brokers.iter().map(|broker| broker.kafka.len()).max().unwrap_or(0);
     println!(
         "{:<9}{:<11}{:<width$}  {:<12}{:<17} STATUS PAGE",
@@ -97,9 +97,8 @@ fn print_brokers(status: &Status, admin: &Admin) {
             (false, _) => "down",
         };
         let rack = broker.rack.as_deref().unwrap_or("-");
-        let BrokerStatus { id, kafka, version, .. } = broker;
-        let page = admin.for_a_browser(&broker.admin);
-        println!("{id:<9}{state:<11}{kafka:<width$}  {rack:<12}{version:<17} {page}");
+        let BrokerStatus { id, kafka, version, admin, .. } = broker;
+        println!("{id:<9}{state:<11}{kafka:<width$}  {rack:<12}{version:<17} {admin}");
     }
 }
 
@@ -132,20 +131,6 @@ fn print_logs(status: &Status) {
         row(&shard.id.to_string(), &shard.log, &stored, &unsealed);
     }
     print_group_room(status);
-    print_compaction(status);
-}
-
-fn print_compaction(status: &Status) {
-    let Some(it) = &status.compaction else { return };
-    let [compacted, dirty] =
-        [it.compacted_bytes, it.dirty_bytes].map(|it| ByteSize(it).display().si());
-    let rest = match &it.dirtiest_topic {
-        Some(topic) => {
-            format!("{dirty} more is yet to be compacted, of which {} has most", printable(topic))
-        }
-        None => "All their sealed records are compacted".into(),
-    };
-    println!("\nThe compacted topics hold {compacted} after compaction. {rest}.");
 }
 
 /// Offsets stay until they are deleted, so abandoned groups add up.
@@ -170,7 +155,6 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     for change in &status.changes {
         println!("> {change}");
     }
-    status.rack_risks.iter().for_each(|risk| println!("~ {risk}"));
     slowdowns.iter().for_each(|it| println!("~ {}", printable(&it.words)));
     if status.troubles.is_empty() {
         match status.is_whole() {
@@ -185,11 +169,6 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     let is_summed_up = stdout().is_terminal() && !status.summary.is_empty();
     for trouble in if is_summed_up { &status.summary } else { &status.troubles } {
         println!("! {trouble}");
-    }
-    if status.cluster == ClusterId(0) {
-        println!(
-            "This broker knows no cluster yet. If the cluster is new, stop the broker and run `weir found`. If every disk is lost, see `weir restore --dry-run`."
-        );
     }
 }
 

@@ -22,7 +22,7 @@ pub fn print_for_revival(doubt: &TransactionsInDoubt) {
         println!("These groups keep their offsets, and so may skip input whose output is lost:");
         print_groups(doubt);
         println!(
-            "To prevent that, stop each group and run `weir group rewind GROUP --topic TOPIC --partition N --to OFFSET` for each offset above. Where it had none, give `--to start`."
+            "To prevent that, stop each group and run `weir group delete GROUP --topic TOPIC`. Then, for every partition, run `weir group advance GROUP --topic TOPIC --partition N --to OFFSET`, with the offset above or else the one that the group had."
         );
     }
 }

@@ -18,7 +18,6 @@ use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
-use crate::late_prefixes::Revisions;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
@@ -264,8 +263,6 @@ impl Stretch {
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
         catalog.release_as(latest);
-        let revisions = Revisions::new([&self.since, start], self.segments.values());
-        revisions.go_back(bucket, &mut catalog).await?;
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
         let donors = find_donors(bucket, [&self.since, start], &catalog, &late.unfit).await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, list_all_stored, read_index, retry};
+use weir_bucket::{Bucket, read_index, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
     BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
@@ -85,8 +85,7 @@ impl<'a> Recent<'a> {
             let recent = roots.iter().filter(|root| !self.older.contains(&root.name));
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
-            let lacking = lacking(bucket, extents).await?;
-            let missing = BTreeSet::from_iter(lacking.iter().map(|it| it.object));
+            let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
             if let Some(first) = missing.iter().map(|key| key.range).min_by_key(|it| it.from) {
                 let (checkpoint, until) = self.before(first);
                 late.unfit.insert(shard, checkpoint);
@@ -99,10 +98,10 @@ impl<'a> Recent<'a> {
                     Vec::from_iter(whole.take_while(|it| it.name.range.to <= first).cloned());
                 let end = whole.last().map(|it| it.name.range.to);
                 let rest = roots.iter().filter(|it| Some(it.name.range.to) > end);
-                whole.extend(rest.filter_map(|root| without(root, &missing, &lacking, catalog)));
+                whole.extend(rest.filter_map(|root| without(root, &missing)));
                 kept.insert(shard, whole);
             }
-            lost.extend(lacking);
+            lost.extend(extents.into_iter().filter(|it| missing.contains(&it.object)));
             late.keys.extend(missing);
         }
         // A partition that has moved since took its producers along.
@@ -171,41 +170,17 @@ fn roots(catalog: &Catalog) -> impl Iterator<Item = &Root> {
 }
 
 /// `None` if nothing is left of it.
-fn without(
-    root: &Root,
-    missing: &BTreeSet<ObjectKey>,
-    lacking: &BTreeSet<Extent>,
-    catalog: &Catalog,
-) -> Option<Root> {
-    let is_gone = |it: &Extent| {
-        lacking.contains(it) || missing.contains(&it.object) && is_released(it, catalog)
-    };
-    let extents = root.table.extents().filter(|it| !is_gone(it)).collect();
+fn without(root: &Root, missing: &BTreeSet<ObjectKey>) -> Option<Root> {
+    let extents = root.table.extents().filter(|it| !missing.contains(&it.object)).collect();
     let table = Table::new(root.table.objects().to_vec(), extents).expect("it is part of a table");
     (!table.objects().is_empty()).then(|| Root { name: root.name, table: Arc::new(table) })
 }
 
 fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
-    catalog.uncompacted_start(extent.partition).is_none_or(|start| extent.end <= start)
+    catalog.start(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
-/// Those of the extents that are neither in their objects nor in remnants of them.
-async fn lacking(
-    bucket: &dyn Bucket,
-    mut extents: Vec<Extent>,
-) -> Result<BTreeSet<Extent>, ArchiveError> {
-    let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
-    extents.retain(|it| missing.contains(&it.object));
-    let listed = list_all_stored(bucket, missing).await.map_err(archive_error)?;
-    let remains = |it: &Extent| {
-        listed
-            .get(&it.object)
-            .is_some_and(|stored| it.parts().all(|part| stored.has_in_a_remnant(part)))
-    };
-    Ok(extents.into_iter().filter(|it| !remains(it)).collect())
-}
-
-pub(crate) async fn missing(
+async fn missing(
     bucket: &dyn Bucket,
     keys: BTreeSet<ObjectKey>,
 ) -> Result<BTreeSet<ObjectKey>, ArchiveError> {

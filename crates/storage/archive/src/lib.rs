@@ -8,19 +8,16 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance`, `growth` |
-//! | what every broker does for compacted topics | `compaction` |
-//! | the way back | `restore`, `incomplete`, `late_objects`, `late_prefixes`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
-mod compaction;
 mod growth;
 mod heartbeat;
 mod home;
 mod incomplete;
 mod late_objects;
-mod late_prefixes;
 mod maintenance;
 mod ownership;
 mod recall;
@@ -36,7 +33,6 @@ mod transactions;
 mod verify;
 
 pub use claims::look_for_a_claim;
-pub use compaction::{CompactingBroker, CompactionConfig, CompactionStats, compact};
 pub use growth::grow;
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use weir_bucket::{Bucket, download_checkpoint};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_shard::Shard;
-use weir_transaction::InDoubt;
 use weir_types::{Offset, ShardId};
 
 use crate::stand_ins::{archive_error, is_absence, unreadable};
@@ -49,37 +48,17 @@ impl TransactionsInDoubt {
             };
             let shard = Shard::restore(checkpoint.key.range.to, state)
                 .map_err(unreadable(checkpoint.key))?;
-            found.add(shard.transactions().in_doubt(shard.groups()), catalog);
+            found.ids.extend(shard.transactions().ids_in_doubt().map(String::from));
+            for (group, partition, offset) in shard.transactions().safe_offsets(shard.groups()) {
+                let Some(topic) = catalog.topic_by_id(partition.topic) else { continue };
+                let safe = SafeOffset {
+                    topic: topic.name.to_string(),
+                    partition: partition.index,
+                    offset,
+                };
+                found.groups.entry(group.into()).or_default().push(safe);
+            }
         }
         Ok(found)
-    }
-
-    /// A shard that lives on also has what came after its last checkpoint.
-    pub fn add(&mut self, shard: InDoubt, catalog: &Catalog) {
-        self.ids.extend(shard.ids.iter().map(ToString::to_string));
-        for (group, partition, offset) in shard.safe_offsets {
-            let Some(topic) = catalog.topic_by_id(partition.topic) else { continue };
-            let (topic, partition) = (topic.name.to_string(), partition.index);
-            self.note(group, SafeOffset { topic, partition, offset });
-        }
-    }
-
-    /// With what another broker has found.
-    pub fn merge(&mut self, other: Self) {
-        self.ids.extend(other.ids);
-        for (group, offsets) in other.groups {
-            offsets.into_iter().for_each(|safe| self.note(group.clone(), safe));
-        }
-    }
-
-    /// Of two offsets for one partition, only the lower is surely safe.
-    fn note(&mut self, group: String, safe: SafeOffset) {
-        let all = self.groups.entry(group).or_default();
-        match all
-            .binary_search_by_key(&(&safe.topic, safe.partition), |it| (&it.topic, it.partition))
-        {
-            Ok(at) => all[at].offset = all[at].offset.min(safe.offset),
-            Err(at) => all.insert(at, safe),
-        }
     }
 }

@@ -220,9 +220,7 @@ impl Verification {
             }
             Audit::new(plan.scope.clone(), plan.checked.clone(), self.parallel)
         };
-        audit
-            .plan(bucket, catalog.history(), &|partition| catalog.uncompacted_start(partition))
-            .await;
+        audit.plan(bucket, catalog.history(), &|partition| catalog.start(partition)).await;
         Ok(lock(&self.round).insert(Arc::new(Round { catalog, audit })).clone())
     }
 
@@ -271,18 +269,18 @@ impl Verification {
 impl Round {
     /// Returns once nothing is left to take.
     pub async fn work(&self, bucket: &dyn Bucket) {
-        self.audit.work(bucket, &|partition| self.catalog.uncompacted_start(partition)).await;
+        self.audit.work(bucket, &|partition| self.catalog.start(partition)).await;
     }
 
     async fn finish(&self, bucket: &dyn Bucket) -> Findings {
         let catalog = &self.catalog;
-        let starts = |partition| catalog.uncompacted_start(partition);
+        let starts = |partition| catalog.start(partition);
         let past_holes = |partition, offset| catalog.past_holes(partition, offset);
         let mut findings = self.audit.finish(catalog.history(), &starts, &past_holes);
         if !findings.problems.is_empty()
             && let Ok((later, _)) = read_catalog(Archive::of(bucket, catalog.founding())).await
         {
-            let starts = |partition| later.uncompacted_start(partition);
+            let starts = |partition| later.start(partition);
             let past_holes = |partition, offset| later.past_holes(partition, offset);
             findings.excuse_deletions(later.history(), &starts, &past_holes);
         }

@@ -6,8 +6,8 @@
 //! |---|---|
 //! | the way there | `client` |
 //! | writing | `upload`, `landings`, `fold`, `store` |
-//! | reading | `lookup`, `pages`, `read`, `remnants` |
-//! | letting go | `front`, `sweep`, `erasure`, `listing`, `orphan` |
+//! | reading | `lookup`, `pages`, `read` |
+//! | letting go | `front`, `sweep`, `listing`, `orphan` |
 //! | checking it all | `audit` |
 //!
 //! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
@@ -17,7 +17,6 @@
 
 mod audit;
 mod client;
-mod erasure;
 mod fold;
 mod front;
 mod landings;
@@ -28,7 +27,6 @@ mod ninety_days;
 mod orphan;
 mod pages;
 mod read;
-mod remnants;
 mod store;
 mod sweep;
 mod upload;
@@ -37,20 +35,17 @@ pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
     Answer, Backoff, Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE,
     LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
-    SMALL_GET_BYTES, Uplink, UploadWindow, probe, retry,
+    SMALL_GET_BYTES, UploadWindow, probe, retry,
 };
-pub use erasure::PartlyReleased;
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;
 pub use lookup::{
     Backward, SizedStart, find_aborts, find_newest, find_time, locate, pointers_ahead,
-    start_for_size, top_extents,
+    start_for_size,
 };
-pub use orphan::{IndexMemory, Judge, ObjectStatus};
+pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
-pub use read::{download_checkpoint, read_aborts, read_extent, read_once};
-pub use remnants::{get_part, list_all_stored, list_stored};
-pub use store::store;
-pub use sweep::{Bounds, Starts, Sweep, needed_in, sweep, sweep_within};
+pub use read::{download_checkpoint, read_extent, read_once};
+pub use sweep::{Starts, Sweep, is_needed, sweep};
 pub use upload::{run_upload, upload};

@@ -3,12 +3,9 @@
 //! Invariant: an object is called an orphan only if the history does not name it, or has swept all
 //! that is in it, and no history that follows can name it anew (I8). Its age plays no part.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use weir_index::{
-    Child, Extent, History, ObjectKey, ObjectRef, Parts, ReadFailure, Table, live_children,
-};
+use weir_index::{Child, History, ObjectKey, ObjectRef, Parts, ReadFailure, live_children};
 use weir_types::{ClusterId, Generation, Incarnation};
 
 use crate::Bucket;
@@ -35,16 +32,7 @@ pub struct Judge<'a> {
     history: &'a History,
     cluster: ClusterId,
     generation: Generation,
-    pub memory: IndexMemory,
-}
-
-/// What a judge has read of the index. A judge of a later history may take it over, since index
-/// objects never change, and what was an orphan stays one.
-#[derive(Default)]
-pub struct IndexMemory {
-    children: VecDeque<(ObjectKey, Vec<Child>)>,
-    /// The last index object of each level whose pages were wanted.
-    opened: BTreeMap<u8, (ObjectKey, Arc<Table>)>,
+    remembered: VecDeque<(ObjectKey, Vec<Child>)>,
 }
 
 impl<'a> Judge<'a> {
@@ -55,7 +43,7 @@ impl<'a> Judge<'a> {
         cluster: ClusterId,
         generation: Generation,
     ) -> Self {
-        Self { bucket, history, cluster, generation, memory: IndexMemory::default() }
+        Self { bucket, history, cluster, generation, remembered: VecDeque::new() }
     }
 
     /// `incarnation` is that of the key's shard, in the same catalog.
@@ -73,32 +61,6 @@ impl<'a> Judge<'a> {
         } else {
             ObjectStatus::Orphan
         })
-    }
-
-    /// A data object that the history names, with those of its extents that no sweep has passed.
-    pub async fn unswept_in(
-        &mut self,
-        key: &ObjectKey,
-    ) -> Result<Option<(ObjectRef, Vec<Extent>)>, ReadFailure> {
-        let toward = |table: &Arc<Table>, above: u8| {
-            let mut objects = table.objects().iter().filter(|it| it.key.kind.level() < above);
-            Some((*objects.find(|it| leads_to(it, key))?, table.clone()))
-        };
-        let mut roots = self.history.roots(key.range.shard).iter();
-        let mut next = roots.find_map(|root| toward(&root.table, u8::MAX));
-        while let Some((object, table)) = next {
-            if object.key == *key {
-                let unswept = table.extents_in(key).filter(|it| !self.history.is_swept(it));
-                return Ok(Some((object, unswept.collect())));
-            }
-            let level = object.key.kind.level();
-            if self.memory.opened.get(&level).is_none_or(|(opened, _)| *opened != object.key) {
-                let below = read_index(self.bucket, &object).await?;
-                self.memory.opened.insert(level, (object.key, below.into()));
-            }
-            next = toward(&self.memory.opened[&level].1, level);
-        }
-        Ok(None)
     }
 
     fn may_be_recorded(&self, key: &ObjectKey, incarnation: Incarnation) -> bool {
@@ -144,8 +106,8 @@ impl<'a> Judge<'a> {
         index: &ObjectRef,
         key: &ObjectKey,
     ) -> Result<Option<Child>, ReadFailure> {
-        let known = self.memory.children.iter().position(|(key, _)| *key == index.key);
-        let mut children = match known.and_then(|at| self.memory.children.remove(at)) {
+        let known = self.remembered.iter().position(|(key, _)| *key == index.key);
+        let mut children = match known.and_then(|at| self.remembered.remove(at)) {
             Some((_, children)) => children,
             None => match read_contents(self.bucket, index).await? {
                 Parts::Index(contents) => contents.children,
@@ -161,8 +123,8 @@ impl<'a> Judge<'a> {
             return Err(ReadFailure::malformed(index.key));
         }
         let child = toward(&children, key);
-        self.memory.children.push_front((index.key, children));
-        self.memory.children.truncate(REMEMBERED_INDEX_OBJECTS);
+        self.remembered.push_front((index.key, children));
+        self.remembered.truncate(REMEMBERED_INDEX_OBJECTS);
         Ok(child)
     }
 }

@@ -3,41 +3,26 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use weir_index::{
-    BucketError, Extent, ObjectKey, ObjectRef, Parts, ReadFailure, StoredKey, StoredKeys,
-};
-use weir_types::Aborted;
+use weir_index::{Extent, ObjectKey, ObjectRef, Parts, ReadFailure};
 
-use crate::{Bucket, get_part, retry};
+use crate::{Bucket, retry};
 
 /// Bytes can be damaged on their way, so an object is called corrupt only after this many readings.
 const READINGS: usize = 4;
 
-/// One try, for a caller that has its own rules for trying again. The bytes are not checked.
+/// One GET, for a caller that has its own rules for trying again. The bytes are not checked.
 pub async fn read_once(
     bucket: &dyn Bucket,
     key: ObjectKey,
     range: Range<u64>,
 ) -> Result<Bytes, ReadFailure> {
-    get_part(bucket, key, range, &mut StoredKeys::default())
-        .await
-        .map_err(|error| ReadFailure::of(key, error))
+    bucket.get(&key.to_string(), Some(range)).await.map_err(|error| ReadFailure::of(key, error))
 }
 
 /// An extent's batches, with retries. Consumers are served by `weir-cold` instead.
 pub async fn read_extent(bucket: &dyn Bucket, extent: &Extent) -> Result<Bytes, ReadFailure> {
     let open = |fetched: Bytes| extent.batches_in(&fetched, extent.range().start);
     read_patiently(bucket, extent.object, Some(extent.range()), open).await
-}
-
-/// Likewise its list of aborts.
-pub async fn read_aborts(
-    bucket: &dyn Bucket,
-    extent: &Extent,
-) -> Result<Vec<Aborted>, ReadFailure> {
-    let Some(range) = extent.aborts.map(|it| it.place.range()) else { return Ok(Vec::new()) };
-    let open = |fetched: Bytes| extent.aborts_in(&fetched, range.start);
-    read_patiently(bucket, extent.object, Some(range.clone()), open).await
 }
 
 /// Reads back what an upload stored, for a log that starts anew from it. A delta is appended to its bases.
@@ -102,34 +87,9 @@ pub(crate) async fn read_patiently<T>(
     range: Option<Range<u64>>,
     open: impl Fn(Bytes) -> Result<T, ReadFailure>,
 ) -> Result<T, ReadFailure> {
-    let get = || async {
-        match range.clone() {
-            Some(range) => get_part(bucket, key, range, &mut StoredKeys::default()).await,
-            None => bucket.get(&key.to_string(), None).await,
-        }
-    };
-    until_sound(key, get, open).await
-}
-
-/// Likewise, for some of an original's bytes out of just this key.
-pub(crate) async fn read_key_patiently<T>(
-    bucket: &dyn Bucket,
-    key: &StoredKey,
-    bytes: Range<u64>,
-    open: impl Fn(Bytes) -> Result<T, ReadFailure>,
-) -> Result<T, ReadFailure> {
-    let (name, within) =
-        (key.to_string(), bytes.start - key.bytes.start..bytes.end - key.bytes.start);
-    until_sound(key.object, || bucket.get(&name, Some(within.clone())), open).await
-}
-
-async fn until_sound<T, F: Future<Output = Result<Bytes, BucketError>>>(
-    key: ObjectKey,
-    get: impl Fn() -> F,
-    open: impl Fn(Bytes) -> Result<T, ReadFailure>,
-) -> Result<T, ReadFailure> {
+    let name = key.to_string();
     for _ in 0..READINGS {
-        let bytes = retry(&get).await;
+        let bytes = retry(|| bucket.get(&name, range.clone())).await;
         match open(bytes.map_err(|error| ReadFailure::of(key, error))?) {
             Err(ReadFailure::Corrupt(_)) => {}
             outcome => return outcome,

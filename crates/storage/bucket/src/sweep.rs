@@ -25,34 +25,33 @@ pub(crate) fn is_released(starts: Starts<'_>, extent: &Extent) -> bool {
     starts(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
-/// The extents or pointers into the object that have not been released. It follows the one path
+/// Whether the object holds or indexes a record that has not been released. It follows the one path
 /// down the index on which the object could be, and opens only what is needed itself.
-pub async fn needed_in(
+pub async fn is_needed(
     bucket: &dyn Bucket,
     history: &History,
     starts: Starts<'_>,
     key: &ObjectKey,
-) -> Result<Vec<Extent>, ReadFailure> {
+) -> Result<bool, ReadFailure> {
     let toward = |table: &Table| {
-        let mut objects = table.by_object().into_iter().filter(|(object, _)| leads_to(object, key));
-        objects.find_map(|(object, mut extents)| {
-            extents.retain(|extent| !is_released(starts, extent));
-            (!extents.is_empty()).then_some((object, extents))
-        })
+        let mut objects = table.by_object().into_iter();
+        let found = objects.find(|(object, extents)| {
+            leads_to(object, key) && !extents.iter().all(|extent| is_released(starts, extent))
+        });
+        found.map(|(object, _)| object)
     };
     let mut next = history.roots(key.range.shard).iter().find_map(|root| toward(&root.table));
-    while let Some((object, extents)) = next {
+    while let Some(object) = next {
         if object.key == *key {
-            return Ok(extents);
+            return Ok(true);
         }
         next = toward(&read_index(bucket, &object).await?);
         // Every step must go down a level, or the search could go round in circles.
-        if next.as_ref().is_some_and(|(below, _)| below.key.kind.level() >= object.key.kind.level())
-        {
+        if next.is_some_and(|below| below.key.kind.level() >= object.key.kind.level()) {
             return Err(ReadFailure::malformed(object.key));
         }
     }
-    Ok(Vec::new())
+    Ok(false)
 }
 
 /// What one step of deletion has to do.
@@ -66,23 +65,6 @@ pub struct Sweep {
     pub more: bool,
 }
 
-impl Sweep {
-    /// Has the history forget nothing beyond these offsets. A gap there would look like a hole to a reader (I9).
-    pub fn hold_back(&mut self, history: &History, until: &BTreeMap<PartitionId, Offset>) {
-        for (partition, reached) in &mut self.swept.reached {
-            *reached = until.get(partition).map_or(*reached, |&it| it.min(*reached));
-        }
-        let roots = history.roots(self.swept.shard).iter();
-        let released = roots.filter(|root| self.swept.roots.contains(&root.name));
-        let within = released.filter(|root| root.table.extents().all(|it| ends_by(until, &it)));
-        self.swept.roots = within.map(|root| root.name).collect();
-    }
-}
-
-fn ends_by(until: &BTreeMap<PartitionId, Offset>, extent: &Extent) -> bool {
-    until.get(&extent.partition).is_none_or(|&until| extent.end <= until)
-}
-
 /// One step of deletion for one shard, which opens at most `budget` index objects of the lowest
 /// level. `history` and `starts` must come from the *archived* catalog: a restore from an older one
 /// would want the objects back. The checkpoints from the cut at `kept` on stay.
@@ -94,44 +76,14 @@ pub async fn sweep(
     kept: LogIndex,
     budget: usize,
 ) -> Result<Option<Sweep>, ReadFailure> {
-    let none = &BTreeMap::new();
-    let bounds = Bounds { from: none, until: none, checkpoints_kept: kept, index_reads: budget };
-    sweep_within(bucket, history, shard, starts, bounds, &mut |_, _| {}).await
-}
-
-/// How much of what is released one step looks at.
-#[derive(Clone, Copy)]
-pub struct Bounds<'a> {
-    /// These partitions count as swept so far.
-    pub from: &'a BTreeMap<PartitionId, Offset>,
-    /// These are swept no further, and keep the index objects beyond.
-    pub until: &'a BTreeMap<PartitionId, Offset>,
-    pub checkpoints_kept: LogIndex,
-    pub index_reads: usize,
-}
-
-/// Gets all the extents of an object that is still needed, and those of them that the sweep is passing.
-type OnPartlyReleased<'a> = &'a mut (dyn FnMut(&[Extent], &[Extent]) + Send);
-
-/// Like [`sweep`], for a caller that also erases.
-pub async fn sweep_within(
-    bucket: &dyn Bucket,
-    history: &History,
-    shard: ShardId,
-    starts: Starts<'_>,
-    bounds: Bounds<'_>,
-    on_partly_released: OnPartlyReleased<'_>,
-) -> Result<Option<Sweep>, ReadFailure> {
     let mut checkpoints = history.superseded_checkpoints(shard);
-    checkpoints.retain(|key| key.range.to < bounds.checkpoints_kept);
+    checkpoints.retain(|key| key.range.to < kept);
     let checkpoints_through = checkpoints.last().map_or(LogIndex(0), |key| key.range.to);
     let mut walk = Walk {
         bucket,
         starts,
-        until: bounds.until,
-        on_partly_released,
-        budget: bounds.index_reads.max(1),
-        due: due(history, shard, starts, bounds),
+        budget: budget.max(1),
+        due: due(history, shard, starts),
         reached: BTreeMap::new(),
         doomed: BTreeMap::from([(0, checkpoints)]),
     };
@@ -162,21 +114,13 @@ struct Due {
     start: Offset,
 }
 
-fn due(
-    history: &History,
-    shard: ShardId,
-    starts: Starts<'_>,
-    bounds: Bounds<'_>,
-) -> BTreeMap<PartitionId, Due> {
+fn due(history: &History, shard: ShardId, starts: Starts<'_>) -> BTreeMap<PartitionId, Due> {
     let mut due = BTreeMap::new();
     for holding in history.holdings_in(shard) {
         // A log start may lie in the tail. What is sealed below it later is due then.
         let start = starts(holding.partition).map_or(holding.end, |start| start.min(holding.end));
-        let start = bounds.until.get(&holding.partition).map_or(start, |&it| it.min(start));
-        let swept =
-            bounds.from.get(&holding.partition).map_or(holding.swept, |&it| it.max(holding.swept));
-        if swept < start {
-            due.insert(holding.partition, Due { swept, start });
+        if holding.swept < start {
+            due.insert(holding.partition, Due { swept: holding.swept, start });
         }
     }
     due
@@ -185,8 +129,6 @@ fn due(
 struct Walk<'a> {
     bucket: &'a dyn Bucket,
     starts: Starts<'a>,
-    until: &'a BTreeMap<PartitionId, Offset>,
-    on_partly_released: OnPartlyReleased<'a>,
     budget: usize,
     due: BTreeMap<PartitionId, Due>,
     /// Objects are visited in the order in which they were sealed, so all below this is done.
@@ -212,7 +154,7 @@ impl Walk<'_> {
             if self.visit(&root.table).await? == Visit::OutOfBudget {
                 return Ok(Visit::OutOfBudget);
             }
-            if root.table.extents().all(|extent| self.is_done_with(&extent)) {
+            if root.table.extents().all(|extent| is_released(self.starts, &extent)) {
                 released.push(root.name);
                 // A root that was folded during a sweep may have nothing due, and was not visited.
                 for object in root.table.objects() {
@@ -252,21 +194,11 @@ impl Walk<'_> {
                 }
             }
             self.reached.extend(reaches);
-            if released && (level == 0 || extents.iter().all(|it| self.is_done_with(it))) {
+            if released {
                 self.doom(object.key);
-            } else if level == 0 {
-                let is_passed = |it: &&Extent| self.reach(it) == Some((it.partition, it.end));
-                let passed = Vec::from_iter(extents.iter().filter(is_passed).copied());
-                if !passed.is_empty() {
-                    (self.on_partly_released)(&extents, &passed);
-                }
             }
         }
         Ok(Visit::Finished)
-    }
-
-    fn is_done_with(&self, extent: &Extent) -> bool {
-        is_released(self.starts, extent) && ends_by(self.until, extent)
     }
 
     /// How far the extent's partition is swept once it has been visited, if any of it is due.

@@ -16,7 +16,7 @@ pub struct ColdConfig {
 
 impl Default for ColdConfig {
     fn default() -> Self {
-        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128, small_downloads: 512 }
+        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128, small_downloads: 384 }
     }
 }
 
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn connections_and_the_allocator_are_paid_for_out_of_the_memory_that_was_given() {
-        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 556)] {
+        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 561)] {
             let config = ColdConfig::for_process_within(given_mib << 20);
             assert_eq!((config.downloads, config.memory >> 20), (downloads, left_mib));
         }

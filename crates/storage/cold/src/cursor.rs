@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use weir_bucket::SMALL_GET_BYTES;
 use weir_index::{Extent, ReadFailure};
 use weir_types::{BatchView, Limit, Offset, PartitionId, batches};
 
@@ -42,8 +41,6 @@ pub(crate) struct Cursor {
     /// Where in the first extent the next batch is, once that is known.
     position: Option<usize>,
     pub planned_end: Offset,
-    /// That of the partition's compacted prefix, in the history by which all of the plan was made.
-    pub revision: u64,
     pub lookup: LookupState,
     /// Whether a read has asked for the cursor's offset and has not had it.
     pub is_awaited: bool,
@@ -78,7 +75,6 @@ impl Cursor {
     pub fn new(
         cache: &mut Cache,
         (partition, offset): (PartitionId, Offset),
-        revision: u64,
         read_ahead: ReadAhead,
         turn: u64,
         now: Instant,
@@ -93,7 +89,6 @@ impl Cursor {
             claimed_bytes: 0,
             position: None,
             planned_end: offset,
-            revision,
             lookup: LookupState::Idle,
             is_awaited: false,
             awaited_since: now,
@@ -133,10 +128,7 @@ impl Cursor {
             }
             served.push(bytes.slice(start..end));
             if let Some(next) = BatchView::first_of(&bytes[end..]) {
-                // The consumer asks next for where its last batch ends, though no record may be there.
-                let last = extent.is_compacted().then(|| batches(&bytes[start..end]).last());
-                *offset = last.flatten().map_or(next.base_offset(), BatchView::end_offset);
-                self.position = Some(end);
+                (*offset, self.position) = (next.base_offset(), Some(end));
                 break;
             }
             *offset = extent.end;
@@ -224,10 +216,6 @@ impl Cursor {
             return false;
         }
         self.plan.len() < shortest / 2 || self.planned_bytes < 2 * self.read_ahead.window()
-    }
-
-    pub fn is_over_small_extents(&self) -> bool {
-        self.planned_bytes < self.plan.len() as u64 * SMALL_GET_BYTES
     }
 
     pub fn bytes_to_plan(&self) -> u64 {

@@ -32,15 +32,9 @@ pub(crate) async fn download(
         shared.throttle().note_duration(took);
         match fetched {
             Ok(block) => {
-                let open = |it: &Extent| {
-                    it.batches_in(&block, range.start).map_err(|why| shared.explain(it, why))
-                };
-                let parts: Vec<_> = extents.iter().map(open).collect();
-                let is_whole = parts.iter().all(Result::is_ok);
-                if !is_whole {
-                    shared.forget_remnants(&object);
-                }
-                if is_last || is_whole {
+                let parts: Vec<_> =
+                    extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
+                if is_last || parts.iter().all(Result::is_ok) {
                     return cover(reservation, block, extents, parts);
                 }
             }

@@ -22,7 +22,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 const CONCURRENT_LOOKUPS: usize = 2048;
 const CONCURRENT_PAGE_GETS: usize = 32;
 /// For one cursor. They lead to about as many extents as are fetched while a slow page is.
-const PAGES_AHEAD: usize = 64;
+const PAGES_AHEAD: usize = 32;
 
 pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());

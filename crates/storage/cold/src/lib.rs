@@ -40,7 +40,6 @@ mod eviction;
 mod pages;
 mod read_ahead;
 mod reader;
-mod remnants;
 mod retry;
 mod schedule;
 mod shared;

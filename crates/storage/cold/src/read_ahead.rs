@@ -7,9 +7,6 @@ use weir_types::Offset;
 
 /// A cursor reads ahead by what it takes in this long: several times a slow GET.
 const AHEAD_BY: Duration = Duration::from_millis(500);
-/// So many times further over small extents. Thousands of their GETs are under way, and are served in
-/// order, so the slowest of those sets the pace. They take little memory.
-const FURTHER_IF_SMALL: u64 = 4;
 /// With less, a consumer that fetches rarely gets one tiny extent each time, and never catches up.
 const LEAST_WINDOW: u64 = 32 << 10;
 const LARGEST_WINDOW: u64 = 64 << 20;
@@ -26,11 +23,10 @@ pub(crate) struct ReadAhead {
 impl ReadAhead {
     /// The bytes just served count only from the next time on. One fetch shows no speed, and a
     /// consumer that comes back after seconds is not worth an extent of memory all that while.
-    pub fn note(&mut self, now: Instant, from: Offset, bytes: u64, extents_are_small: bool) {
+    pub fn note(&mut self, now: Instant, from: Offset, bytes: u64) {
         if let Some((then, _)) = self.last {
             self.recent *= (-(now - then).div_duration_f64(AHEAD_BY)).exp();
-            let further = if extents_are_small { FURTHER_IF_SMALL } else { 1 };
-            self.window = (self.recent as u64 * further).clamp(LEAST_WINDOW, LARGEST_WINDOW);
+            self.window = (self.recent as u64).clamp(LEAST_WINDOW, LARGEST_WINDOW);
         }
         self.recent += bytes as f64;
         self.last = Some((now, from));

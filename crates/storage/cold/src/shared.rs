@@ -9,18 +9,16 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
-use weir_bucket::{Bucket, get_part};
-use weir_index::{Extent, ObjectKey, ReadFailure};
+use weir_bucket::{Bucket, read_once};
+use weir_index::{ObjectKey, ReadFailure};
 
 use crate::ColdConfig;
 use crate::budget::{Budget, Reservation};
 use crate::cache::Cache;
 use crate::pages::Pages;
-use crate::remnants::KnownRemnants;
 use crate::retry::within_timeout;
 use crate::schedule::{Lookup, Schedule, Searches};
 use crate::stats::ColdMetrics;
@@ -39,7 +37,6 @@ pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     schedule: Mutex<Schedule>,
     throttle: Mutex<Throttle>,
-    remnants: Mutex<KnownRemnants>,
     is_sealing_behind: AtomicBool,
     /// A caller has given up on the schedule's lock, and a cold thread is waiting for it instead.
     is_jammed: AtomicBool,
@@ -56,7 +53,6 @@ impl Shared {
             pages: Pages::new(config.page_bytes(), work.clone()),
             schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()), searches)),
             throttle: Mutex::new(Throttle::new(&config, now)),
-            remnants: Mutex::default(),
             metrics: ColdMetrics::default(),
             is_sealing_behind: AtomicBool::new(false),
             is_jammed: AtomicBool::new(false),
@@ -113,36 +109,9 @@ impl Shared {
         self.throttle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn remnants(&self) -> MutexGuard<'_, KnownRemnants> {
-        self.remnants.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// An extent that has been erased reads as zeros beside its neighbours, and that is no damage.
-    pub fn explain(&self, extent: &Extent, failure: ReadFailure) -> ReadFailure {
-        match self.remnants().of(&extent.object) {
-            Some(stored) if !stored.has_in_a_remnant(extent.place) => {
-                ReadFailure::Missing(extent.object)
-            }
-            _ => failure,
-        }
-    }
-
-    /// The next read looks afresh, and so finds whatever an operator has put back.
-    pub fn forget_remnants(&self, object: &ObjectKey) {
-        self.remnants().forget(object);
-    }
-
     /// One GET, of a block or of pages. The throttle learns how the bucket took it.
     pub async fn read(&self, object: ObjectKey, range: Range<u64>) -> Result<Bytes, ReadFailure> {
-        let mut stored = self.remnants().of(&object).cloned().unwrap_or_default();
-        let get = get_part(&*self.bucket, object, range, &mut stored);
-        let outcome =
-            within_timeout(object, get.map_err(|error| ReadFailure::of(object, error))).await;
-        match &outcome {
-            _ if stored.0.is_empty() => {}
-            Err(ReadFailure::Missing(_)) => self.forget_remnants(&object),
-            _ => self.remnants().note(object, stored),
-        }
+        let outcome = within_timeout(object, read_once(&*self.bucket, object, range)).await;
         let rest = self.throttle().note_outcome(outcome.as_ref().err());
         if !rest.is_zero() {
             sleep(rest).await;

@@ -2,12 +2,9 @@
 
 use weir_catalog::Catalog;
 use weir_log::{Entry, ReadError};
-use weir_node::Proposal;
-use weir_node::job::{
-    AppliedCommand, BlockingJob, Done, Finished, ForGroups, ForRevival, ForTail, ReadBackError,
-};
+use weir_node::job::{BlockingJob, Done, Finished, ForGroups, ForRevival, ForTail, ReadBackError};
 use weir_shard::{Shard, ShardCommand};
-use weir_types::{LogId, LogIndex, format};
+use weir_types::{LogId, LogIndex};
 use weir_wal::LogReader;
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -49,21 +46,6 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
             let catalog = Catalog::decode(&state)
                 .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
             Done(LogId::Catalog, Finished::CatalogDecoded(at, Box::new(catalog)))
-        }
-        BlockingJob::EncodeProposal(it) => {
-            Done(LogId::Catalog, Finished::ProposalEncoded(it.id, format::encode(&*it)))
-        }
-        BlockingJob::ReadProposal(forwarded) => {
-            let command = format::decode(&forwarded.entry).ok().map(|it: Proposal| it.command);
-            Done(LogId::Catalog, Finished::ProposalRead(Box::new((forwarded, command))))
-        }
-        BlockingJob::ApplyCommand { catalog: before, entry: Entry { position: at, data, .. } } => {
-            let Proposal { id, command } = format::decode(&data)
-                .unwrap_or_else(|error| panic!("catalog entry {} is {error}", at.index));
-            let mut after = Catalog::clone(&before);
-            let outcome = after.apply(command);
-            let applied = AppliedCommand { at, before, after, id, outcome };
-            Done(LogId::Catalog, Finished::CommandApplied(Box::new(applied)))
         }
         BlockingJob::Assign { log, term, job, catalog } => {
             Done(log, Finished::ForGroups(term, ForGroups::Assigned(job.run(&*catalog))))

@@ -93,11 +93,7 @@ impl AdmittedJob {
         match job {
             BucketJob::Upload { owner, mut upload, contents } => {
                 let UploadContents { runs, checkpoint, filling, since_cut, .. } = contents;
-                let has_remnants = upload.has_remnants;
-                let lay_out = || match has_remnants {
-                    true => Layout::shared(runs.to_vec()).packed(),
-                    false => Layout::new(runs.to_vec(), filling).packed(),
-                };
+                let lay_out = || Layout::new(runs, filling).packed();
                 let mut seal = tokio::select! {
                     biased;
                     Ok(()) = abandoned => Err(BucketError::Unavailable("abandoned".into())),
@@ -235,8 +231,7 @@ mod tests {
                 retention_class: Default::default(),
                 chunks: vec![chunk],
                 aborted: Vec::new(),
-            }]
-            .into(),
+            }],
             filling: None,
             since_cut: None,
             checkpoint: Bytes::new(),

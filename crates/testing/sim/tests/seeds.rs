@@ -61,21 +61,6 @@ fn every_transaction_is_read_wholly_or_not_at_all() {
 }
 
 #[test]
-fn every_reader_of_a_compacted_topic_ends_with_the_latest_values() {
-    let (mut failures, mut counts) = (Vec::new(), Counts::default());
-    let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 5);
-    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Compaction);
-    run_many(0..seeds, threads, plan, |run| {
-        counts += run.counts;
-        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
-    });
-    let (failures, replay) =
-        (failures.join("\n"), "weir-sim replay --reshaping --wild compaction SEED");
-    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
-    assert!(counts.tables_compacted_midway > seeds * 5, "little was tried: {counts:?}");
-}
-
-#[test]
 fn every_backup_is_whole_and_every_promise_holds_in_a_new_era() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let threads = available_parallelism().map_or(1, usize::from);
@@ -91,7 +76,6 @@ fn every_backup_is_whole_and_every_promise_holds_in_a_new_era() {
     let failures = failures.join("\n");
     assert!(failures.is_empty(), "`weir-sim replay --backed-up SEED` shows each:\n{failures}");
     assert!(counts.backups > SEEDS / 8, "few backups were made: {counts:?}");
-    assert!(counts.remnants > SEEDS / 8, "little was erased from shared objects: {counts:?}");
 }
 
 #[test]

@@ -104,25 +104,14 @@ fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_recreated_topic
     assert!(counts.recreated_topics > 2 * TELLINGS, "{counts:?}");
 }
 
-fn faults_moves_and_disasters(seed: u64) -> Plan {
+#[test]
+fn undeleted_topics_and_groups_lose_nothing_through_faults_moves_and_disasters() {
     let strikes = [Fault::DeafenLearners, Fault::MovePartitions, Fault::Kill].map(Strike);
     let disasters = [Revive, LoseTheCatalog(Fate::Wiped), Restore { with_survivors: false }];
     let acts = [strikes, strikes, disasters].concat();
     let acts =
         Vec::from_iter(acts.into_iter().flat_map(|act| [Recover, wait(1000), act, wait(3000)]));
-    Plan { brokers: 5, shards: 5, ..story(seed, &acts) }
-}
-
-#[test]
-fn a_rewind_is_whole_and_made_once_through_faults_moves_and_disasters() {
-    let counts = tell(TELLINGS, |seed| faults_moves_and_disasters(seed).twisted(Twist::Rewind));
-    assert!(counts.rewinds > 3 * TELLINGS, "{counts:?}");
-    assert!(counts.lower_commits_taken > 2 * TELLINGS, "{counts:?}");
-}
-
-#[test]
-fn undeleted_topics_and_groups_lose_nothing_through_faults_moves_and_disasters() {
-    let plan = |seed| faults_moves_and_disasters(seed).twisted(Twist::Undelete);
+    let plan = |seed| Plan { brokers: 5, shards: 5, ..story(seed, &acts) }.twisted(Twist::Undelete);
     let counts = tell(2 * TELLINGS, plan);
     assert!(counts.undeleted_topics > 10 * TELLINGS, "{counts:?}");
     assert!(counts.undeleted_offsets > 10 * TELLINGS, "{counts:?}");
@@ -254,32 +243,6 @@ fn no_lead_moves_when_the_bucket_is_down_for_all() {
 fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
     let acts = [Act::Endure(Illness::Stuttering), Act::RebootInTurn, wait(3000), Recover];
     tell(2, |seed| Plan { brokers: 9, shards: 9, partitions: 9, ..story(seed, &acts) });
-}
-
-#[test]
-fn a_leader_that_slept_through_an_abort_does_not_serve_its_record_as_committed() {
-    tell(3, |seed| Plan {
-        brokers: 3,
-        shards: 1,
-        largest_record: 20,
-        log_capacity: 32 << 20,
-        memory: ShardMemory(1 << 30),
-        seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
-        upgrade_after: None,
-        reads_from_followers: false,
-        client_rest_ms: 400,
-        ..story(seed, &[Recover, Act::SleepThroughAnAbort])
-    });
-}
-
-#[test]
-fn no_replica_keeps_news_from_a_subscriber_through_faults_and_moves() {
-    let counts = tell(TELLINGS, |seed| {
-        let mut plan = Plan::reshaping(seed);
-        plan.acts.splice(..0, [Act::Subscribe; 3]);
-        plan
-    });
-    assert!(counts.quiet_at_followers > 100, "{counts:?}");
 }
 
 #[test]
@@ -443,13 +406,4 @@ fn a_retry_is_stored_once_after_an_outage_that_outlasts_the_retry_window() {
     let counts = tell(TELLINGS, plan);
     assert!(counts.refused_as_full > 100 * TELLINGS, "{counts:?}");
     assert!(counts.floods_of_ids > TELLINGS, "{counts:?}");
-}
-
-#[test]
-fn the_catalog_is_lost_with_a_hand_over_that_its_target_has_acted_on() {
-    let counts = tell(3 * TELLINGS, |seed| {
-        let plan = Plan::of(seed).twisted(Twist::HandOvers);
-        if seed % 2 == 0 { plan } else { plan.twisted(Twist::Hurry) }
-    });
-    assert!(counts.hand_overs_given_back > 0 && counts.hand_overs_lost > 0, "{counts:?}");
 }

@@ -1,4 +1,4 @@
-//! Deleted topics and offsets, which Weir keeps for a time. kafka/README.md describes the request.
+//! Deleted topics and offsets, which Weir keeps for a time. PROTOCOL.md describes the request.
 
 use std::collections::{BTreeMap, BTreeSet};
 

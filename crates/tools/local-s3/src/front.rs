@@ -67,7 +67,6 @@ impl Front {
         if !self.injector.admit_request() {
             return Err(s3_error!(SlowDown, "injected fault: requests_per_s"));
         }
-        self.store.counters.add(Counter::Requests, 1);
         if let Some(latency) = faults.latency_ms {
             let delay = latency.sample(&mut rand::rng());
             tokio::time::sleep(delay).await;

@@ -11,8 +11,6 @@ pub struct Stats {
     pub objects: u64,
     /// Their size.
     pub bytes: u64,
-    /// All that `requests_per_s` would count, whatever their answers.
-    pub requests: u64,
     /// PUTs that stored an object.
     pub puts: u64,
     pub put_bytes: u64,
@@ -34,7 +32,6 @@ pub struct Stats {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Counter {
-    Requests,
     Puts,
     PutBytes,
     Overwrites,
@@ -59,7 +56,6 @@ impl Counters {
         Stats {
             objects,
             bytes,
-            requests: read(Counter::Requests),
             puts: read(Counter::Puts),
             put_bytes: read(Counter::PutBytes),
             overwrites: read(Counter::Overwrites),

@@ -47,7 +47,7 @@ async fn the_counters_tell_what_happened() {
     bucket.client.list_with_delimiter(None).await.unwrap();
     let stats = reqwest::get(format!("{}/_weir/stats", bucket.server.url())).await.unwrap();
     let expected = serde_json::json!({
-        "objects": 1, "bytes": 3, "requests": 6, "puts": 3, "put_bytes": 9, "overwrites": 1,
+        "objects": 1, "bytes": 3, "puts": 3, "put_bytes": 9, "overwrites": 1,
         "gets": 1, "get_bytes": 2, "deletes": 1, "lists": 1, "errors": 0, "odd_answers": 0,
     });
     assert_eq!(stats.json::<serde_json::Value>().await.unwrap(), expected);

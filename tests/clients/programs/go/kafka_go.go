@@ -17,6 +17,10 @@ var kafkaGoModes = modes{
 		request := kafka.DeleteTopicsRequest{Topics: []string{job.Topic}}
 		check(must(kafkaGoClient().DeleteTopics(background, &request)).Errors[job.Topic])
 	},
+	"transact": func() {
+		request := kafka.InitProducerIDRequest{TransactionalID: job.Topic, TransactionTimeoutMs: 60000}
+		check(must(kafkaGoClient().InitProducerID(background, &request)).Error)
+	},
 	"elect": func() {
 		request := kafka.ElectLeadersRequest{Topic: job.Topic, Partitions: []int{0}}
 		check(must(kafkaGoClient().ElectLeaders(background, &request)).PartitionResults[0].Error)

@@ -17,10 +17,9 @@ var job struct {
 	Partitions, Partition                                                         int32
 	ID, Output                                                                    string
 	Idempotent                                                                    bool
-	Flush                                                                         *bool
 	Timestamp                                                                     int64
 	Count                                                                         int
-	Login                                                                         *struct{ User, Password, Mechanism, CA, Certificate, Endpoint string }
+	Login                                                                         *struct{ User, Password, Mechanism, CA string }
 }
 
 type record struct {

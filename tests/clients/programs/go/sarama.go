@@ -16,6 +16,12 @@ var saramaModes = modes{
 		must(admin.ListTopics())
 	},
 	"delete": func() { check(saramaAdmin().DeleteTopic(job.Topic)) },
+	"transact": func() {
+		config := sarama.NewConfig()
+		config.Producer.Transaction.ID = job.Topic
+		config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
+		check(must(sarama.NewAsyncProducer(brokers(), config)).BeginTxn())
+	},
 	"elect": func() {
 		results := must(saramaAdmin().ElectLeaders(sarama.PreferredElection, map[string][]int32{job.Topic: {0}}))
 		log.Fatal(*results[job.Topic][0].ErrorMessage)

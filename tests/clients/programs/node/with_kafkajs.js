@@ -82,11 +82,10 @@ async function produce(producer) {
 }
 
 // KafkaJS reads only as a member of a group, so a seek leaves the other partitions at their ends.
-async function read(consumer, seek, options) {
+async function read(consumer, seek) {
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
   await consumer.subscribe({ topic, fromBeginning: !seek });
   const running = consumer.run({
-    ...options,
     eachMessage: async ({ partition, message }) => emitRecord(partition, message),
   });
   if (seek) consumer.seek({ topic, ...seek });
@@ -187,6 +186,7 @@ function fail(error) {
 const modes = {
   create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
   delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
+  transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
   transactions: () => using(transactional(), transactions),
   copy: () => using(transactional(), copy),
   reassign: () =>
@@ -201,9 +201,7 @@ const modes = {
   reset: () => using(kafka.admin(), (admin) => admin.resetOffsets({ groupId: job.group, topic, earliest: job.earliest })),
   async seek() {
     const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
-    const place = found.find(({ partition }) => partition === job.partition);
-    // With `autoCommit` its fetchers race, and can lose a seek that is made at the start, on Kafka too (docs/clients.md).
-    await usingConsumer((reader) => read(reader, place, { autoCommit: false }));
+    await usingConsumer((reader) => read(reader, found.find(({ partition }) => partition === job.partition)));
   },
 };
 

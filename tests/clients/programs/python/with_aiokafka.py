@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import sys
 
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer, ConsumerRebalanceListener, TopicPartition
@@ -35,19 +34,9 @@ async def delete():
     assert answer.topic_error_codes[0][1] == 0, answer
 
 
-async def transactions():
-    async with AIOKafkaProducer(**settings, transactional_id=job.id) as producer:
-        while line := await asyncio.to_thread(sys.stdin.readline):
-            step = json.loads(line)
-            if "begin" in step:
-                await producer.begin_transaction()
-                sent = [await producer.send(job.topic, it["value"].encode(), it["key"].encode()) for it in step["begin"]]
-                await asyncio.gather(*sent)
-            elif step["end"] == "commit":
-                await producer.commit_transaction()
-            else:
-                await producer.abort_transaction()
-            emit("done")
+async def transact():
+    async with AIOKafkaProducer(**settings, transactional_id=job.topic) as producer:
+        await producer.begin_transaction()
 
 
 async def produce():

@@ -8,18 +8,11 @@ from confluent_kafka import Consumer, ElectionType, KafkaException, Producer, Sh
 from confluent_kafka.admin import AdminClient, NewTopic
 from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
 
-settings = {"bootstrap.servers": job.bootstrap} | getattr(job, "settings", {})
+settings = {"bootstrap.servers": job.bootstrap}
 if job.login:
     settings |= {"security.protocol": "SASL_SSL", "ssl.ca.location": job.login["ca"]}
-    if own := job.login.get("certificate"):
-        settings |= {"security.protocol": "SSL", "ssl.certificate.location": own, "ssl.key.location": own}
-    elif endpoint := job.login.get("endpoint"):
-        oauth = {"method": "oidc", "token.endpoint.url": endpoint}
-        oauth |= {"client.id": job.login["user"], "client.secret": job.login["password"]}
-        settings |= {"sasl.mechanism": "OAUTHBEARER"} | {f"sasl.oauthbearer.{key}": oauth[key] for key in oauth}
-    else:
-        settings |= {"sasl.username": job.login["user"], "sasl.password": job.login["password"]}
-        settings |= {"sasl.mechanism": job.login["mechanism"]}
+    settings |= {"sasl.username": job.login["user"], "sasl.password": job.login["password"]}
+    settings |= {"sasl.mechanism": job.login["mechanism"]}
 
 
 def create():
@@ -30,6 +23,10 @@ def create():
 def delete():
     admin = AdminClient(settings)
     admin.delete_topics([job.topic])[job.topic].result()
+
+
+def transact():
+    Producer(settings | {"transactional.id": job.topic}).init_transactions()
 
 
 def transactions():
@@ -104,8 +101,7 @@ def produce():
     for line in sys.stdin:
         for _, timestamp, fields in parse_records(line):
             producer.produce(job.topic, timestamp=timestamp, on_delivery=report, **fields)
-        producer.flush(-1 if getattr(job, "flush", True) else 0)
-    producer.flush()
+        producer.flush()
 
 
 def consume():

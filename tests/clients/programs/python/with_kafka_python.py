@@ -1,6 +1,5 @@
 """kafka-python."""
 
-import json
 import sys
 
 from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
@@ -20,19 +19,8 @@ def delete():
     KafkaAdminClient(**settings).delete_topics([job.topic])
 
 
-def transactions():
-    producer = KafkaProducer(**settings, transactional_id=job.id)
-    producer.init_transactions()
-    for step in map(json.loads, sys.stdin):
-        if "begin" in step:
-            producer.begin_transaction()
-            for sent in [producer.send(job.topic, it["value"].encode(), it["key"].encode()) for it in step["begin"]]:
-                sent.get()
-        elif step["end"] == "commit":
-            producer.commit_transaction()
-        else:
-            producer.abort_transaction()
-        emit("done")
+def transact():
+    KafkaProducer(**settings, transactional_id=job.topic).init_transactions()
 
 
 def elect():

@@ -19,8 +19,7 @@ impl Catalog {
     pub fn lose_extents(&mut self, kept: BTreeMap<ShardId, Vec<Root>>, mut lost: Vec<Extent>) {
         assert!(self.is_archived(), "a hole is shown only once it is archived");
         for (shard, roots) in kept {
-            let before = self.clone();
-            let start = |partition| before.uncompacted_start(partition);
+            let start = |partition| Some(self.topics.numbering(partition)?.start);
             Arc::make_mut(&mut self.history).replace_roots(shard, roots, start);
         }
         // The producers that are on their way would take a retry of a lost batch for stored.

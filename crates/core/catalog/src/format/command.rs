@@ -6,7 +6,6 @@ use weir_index::{pack_partitions, unpack_partitions};
 use weir_proto::catalog as proto;
 use weir_proto::catalog::command::delete_topic::Topic;
 use weir_proto::catalog::command::*;
-use weir_proto::catalog::settle_move::Finding;
 use weir_types::PartitionId;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
@@ -14,7 +13,7 @@ use weir_types::format::{Decoded, Format, live, required};
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::client_quotas::{pack_quotas, unpack_quotas};
 use super::{require, rows};
-use crate::{Command, FinalSeals, HandOver, MoveFinding, Retention};
+use crate::{Command, FinalSeals, HandOver, Retention};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -22,11 +21,6 @@ impl Format for Command {
     fn to_proto(&self) -> Self::Proto {
         let kind = match self {
             Self::Seal(seal) => Kind::Seal(seal.to_proto()),
-            Self::Compact(it) => Kind::Compact(proto::Compaction {
-                generation: it.generation.to_proto(),
-                settings: Some(it.settings.to_proto()),
-                prefixes: it.prefixes.to_proto(),
-            }),
             Self::Fold(fold) => Kind::Fold(fold.to_proto()),
             Self::Swept(swept) => Kind::Swept(swept.to_proto()),
             Self::Archived { segment, through } => Kind::Archived(Archived {
@@ -103,10 +97,6 @@ impl Format for Command {
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
             }
-            Self::AlterGroup { name, allows_rewind } => Kind::AlterGroup(proto::AlterGroup {
-                name: name.clone(),
-                allows_rewind: *allows_rewind,
-            }),
             Self::AlterQuotas { entity, changes } => {
                 Kind::AlterQuotas(pack_quotas(entity, changes))
             }
@@ -159,16 +149,6 @@ impl Format for Command {
                     chunks: chunks.clone(),
                 })
             }
-            Self::SettleMove { partition, id, finding } => Kind::SettleMove(proto::SettleMove {
-                partition: Some(partition.to_proto()),
-                move_id: id.to_proto(),
-                finding: Some(match finding {
-                    MoveFinding::Opened(stay) => Finding::Opened(stay.to_proto()),
-                    MoveFinding::NeverOpened => Finding::NeverOpened(true),
-                    MoveFinding::Released => Finding::Released(true),
-                    MoveFinding::NeverReleased => Finding::Released(false),
-                }),
-            }),
             Self::HandOver(hand_over) => Kind::HandOver(hand_over.to_proto()),
             Self::Arrived { partition, id } => {
                 Kind::Arrived(MoveName { partition: Some(partition.to_proto()), id: id.to_proto() })
@@ -219,11 +199,6 @@ impl Format for Command {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(match proto.kind.ok_or(Malformed)? {
             Kind::Seal(it) => Self::Seal(live(it)?),
-            Kind::Compact(it) => Self::Compact(Box::new(crate::Compaction {
-                generation: live(it.generation)?,
-                settings: required(it.settings)?,
-                prefixes: live(it.prefixes)?,
-            })),
             Kind::Fold(it) => Self::Fold(live(it)?),
             Kind::Swept(it) => Self::Swept(live(it)?),
             Kind::Archived(it) => {
@@ -281,9 +256,6 @@ impl Format for Command {
                 Self::DateDeletions { through: live(it.through_version)?, at: live(it.at_ms)? }
             }
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
-            Kind::AlterGroup(proto::AlterGroup { name, allows_rewind }) => {
-                Self::AlterGroup { name, allows_rewind }
-            }
             Kind::AlterQuotas(it) => {
                 let (entity, changes) = unpack_quotas(it)?;
                 Self::AlterQuotas { entity, changes }
@@ -324,16 +296,6 @@ impl Format for Command {
                 id: live(it.move_id)?,
                 after: it.after_chunks,
                 chunks: it.chunks,
-            },
-            Kind::SettleMove(it) => Self::SettleMove {
-                partition: required(it.partition)?,
-                id: live(it.move_id)?,
-                finding: match it.finding.ok_or(Malformed)? {
-                    Finding::Opened(stay) => MoveFinding::Opened(live(stay)?),
-                    Finding::NeverOpened(_) => MoveFinding::NeverOpened,
-                    Finding::Released(true) => MoveFinding::Released,
-                    Finding::Released(false) => MoveFinding::NeverReleased,
-                },
             },
             Kind::HandOver(it) => Self::HandOver(live(it)?),
             Kind::Arrived(it) => {

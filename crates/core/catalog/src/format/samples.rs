@@ -68,20 +68,6 @@ fn info() -> BrokerInfo {
     }
 }
 
-fn compaction(partition: PartitionId) -> crate::Compaction {
-    let prefix = weir_index::Prefix {
-        partition,
-        revision: 3,
-        end: Offset(90),
-        table: Default::default(),
-        neighbours: 0,
-        written_at: Timestamp(1_800_000_030_000),
-        tombstones: Vec::new(),
-        empty_from: None,
-    };
-    crate::Compaction { generation: Generation(2), settings: settings(), prefixes: vec![prefix] }
-}
-
 fn settings() -> TopicSettings {
     let given = [("retention.ms", "86400000"), ("cleanup.policy", "delete")];
     TopicSettings::parse(given, ClusterVersion::FIRST).unwrap()
@@ -167,7 +153,6 @@ fn catalog() -> Catalog {
         id: MOVE,
         from: ShardId(0),
         to: SHARD,
-        opening: crate::Opening::OnceArchived,
         chunks: Default::default(),
         producers: None,
         left: None,
@@ -227,7 +212,6 @@ fn catalog() -> Catalog {
         backlog: Arc::new(backlog),
         access: Arc::default(),
         client_quotas: Arc::default(),
-        rewindable_groups: Arc::default(),
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
@@ -261,7 +245,6 @@ fn commands() -> Vec<(&'static str, Command)> {
     vec![
         ("seal", Seal(seal(1))),
         ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
-        ("compact", Compact(Box::new(compaction(partition)))),
         ("swept", Swept(live(swept).unwrap())),
         ("archived", Archived { segment: ArchiveSegmentNumber(12), through }),
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
@@ -421,15 +404,6 @@ fn client_quotas_keep_their_encoding() {
 }
 
 #[test]
-fn a_groups_setting_keeps_its_encoding() {
-    let command = Command::AlterGroup { name: "billing".into(), allows_rewind: true };
-    check_sample("catalog/commands/alter-group", &command);
-    let mut catalog = Catalog::found(FOUNDING);
-    catalog.apply(command).unwrap();
-    check_sample("catalog/catalog-with-a-rewindable-group", &catalog);
-}
-
-#[test]
 fn every_command_keeps_its_encoding() {
     for (name, command) in commands() {
         check_sample(&format!("catalog/commands/{name}"), &command);
@@ -507,22 +481,4 @@ fn requester() -> Box<weir_access::Requester> {
     let (is_super_user, created_at_version) = (true, Some(7));
     let proto = weir_proto::access::Requester { user, is_super_user, created_at_version, host };
     Box::new(weir_types::format::live(proto).unwrap())
-}
-
-#[test]
-fn every_step_of_an_interrupted_move_keeps_its_encoding() {
-    use super::topics::{pack_move, unpack_move};
-    use crate::{MoveFinding, Opening};
-    for (name, finding, opening) in [
-        ("opened", MoveFinding::Opened(PLACEMENT_EPOCH), Opening::Opened(PLACEMENT_EPOCH)),
-        ("never-opened", MoveFinding::NeverOpened, Opening::InDoubt),
-        ("released", MoveFinding::Released, Opening::TargetLost),
-        ("never-released", MoveFinding::NeverReleased, Opening::Returning(CatalogVersion(52))),
-    ] {
-        let command = Command::SettleMove { partition: PARTITION, id: MOVE, finding };
-        check_sample(&format!("catalog/settle-move-{name}"), &command);
-        let (from, to, chunks) = (ShardId(0), SHARD, Default::default());
-        let moving = Move { id: MOVE, from, to, opening, chunks, producers: None, left: None };
-        assert_eq!(unpack_move(pack_move((&PARTITION, &moving))).unwrap().1, moving);
-    }
 }

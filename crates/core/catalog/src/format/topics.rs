@@ -6,15 +6,15 @@ use std::sync::Arc;
 use weir_index::rows_in;
 use weir_proto::catalog as proto;
 use weir_proto::catalog::lifecycle::{Deleted, Kind};
-use weir_proto::catalog::r#move::{HandedOver, Opening as Stored};
+use weir_proto::catalog::r#move::HandedOver;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{LeaderEpoch, Offset, PartitionId, TopicId};
+use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 
 use super::require;
 use crate::numbering::{Hole, Numbering};
 use crate::topics::Topics;
-use crate::{Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
+use crate::{Lifecycle, Move, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
     require(stored.is_sorted_by(|a, b| a.id < b.id))?;
@@ -139,12 +139,12 @@ impl Format for TopicSettings {
 
     fn to_proto(&self) -> Self::Proto {
         // All else is worked out from these, so a new setting changes nothing here.
-        proto::TopicSettings { given: self.given().clone(), is_cleaned: self.cleaning().is_some() }
+        proto::TopicSettings { given: self.given().clone() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let given = proto.given.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        Self::from_stored(given, proto.is_cleaned).map_err(|_| Malformed)
+        Self::parse_as(given, ClusterVersion::NEWEST, false).map_err(|_| Malformed)
     }
 }
 
@@ -185,7 +185,7 @@ impl Format for PlacementEpoch {
 }
 
 pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {
-    let Move { id, from, to, opening, chunks, producers, left } = moving;
+    let Move { id, from, to, chunks, producers, left } = moving;
     assert_eq!(producers.is_some(), left.is_some(), "a hand-over sets both");
     let handed_over =
         producers.clone().zip(*left).map(|(producers, (version, placement_epoch))| {
@@ -199,14 +199,6 @@ pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Mo
         to_shard: to.to_proto(),
         handed_over,
         chunks: chunks.to_vec(),
-        opening: match opening {
-            Opening::OnceArchived => None,
-            Opening::AtOnce => Some(Stored::AtOnce(true)),
-            Opening::InDoubt => Some(Stored::InDoubt(true)),
-            Opening::Opened(stay) => Some(Stored::Opened(stay.to_proto())),
-            Opening::TargetLost => Some(Stored::TargetLost(true)),
-            Opening::Returning(at) => Some(Stored::Returning(at.to_proto())),
-        },
     }
 }
 
@@ -215,18 +207,9 @@ pub(super) fn unpack_move(proto: proto::Move) -> Decoded<(PartitionId, Move)> {
         Some(it) => (Some(it.producers), Some((live(it.version)?, required(it.placement_epoch)?))),
         None => (None, None),
     };
-    let opening = match proto.opening {
-        None => Opening::OnceArchived,
-        Some(Stored::AtOnce(_)) => Opening::AtOnce,
-        Some(Stored::InDoubt(_)) => Opening::InDoubt,
-        Some(Stored::Opened(stay)) => Opening::Opened(live(stay)?),
-        Some(Stored::TargetLost(_)) => Opening::TargetLost,
-        Some(Stored::Returning(at)) => Opening::Returning(live(at)?),
-    };
-    require(producers.is_none() || !opening.is_interrupted())?;
     let (id, from, to) = (live(proto.id)?, live(proto.from_shard)?, live(proto.to_shard)?);
     Ok((
         required(proto.partition)?,
-        Move { id, from, to, opening, chunks: proto.chunks.into(), producers, left },
+        Move { id, from, to, chunks: proto.chunks.into(), producers, left },
     ))
 }

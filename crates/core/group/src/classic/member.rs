@@ -16,7 +16,7 @@ use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 pub(crate) struct Member {
     /// Shared with the group's metadata, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
-    /// The profile's.
+    /// The profile's, since every join adds up all members'.
     pub weight: usize,
     pub fence: TopicIdFence,
     /// It was loaded from the log, and has not been heard since.

@@ -14,7 +14,6 @@
 mod admission;
 mod member;
 pub(crate) mod member_id;
-mod members;
 mod rebalance;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +24,6 @@ use weir_types::{Moment, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
-use self::members::Members;
 use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
@@ -40,7 +38,7 @@ pub(crate) struct ClassicGroup {
     /// The user whose share its members take.
     pub owner: Arc<str>,
     pub agreement: Agreement,
-    pub members: Members,
+    pub members: BTreeMap<String, Member>,
     /// The static members' ids, by instance id.
     holders: BTreeMap<String, String>,
     phase: Phase,
@@ -93,12 +91,10 @@ impl ClassicGroup {
     ) -> Self {
         let fences =
             group_metadata.fences.iter().copied().chain(std::iter::repeat(TopicIdFence::NONE));
-        let mut members = Members::default();
-        for ((id, profile), fence) in group_metadata.members.iter().zip(fences) {
-            let mut member = Member::new(profile.clone(), fence, now);
-            member.is_absent = true;
-            members.insert(id.clone(), member);
-        }
+        let mut members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
+            .map(|((id, profile), fence)| (id.clone(), Member::new(profile.clone(), fence, now)))
+            .collect();
+        members.values_mut().for_each(|member| member.is_absent = true);
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
         let agreement = group_metadata.agreement.clone();
         let holder =
@@ -127,8 +123,8 @@ impl ClassicGroup {
     /// For a join. The assignment that follows moves the fences past topics that its leader may not have
     /// seen, so they can stand in for the last look only until now.
     pub fn note_known_topics(&mut self, topics: &dyn KnownTopics) {
-        let fences = || self.members.values().filter_map(|member| member.fence.0);
-        self.next_topic.get_or_insert_with(|| fences().fold(topics.next_id(), TopicId::min));
+        let fences = self.members.values().filter_map(|member| member.fence.0);
+        self.next_topic.get_or_insert_with(|| fences.fold(topics.next_id(), TopicId::min));
     }
 
     /// Rebalances if somebody subscribes to a new topic, and nobody has any of it. librdkafka does not
@@ -175,17 +171,14 @@ impl ClassicGroup {
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.
     pub fn note_answer(&mut self, now: Moment, id: &str) -> bool {
         let (is_awaited, awaits_joins) = (self.awaits(id), self.awaits_joins());
-        let note = |member: &mut Member| {
-            if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
-                // Whoever wanted the rebalance that it held up has given up.
-                (member.delay, member.delay_in_assigning) = Default::default();
-            }
-            let must_act = is_awaited && member.held().is_none();
-            let delay =
-                if awaits_joins { &mut member.delay } else { &mut member.delay_in_assigning };
-            must_act && delay.tell(now)
-        };
-        self.members.change(id, note).expect("its heartbeat was heard")
+        let member = self.members.get_mut(id).expect("its heartbeat was heard");
+        if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
+            // Whoever wanted the rebalance that it held up has given up.
+            (member.delay, member.delay_in_assigning) = Default::default();
+        }
+        let must_act = is_awaited && member.held().is_none();
+        let delay = if awaits_joins { &mut member.delay } else { &mut member.delay_in_assigning };
+        must_act && delay.tell(now)
     }
 
     /// Whether the rebalance needs this member's join, or its assignments.
@@ -199,11 +192,15 @@ impl ClassicGroup {
     }
 
     pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
-        self.members.change(id, |member| member.delay.earlier = earlier);
+        if let Some(member) = self.members.get_mut(id) {
+            member.delay.earlier = earlier;
+        }
     }
 
     pub fn resume_delay_in_assigning(&mut self, id: &str, earlier: Duration) {
-        self.members.change(id, |member| member.delay_in_assigning.earlier = earlier);
+        if let Some(member) = self.members.get_mut(id) {
+            member.delay_in_assigning.earlier = earlier;
+        }
     }
 
     /// Members commit what they have read just before they rejoin, so the old generation counts
@@ -264,7 +261,9 @@ impl ClassicGroup {
     }
 
     pub fn end_session_by(&mut self, id: &str, end: Moment) {
-        self.members.change(id, |member| member.session_ends = member.session_ends.min(end));
+        if let Some(member) = self.members.get_mut(id) {
+            member.session_ends = member.session_ends.min(end);
+        }
     }
 
     pub fn state(&self) -> GroupState {
@@ -282,10 +281,11 @@ impl ClassicGroup {
     }
 
     pub fn weight(&self) -> usize {
+        let members = self.members.iter().map(|(id, member)| id.len() + member.weight);
         limits::LIVE_GROUP_OVERHEAD
             + self.name.len()
             + self.agreement.weight()
-            + self.members.weight()
+            + members.sum::<usize>()
     }
 
     /// The requests that wait for an answer.
@@ -304,15 +304,15 @@ impl ClassicGroup {
 
     fn hear(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
         let generation = self.agreement.generation;
-        self.identify(&caller.member, caller.instance.as_deref())?;
+        let member = self.identify(&caller.member, caller.instance.as_deref())?;
         if caller.generation != generation {
             return Err(GroupRefusal::IllegalGeneration);
         }
-        self.members.change(&caller.member, |member| member.hear(now));
+        member.hear(now);
         Ok(())
     }
 
-    fn identify(&self, id: &str, instance: Option<&str>) -> Result<&Member, GroupRefusal> {
+    fn identify(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, GroupRefusal> {
         let owns = |member: &Member| member.profile.instance.as_deref() == instance;
         if instance.is_some() && !self.members.get(id).is_some_and(owns) {
             // Being fenced ends a consumer, so only a later holder fences. An id later than the
@@ -324,7 +324,7 @@ impl ClassicGroup {
                 GroupRefusal::UnknownMember
             });
         }
-        self.members.get(id).ok_or(GroupRefusal::UnknownMember)
+        self.members.get_mut(id).ok_or(GroupRefusal::UnknownMember)
     }
 
     /// The id of the static member that has this instance id.

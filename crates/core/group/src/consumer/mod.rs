@@ -228,14 +228,13 @@ impl ConsumerGroup {
         }
     }
 
-    pub fn describe(&self, counters: crate::GroupCounters) -> ConsumerDescription {
+    pub fn describe(&self) -> ConsumerDescription {
         let members = self.members.iter().map(|(id, member)| DescribedConsumer {
             member: id.clone(),
             consumer: member.saved.clone(),
             target: member.target.clone().unwrap_or_default(),
         });
         ConsumerDescription {
-            counters,
             state: self.state(),
             epoch: self.progress.epoch,
             assignor: self.targets.map(|it| it.assignor).unwrap_or_default(),

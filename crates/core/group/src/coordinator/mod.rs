@@ -78,7 +78,7 @@ impl Coordinator {
         groups: &Groups,
         topics: &dyn KnownTopics,
         ticket: Ticket,
-        GroupCall { user, request, .. }: GroupCall,
+        GroupCall { user, request }: GroupCall,
         out: &mut Vec<GroupEffect>,
     ) {
         if let Err(refusal) = request.check() {
@@ -274,8 +274,7 @@ impl Coordinator {
                 None
             }
             GroupRequest::Commit(commit) => self.commit(now, groups, topics, ticket, commit)?,
-            // Whoever holds the transactions has looked for pending offsets.
-            GroupRequest::FetchOffsets { group, partitions, caller, only_stable: _ } => {
+            GroupRequest::FetchOffsets { group, partitions, caller } => {
                 if let Some((live, caller)) = self.live.consumer(&group).zip(caller) {
                     live.check_epoch(&caller)?;
                 }
@@ -285,6 +284,8 @@ impl Coordinator {
                 let page = inspection::page_of_offsets(groups, &group, Bound::Excluded(after));
                 Some(GroupReply::Offsets(page))
             }
+            // Whoever holds the transactions takes this one first, if it has any.
+            GroupRequest::Unstable { .. } => Some(GroupReply::Unstable(Vec::new())),
             GroupRequest::Describe { group } => {
                 Some(inspection::description(groups, &group, self.live.get(&group)))
             }

@@ -8,8 +8,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, KnownTopics, LowerCommits,
-    inspection, limits,
+    Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, KnownTopics, inspection,
+    limits,
 };
 
 impl Coordinator {
@@ -49,24 +49,8 @@ impl Coordinator {
         let is_fenced = |it: PartitionId| {
             fence.excludes(it.topic, topics) && !consumer.is_some_and(|own| own.owns(it))
         };
-        let group = std::mem::take(&mut commit.group);
-        let lower = self.lower_commits(&group, topics);
-        // The start, which must not replace an offset that the group has.
-        let instead = |it| {
-            let own = groups.committed(&group, it).filter(|_| lower == LowerCommits::Taken);
-            own.cloned().unwrap_or_default()
-        };
-        let Screened { results, offsets, has_recreated_topics } = commit.screen(is_fenced, instead);
-        let Commit { user, caller, rewinds_from, .. } = commit;
-        if let Some(as_of) = rewinds_from {
-            results.iter().cloned().collect::<Result<(), _>>()?;
-            if caller.is_some() || instance.is_some() || !self.version.can_rewind() {
-                return Err(GroupRefusal::Backward);
-            }
-            let awaited = Awaited::Items { ticket, screened: results };
-            self.outbox.propose(GroupChange::Rewind { group, as_of, offsets }, awaited);
-            return Ok(None);
-        }
+        let Screened { results, offsets, has_recreated_topics } = commit.screen(is_fenced);
+        let Commit { group, user, caller, .. } = commit;
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
         if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
             self.with_live(now, &group, |live, out| {
@@ -88,21 +72,11 @@ impl Coordinator {
         };
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
         let change = match instance {
-            Some(instance) => {
-                GroupChange::CommitInTransaction { group, charge, instance, lower, offsets }
-            }
-            None => GroupChange::Commit { group, charge, from_member, lower, offsets },
+            Some(instance) => GroupChange::CommitInTransaction { group, charge, instance, offsets },
+            None => GroupChange::Commit { group, charge, from_member, offsets },
         };
         self.outbox.propose(change, awaited);
         Ok(None)
-    }
-
-    fn lower_commits(&self, group: &str, topics: &dyn KnownTopics) -> LowerCommits {
-        match self.version.can_rewind() {
-            false => LowerCommits::Refused,
-            true if topics.allows_rewind(group) => LowerCommits::Taken,
-            true => LowerCommits::RefusedAndCounted,
-        }
     }
 
     pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {

@@ -6,7 +6,7 @@
 //! So is the `delay` of a member that holds up a rebalance.
 //!
 //! Invariant: only time in which some coordinator was there to hear it counts against a member. A
-//! group whose members all come within `GRACE` costs one look, and nothing in the log, except in lasting `Unrest`.
+//! group whose members all come within `GRACE` costs one look, and nothing in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use crate::delay::LEAST_DELAY;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::stored_group::Group;
-use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, Unrest, limits};
+use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, limits};
 
-/// A live member has come by then, with the usual heartbeats. Only in unrest is a member given less.
+/// A live member has come by then, with the usual heartbeats. No coordinator gives a member less.
 const GRACE: Duration = limits::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
 /// A successor knows nothing of the time since the last entry. That is a second, or this part of a reign.
@@ -36,7 +36,6 @@ pub(super) struct RollCalls {
     timers: BTreeSet<(Moment, Arc<str>)>,
     /// The timers of those for which members wait.
     awaited: BTreeSet<(Moment, Arc<str>)>,
-    is_in_unrest: bool,
 }
 
 struct RollCall {
@@ -57,10 +56,6 @@ impl RollCall {
 }
 
 impl RollCalls {
-    fn grace(&self) -> Duration {
-        if self.is_in_unrest { BETWEEN_CALLS } else { GRACE }
-    }
-
     pub fn held(&self) -> impl Iterator<Item = Ticket> {
         self.calls.values().flat_map(|call| &call.farewells).map(|(ticket, _)| *ticket)
     }
@@ -76,17 +71,14 @@ impl RollCalls {
     pub fn begin(&mut self, now: Moment, name: &str, stored: &Group, live: &mut LiveGroup) {
         for (id, left) in &stored.absences {
             // Nothing is left to one that has been put out already.
-            live.end_session_by(
-                id,
-                if left.is_zero() { now } else { now + self.grace().max(*left) },
-            );
+            live.end_session_by(id, if left.is_zero() { now } else { now + GRACE.max(*left) });
         }
         stored.delays.into_iter().for_each(|(id, earlier)| live.resume_delay(id, *earlier));
         for (id, earlier) in &stored.delays_in_assigning {
             live.resume_delay_in_assigning(id, *earlier);
         }
         let noted = stored.absences.len() + stored.delays.len() + stored.delays_in_assigning.len();
-        let at = now + if noted == 0 { self.grace() } else { BETWEEN_CALLS };
+        let at = now + if noted == 0 { GRACE } else { BETWEEN_CALLS };
         let farewells = self.take(name).map(|call| call.farewells).unwrap_or_default();
         self.put(name, RollCall { farewells, ..RollCall::new(now, at) });
     }
@@ -132,11 +124,6 @@ impl RollCalls {
 }
 
 impl Coordinator {
-    /// Call it before any request. If this reign is likely to be short too, the roll is called early.
-    pub fn expect_a_reign_like(&mut self, earlier: &Unrest) {
-        self.roll_calls.is_in_unrest = earlier.is_lasting();
-    }
-
     pub(super) fn next_roll_call(&self) -> Moment {
         let RollCalls { timers, awaited, .. } = &self.roll_calls;
         let next = timers.first().map_or(Moment::NEVER, |(at, _)| self.queue.paid_at().max(*at));
@@ -212,7 +199,7 @@ impl Coordinator {
         let absent = Vec::from_iter(absent);
         let absences = Absences::from_iter(absent.iter().filter_map(|&(id, left)| {
             let logged = stored.absences.get(id);
-            let is_late = logged.is_some() || call.loaded_at + self.roll_calls.grace() <= now;
+            let is_late = logged.is_some() || call.loaded_at + GRACE <= now;
             let is_news = (logs_times && is_late) || left.is_zero();
             Some((id.into(), if is_news { left } else { *logged? }))
         }));

@@ -147,11 +147,7 @@ fn a_flood_keeps_no_other_user_waiting_whichever_group_it_names() {
         stage.send(GroupRequest::Join(join));
         let mut leave = |user: &str, members| {
             let leave = Leave { group: group.into(), members: vec![Leaver::default(); members] };
-            stage.call(GroupCall {
-                user: user.into(),
-                request: GroupRequest::Leave(leave),
-                may_follow: false,
-            })
+            stage.call(GroupCall { user: user.into(), request: GroupRequest::Leave(leave) })
         };
         let flood = Vec::from_iter((0..20).map(|_| leave("mallory", limits::MEMBERS)));
         let honest = leave("billing", 1);
@@ -190,7 +186,7 @@ fn members_that_leave_together_are_answered_during_another_users_flood() {
     let tickets = leavers.each_ref().map(|it| stage.send(leave(it)));
     for _ in 0..1000 {
         let request = GroupRequest::Describe { group: "hog".into() };
-        stage.call(GroupCall { user: "mallory".into(), request, may_follow: false });
+        stage.call(GroupCall { user: "mallory".into(), request });
     }
     for _ in 0..20 {
         stage.decide(true);

@@ -200,12 +200,8 @@ fn a_commit_counts_by_the_members_epoch_and_never_moves_an_offset_backward() {
     stage.ask(commit(Some(&now), &[(scans(0), 40)]));
     assert_eq!((stage.committed(scans(0)), stage.committed(scans(3))), (Some(70), None));
 
-    let fetch = |caller| GroupRequest::FetchOffsets {
-        group: GROUP.into(),
-        partitions: None,
-        caller,
-        only_stable: false,
-    };
+    let fetch =
+        |caller| GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller };
     assert_eq!(stage.ask(fetch(Some(now.clone()))), stage.ask(fetch(None)));
     assert_eq!(stage.ask(fetch(Some(later))), refused(StaleEpoch));
     ann.stop(&mut stage, MemberEpoch::LEAVE);

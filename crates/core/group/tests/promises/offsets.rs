@@ -70,12 +70,8 @@ fn metadata_and_leader_epoch_come_back_unless_the_metadata_is_too_long() {
         ..Commit::default()
     }));
     assert_eq!(reply, GroupReply::Each(vec![Err(MetadataTooLarge), Ok(())]));
-    let fetch = |partitions| GroupRequest::FetchOffsets {
-        group: GROUP.into(),
-        partitions,
-        caller: None,
-        only_stable: false,
-    };
+    let fetch =
+        |partitions| GroupRequest::FetchOffsets { group: GROUP.into(), partitions, caller: None };
     assert_eq!(stage.ask(fetch(None)), GroupReply::Offsets(vec![(SCANS, Some(noted))]));
     assert_eq!(stage.ask(fetch(Some(vec![ROUTES]))), GroupReply::Offsets(vec![(ROUTES, None)]));
 }

@@ -27,19 +27,6 @@ fn a_wave_of_joiners_costs_one_rebalance() {
 }
 
 #[test]
-fn four_thousand_members_are_assigned_within_a_second_of_the_coordinators_time() {
-    let mut stage = Stage::new();
-    let joins = Vec::from_iter((0..4000).map(|_| stage.send(Joining(newcomer()))));
-    stage.wait(Duration::from_millis(700));
-    let joined = Vec::from_iter(joins.into_iter().map(|ticket| stage.joined(ticket)));
-    let syncs = Vec::from_iter(joined.iter().map(|joined| stage.send(sync(joined))));
-    stage.wait(Duration::from_millis(300));
-    for (joined, ticket) in joined.iter().zip(syncs) {
-        assert_eq!(stage.replies.get(&ticket), Some(&assigned(&joined.member)));
-    }
-}
-
-#[test]
 fn a_newer_client_is_no_member_until_it_comes_back_with_its_id() {
     let mut stage = Stage::new();
     let reply = stage.ask(Joining(Join { member_id_required: true, ..newcomer() }));
@@ -175,21 +162,4 @@ fn members_cannot_fill_the_coordinators_memory() {
     };
     assert_eq!(admitted(&|_| GROUP.into()), 3);
     assert_eq!(admitted(&|i| format!("group-{i}")), 44);
-}
-
-#[test]
-fn assignments_for_the_members_of_a_deposed_coordinator_start_another_rebalance() {
-    let mut stage = Stage::new();
-    let joins = [(); 2].map(|()| stage.send(Joining(newcomer())));
-    stage.wait(LULL);
-    let mut joined = joins.map(|ticket| stage.joined(ticket));
-    joined.sort_by_key(|it| it.member != it.leader);
-    let [mut leader, follower] = joined;
-    let waiting = stage.send(sync(&follower));
-    let mistaken = leader.members.iter_mut().find(|it| it.member == follower.member);
-    mistaken.unwrap().member = "a stranger".into();
-    assert_eq!(stage.ask(sync(&leader)), GroupReply::Refused(RebalanceInProgress));
-    assert_eq!(stage.replies.get(&waiting), Some(&GroupReply::Refused(RebalanceInProgress)));
-    let [first, _] = stage.settle([again(&caller(&leader)), again(&caller(&follower))]);
-    assert_eq!(first.generation, GroupGeneration(2));
 }

@@ -114,7 +114,6 @@ fn a_commit_in_doubt_does_not_move_the_new_topics_offset_backward() {
         group: GROUP.into(),
         charge: Charge::default(),
         from_member: true,
-        lower: Default::default(),
         offsets,
     });
     stage.ask(commit(Some(&member), &[(recreated, 900)]));
@@ -338,23 +337,4 @@ fn no_later_coordinator_rebalances_for_that_topic_again() {
     let member = take(&mut stage, wanting(Some(member.member)), &[]);
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), GroupReply::Done);
-}
-
-#[test]
-fn a_commit_in_doubt_lowers_no_offset_even_in_a_group_that_allows_rewinds() {
-    let mut stage = Stage::new();
-    stage.coordinator.set_version(weir_types::ClusterVersion::NEWEST);
-    stage.topics.allows_rewind = true;
-    let member = take(&mut stage, newcomer(), &["scans"]);
-    let recreated = stage.topics.create("scans");
-    let (group, charge, offsets) = (GROUP.into(), Charge::default(), vec![(recreated, at(12))]);
-    stage.groups.apply(&GroupChange::Commit {
-        group,
-        charge,
-        from_member: true,
-        lower: LowerCommits::Taken,
-        offsets,
-    });
-    stage.ask(commit(Some(&member), &[(recreated, 900)]));
-    assert_eq!(stage.committed(recreated), Some(12));
 }

@@ -10,12 +10,7 @@ use crate::stage::*;
 const SPLIT: GroupChange = GroupChange::Split { shard: ShardId(0), shards: 1024 };
 
 fn fetch() -> GroupRequest {
-    GroupRequest::FetchOffsets {
-        group: GROUP.into(),
-        partitions: None,
-        caller: None,
-        only_stable: false,
-    }
+    GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller: None }
 }
 
 #[test]

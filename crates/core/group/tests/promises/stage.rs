@@ -23,7 +23,6 @@ pub struct Created {
     version: CatalogVersion,
     /// The id that each topic used up as it was brought back.
     undeleted: BTreeMap<TopicId, TopicId>,
-    pub allows_rewind: bool,
 }
 
 impl Created {
@@ -71,10 +70,6 @@ impl KnownTopics for Created {
         self.undeleted.get(&topic).copied().unwrap_or(topic)
     }
 
-    fn allows_rewind(&self, _: &str) -> bool {
-        self.allows_rewind
-    }
-
     fn next_id(&self) -> TopicId {
         TopicId(self.topics.len() as u32)
     }
@@ -93,7 +88,6 @@ pub struct Stage {
     expiry: ExpiryRules,
     now: Moment,
     term: Term,
-    unrest: Unrest,
 }
 
 impl Stage {
@@ -108,7 +102,6 @@ impl Stage {
         let (replies, log) = Default::default();
         Self {
             groups,
-            unrest: Unrest::default(),
             topics: Created {
                 topics: vec![("", 1), ("scans", 1), ("routes", 1)],
                 ..Created::default()
@@ -192,12 +185,9 @@ impl Stage {
         self.log.clear();
         self.job = None;
         self.groups = decode(&encode(&self.groups)).unwrap();
-        self.unrest.note_leader(self.now, self.term);
         self.term = self.term.next();
-        self.unrest.note_leader(self.now, self.term);
         let mut next = Coordinator::new(&self.groups, self.term, self.expiry, self.now);
         next.set_quota(u64::MAX);
-        next.expect_a_reign_like(&self.unrest);
         let tickets = std::mem::replace(&mut self.coordinator, next).unanswered();
         let refuse = |ticket| GroupEffect::Reply(ticket, refused(GroupRefusal::Unavailable));
         self.perform(tickets.into_iter().map(refuse).collect());

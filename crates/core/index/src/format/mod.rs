@@ -65,8 +65,6 @@ impl Format for ObjectKey {
             Kind::Data(number) => Stored::DataNumber(number),
             Kind::Checkpoint => Stored::Checkpoint(Unit {}),
             Kind::Index(level) => Stored::IndexLevel(level.into()),
-            Kind::Compacted(number) => Stored::CompactedNumber(number),
-            Kind::CompactedIndex => Stored::CompactedIndex(Unit {}),
         };
         let range = Some(range.to_proto());
         proto::ObjectKey { range, attempt: attempt.to_proto(), kind: Some(kind) }
@@ -79,8 +77,6 @@ impl Format for ObjectKey {
             Stored::Checkpoint(Unit {}) => Kind::Checkpoint,
             Stored::IndexLevel(0) => return Err(Malformed),
             Stored::IndexLevel(level) => Kind::Index(live(level)?),
-            Stored::CompactedNumber(number) => Kind::Compacted(number),
-            Stored::CompactedIndex(Unit {}) => Kind::CompactedIndex,
         };
         Ok(Self { range: required(proto.range)?, attempt: live(proto.attempt)?, kind })
     }

@@ -9,8 +9,6 @@
 //! fewer than they stand for. The producers' checksums are kept, so that a consumer still proves
 //! for itself that it has what was sent. `tier.proto` describes every byte.
 //!
-//! A *sparse* extent, which compaction leaves, has another tag and two more columns, for its gaps.
-//!
 //! Invariants: [`unpack`] gives back the very bytes that [`pack`] was given (P4). It never makes
 //! more than the index says that the extent holds, nor more than [`LARGEST`].
 
@@ -20,13 +18,10 @@ use weir_types::format::Undecodable::{Malformed, OtherFormat};
 use weir_types::varint::{self, put_signed, take_signed};
 use weir_types::{
     BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec, prefetch,
-    prefetch_start,
 };
 
 const TAG: u8 = 1;
-const SPARSE_TAG: u8 = 2;
 const COLUMNS: usize = 9;
-const SPARSE_COLUMNS: usize = COLUMNS + 2;
 const CHECKSUM_BYTES: usize = 4;
 
 /// An extent is 1 MiB or one batch, and a batch is 8 MiB at most.
@@ -37,10 +32,8 @@ const SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_REACH: usize = 64;
 /// Unless its records compress, an extent is copied only if its headers are one part in so many.
 const LEAST_HEADERS: usize = 32;
-/// So many of an extent's batches say how many it is likely to have.
-const FIRST_FEW: usize = 8;
 /// How far beyond a batch the processor is asked to fetch.
-const READ_AHEAD: usize = 2 << 10;
+const READ_AHEAD: usize = 1 << 10;
 
 /// Whether one topic's records compress, going by the last sample of them.
 #[derive(Default)]
@@ -71,24 +64,16 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
         return None;
     }
     let compresses = guess.about(size, || records_of(all(), SAMPLE_BYTES));
-    let (first_few, their_bytes) = all()
-        .take(FIRST_FEW)
-        .fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes().len()));
-    let likely_batches = size * first_few / their_bytes.max(1);
     let enough_batches = (size / LEAST_HEADERS).div_ceil(HEADER_BYTES);
-    // To count them waits for memory at each.
-    if !compresses
-        && likely_batches < enough_batches
-        && all().take(enough_batches).count() < enough_batches
-    {
+    if !compresses && all().take(enough_batches).count() < enough_batches {
         return None;
     }
 
     // The chunks have long left the processor's caches, so they are read only once.
     let (mut table, mut records, mut end) =
-        (TableWriter::with_room_for(likely_batches), Vec::with_capacity(size), base);
+        (TableWriter::default(), Vec::with_capacity(size), base);
     for (at, chunk) in chunks.iter().enumerate() {
-        chunks.get(at + 1).inspect(|next| prefetch_start(next, READ_AHEAD));
+        chunks.get(at + 1).inspect(|next| prefetch(next));
         let mut ahead = &chunk[..];
         for batch in batches(chunk) {
             assert_eq!(batch.base_offset(), end, "an extent's offsets are dense");
@@ -102,42 +87,27 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
     }
     assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
 
-    let packed = table.finish(records, compresses);
+    if let Some(compressed) = compresses.then(|| codec::compress(&records)).flatten() {
+        records = compressed;
+        records.shrink_to_fit();
+    }
+    let mut head = table.finish();
+    varint::put(&mut head, records.len() as u64);
+    let packed = [head, records];
     debug_assert!(unpack(&packed.concat(), base, size) == Ok(chunks.concat()));
     (packed[0].len() + packed[1].len() < size).then_some(packed)
 }
 
-/// Like `pack`, for whole batches from `base` on that may have gaps between and within them.
-pub fn pack_sparse(plain: &[u8], base: Offset) -> Option<Vec<u8>> {
-    if plain.len() > LARGEST {
-        return None;
-    }
-    let (mut table, mut records, mut end) =
-        (TableWriter::default(), Vec::with_capacity(plain.len()), base);
-    for batch in batches(plain) {
-        let stripped = batch.strip();
-        table.push(&stripped.header, batch.leader_epoch());
-        table.push_gaps(batch, end);
-        records.extend_from_slice(stripped.records);
-        end = batch.end_offset();
-    }
-    assert_eq!(table.batch_bytes, plain.len(), "an extent holds whole batches");
-    let packed = table.finish(records, true).concat();
-    debug_assert!(unpack(&packed, base, plain.len()).as_deref() == Ok(plain));
-    (packed.len() < plain.len()).then_some(packed)
-}
-
 /// The batches of an extent that begins at `base` and holds `size` bytes of them.
 pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decoded<Vec<u8>> {
-    let column_count = match *packed.split_off_first().ok_or(Malformed)? {
-        TAG if size <= LARGEST => COLUMNS,
-        SPARSE_TAG if size <= LARGEST => SPARSE_COLUMNS,
-        TAG | SPARSE_TAG | 0 => return Err(Malformed),
+    match *packed.split_off_first().ok_or(Malformed)? {
+        TAG if size <= LARGEST => {}
+        TAG | 0 => return Err(Malformed),
         later => return Err(OtherFormat(later)),
-    };
+    }
     let count = take_size(&mut packed, size / HEADER_BYTES)?;
-    let mut column_sizes = [0; SPARSE_COLUMNS];
-    for column in &mut column_sizes[..column_count] {
+    let mut column_sizes = [0; COLUMNS];
+    for column in &mut column_sizes {
         *column = take_size(&mut packed, count * varint::LONGEST)?;
     }
     let mut columns = vec![0; column_sizes.iter().sum()];
@@ -155,14 +125,8 @@ pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decode
         if records.end > size {
             return Err(Malformed);
         }
-        let (gap, offsets) = match column_count {
-            COLUMNS if header.record_count == 0 => return Err(Malformed),
-            COLUMNS => (0, header.record_count),
-            _ => table.next_gaps(&header).ok_or(Malformed)?,
-        };
-        base = Offset(base.0.wrapping_add(gap));
-        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.spanning(base, offsets, epoch));
-        (from, base) = (records.end, Offset(base.0.wrapping_add(offsets.into())));
+        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.stamped(base, epoch));
+        (from, base) = (records.end, Offset(base.0.wrapping_add(header.record_count.into())));
         unpacked.copy_within(records, to + HEADER_BYTES);
         to += header.size();
     }
@@ -232,20 +196,13 @@ impl Expected {
 
 #[derive(Default)]
 struct TableWriter {
-    columns: [Vec<u8>; SPARSE_COLUMNS],
+    columns: [Vec<u8>; COLUMNS],
     checksums: Vec<[u8; CHECKSUM_BYTES]>,
     expected: Expected,
     batch_bytes: usize,
 }
 
 impl TableWriter {
-    fn with_room_for(batches: usize) -> Self {
-        const USUAL_BYTES: [usize; SPARSE_COLUMNS] = [2, 1, 1, 1, 9, 2, 1, 1, 2, 0, 0];
-        let batches = batches + batches / 2;
-        let columns = USUAL_BYTES.map(|bytes| Vec::with_capacity(batches * bytes));
-        Self { columns, checksums: Vec::with_capacity(batches), ..Self::default() }
-    }
-
     fn push(&mut self, header: &Header, epoch: LeaderEpoch) {
         let row: [i64; COLUMNS] = [
             header.records_bytes.into(),
@@ -264,51 +221,30 @@ impl TableWriter {
         self.batch_bytes += header.size();
     }
 
-    /// For every batch of a sparse extent, with the end of the one before.
-    fn push_gaps(&mut self, batch: BatchView, end: Offset) {
-        let before = batch.base_offset().0.checked_sub(end.0).expect("an extent's offsets rise");
-        let within = batch.end_offset().0 - batch.base_offset().0 - u64::from(batch.record_count());
-        put_signed(&mut self.columns[COLUMNS], before.cast_signed());
-        put_signed(&mut self.columns[COLUMNS + 1], within.cast_signed());
+    fn count(&self) -> usize {
+        self.checksums.len()
     }
 
-    /// All of a packed extent that comes before its records, and then those.
-    fn finish(self, mut records: Vec<u8>, compresses: bool) -> [Vec<u8>; 2] {
-        if let Some(compressed) = compresses.then(|| codec::compress(&records)).flatten() {
-            records = compressed;
-            records.shrink_to_fit();
-        }
-        let (tag, columns) = match self.columns[COLUMNS].is_empty() {
-            true => (TAG, &self.columns[..COLUMNS]),
-            false => (SPARSE_TAG, &self.columns[..]),
-        };
-        let mut head = vec![tag];
-        varint::put(&mut head, self.checksums.len() as u64);
-        columns.iter().for_each(|column| varint::put(&mut head, column.len() as u64));
-        put_block(&mut head, &columns.concat());
-        head.reserve_exact(self.checksums.len() * CHECKSUM_BYTES + varint::LONGEST);
-        head.extend_from_slice(self.checksums.as_flattened());
-        varint::put(&mut head, records.len() as u64);
-        [head, records]
+    /// All of a packed extent that comes before its records.
+    fn finish(self) -> Vec<u8> {
+        let mut packed = vec![TAG];
+        varint::put(&mut packed, self.count() as u64);
+        self.columns.iter().for_each(|column| varint::put(&mut packed, column.len() as u64));
+        put_block(&mut packed, &self.columns.concat());
+        packed.extend_from_slice(self.checksums.as_flattened());
+        packed
     }
 }
 
 struct TableReader<'a> {
-    columns: [&'a [u8]; SPARSE_COLUMNS],
+    columns: [&'a [u8]; COLUMNS],
     expected: Expected,
 }
 
 impl<'a> TableReader<'a> {
-    fn new(mut table: &'a [u8], sizes: [usize; SPARSE_COLUMNS]) -> Self {
+    fn new(mut table: &'a [u8], sizes: [usize; COLUMNS]) -> Self {
         let columns = sizes.map(|size| table.split_off(..size).expect("the sizes add up to it"));
         Self { columns, expected: Expected::default() }
-    }
-
-    /// How many offsets lie unused before the batch, and how many it spans.
-    fn next_gaps(&mut self, header: &Header) -> Option<(u64, u32)> {
-        let before = take_signed(&mut self.columns[COLUMNS])?.try_into().ok()?;
-        let within = take_signed(&mut self.columns[COLUMNS + 1])?.try_into().ok()?;
-        Some((before, header.record_count.checked_add(within).filter(|&it| it > 0)?))
     }
 
     #[inline]
@@ -322,7 +258,7 @@ impl<'a> TableReader<'a> {
             arrival: None,
             checksum,
             records_bytes: size.try_into().ok()?,
-            record_count: count.try_into().ok()?,
+            record_count: count.try_into().ok().filter(|&count| count > 0)?,
             max_timestamp: Timestamp(self.expected.time.0.wrapping_add(time)),
             time_spread,
             producer,

@@ -29,13 +29,7 @@ impl PeerMessage {
     /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.
     pub fn encode(&self, out: &mut Vec<Bytes>) {
         let Self { version, body } = self;
-        let mut head = head_of(body);
-        if !version.sends_brokers_as_runs()
-            && let (Body::Heartbeat(live), Kind::Heartbeat(sent)) = (body, &mut head)
-        {
-            heartbeat::list_brokers(&live.broker, sent.broker.get_or_insert_default());
-        }
-        let head = proto::PeerMessage { body: Some(head) };
+        let head = proto::PeerMessage { body: Some(head_of(body)) };
         let size = head.encoded_len();
         let mut bytes = Vec::with_capacity(8 + size);
         bytes.put_u32_le(version.0);

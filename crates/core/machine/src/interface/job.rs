@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command, Outcome, Rejection};
+use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
 use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
 use weir_index::{BucketError, Filling, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
@@ -24,7 +24,6 @@ pub use crate::interface::bucket_check::CheckJob;
 pub use crate::interface::bucket_check::Checked;
 pub use crate::interface::bucket_check::Marker;
 pub use crate::interface::bucket_check::Question;
-use crate::interface::message::{Forwarded, Proposal, ProposalId};
 
 /// The result of either kind of job, and the log that it was for.
 pub struct Done(pub LogId, pub Finished);
@@ -79,12 +78,6 @@ pub enum BlockingJob {
     DecodeCatalog {
         at: Position,
         state: Bytes,
-    },
-    EncodeProposal(Box<Proposal>),
-    ReadProposal(Forwarded),
-    ApplyCommand {
-        catalog: Arc<Catalog>,
-        entry: Entry,
     },
     /// Works out a consumer group's targets.
     Assign {
@@ -156,10 +149,6 @@ pub enum Finished {
     CheckpointRebuilt(Position, Result<Bytes, ReadBackError>),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
-    ProposalEncoded(ProposalId, Bytes),
-    /// `None` if it cannot be decoded.
-    ProposalRead(Box<(Forwarded, Option<Command>)>),
-    CommandApplied(Box<AppliedCommand>),
     /// For the shard's leader of this term.
     ForGroups(Term, ForGroups),
     Freed,
@@ -173,14 +162,6 @@ pub enum Finished {
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),
     Uploaded(Box<Uploaded>),
-}
-
-pub struct AppliedCommand {
-    pub at: Position,
-    pub before: Arc<Catalog>,
-    pub after: Catalog,
-    pub id: ProposalId,
-    pub outcome: Result<Outcome, Rejection>,
 }
 
 pub enum ForGroups {
@@ -221,7 +202,7 @@ pub enum UploadOwner {
 /// A range's records and checkpoint, and what is known of their timing.
 #[derive(Default)]
 pub struct UploadContents {
-    pub runs: Arc<Vec<FinishedRun>>,
+    pub runs: Vec<FinishedRun>,
     pub checkpoint: Bytes,
     pub filling: Option<Filling>,
     pub since_cut: Option<Duration>,

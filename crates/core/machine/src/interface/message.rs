@@ -52,10 +52,6 @@ impl PeerMessage {
         }
     }
 
-    pub fn is_of_the_catalogs_log(&self) -> bool {
-        matches!(self.body, Body::Replica(LogId::Catalog, ..))
-    }
-
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),
@@ -86,8 +82,7 @@ pub struct BrokerHeartbeat {
     pub leading: BTreeMap<LogId, LogReport>,
     /// The voters that its mute replicas have yet to hear from.
     pub awaited: Vec<(LogId, BrokerId)>,
-    /// The other brokers that it hears leading a log, if the receiver may not hear them.
-    /// Never hearsay, which could go round for ever.
+    /// The other brokers that it hears leading a log. Never hearsay, which could go round for ever.
     pub heard_leaders: BTreeMap<LogId, Leader>,
     pub clock: Option<ClockReading>,
     /// By its copy of the catalog, for those whose copies are behind.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_types::timing::clients;
 use weir_types::{Moment, PartitionId, assert_ascending, timing};
 
-use crate::{Fetch, Found, Lookup, Refusal, Subscription};
+use crate::{Fetch, Found, Lookup, Refusal};
 
 /// A shard's reads give up the thread once they have looked at this many partitions, or done as much other work.
 pub const WORK_IN_A_TURN: usize = 2048;
@@ -63,12 +63,6 @@ impl Query {
             .chain(looked_up.iter().map(|search| search.partition))
     }
 
-    pub fn subscription(&self) -> Option<&Subscription> {
-        let Self::Fetch(fetch, _) = self else { return None };
-        debug_assert!(fetch.subscriptions.len() <= 1, "the router gives each a part of its own");
-        fetch.subscriptions.first()
-    }
-
     pub fn max_wait(&self) -> Duration {
         match self {
             Self::Fetch(fetch, _) => fetch.max_wait.min(timing::LONGEST_FETCH_WAIT),
@@ -88,11 +82,6 @@ impl Query {
     /// Whether a moment's wait for its confirmation is unlikely to delay its answer.
     pub fn is_in_no_hurry(&self, now: Moment) -> bool {
         self.keeps_up() && (now < self.paced_until() || !self.expects_records())
-    }
-
-    /// Whether it is of a busy consumer whose user has so few that each is answered at once.
-    pub fn is_an_unpaced_tail(&self) -> bool {
-        matches!(self, Self::Fetch(fetch, _) if fetch.expects_records && fetch.pace.ticks == 0)
     }
 
     pub fn expects_records(&self) -> bool {

@@ -19,8 +19,6 @@ use crate::{Done, FlushId, PeerMessage, Refusal};
 pub enum ShardEvent {
     // From a router.
     Produce(Produce),
-    /// The requests that came before a tick of this pace have all been passed on. It need never come.
-    Tick(std::time::Duration),
     ProduceInTransaction(Box<(Transactor, Produce)>),
     Read(Ticket, Query),
     /// The fetch is to be answered now, with whatever there is.

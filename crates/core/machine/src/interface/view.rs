@@ -19,7 +19,6 @@ use weir_types::{
     PartitionId, ShardId, Term,
 };
 
-use crate::broker_set::BrokerSet;
 use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
 use crate::interface::traffic::Strain;
 use crate::quotas;
@@ -38,8 +37,6 @@ pub struct View {
     pub too_old_for: Option<ClusterVersion>,
     /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
     pub awaits_clean_stop: bool,
-    /// This broker is to gather the leads of some shards, whenever it has the capacity.
-    pub is_host: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.
@@ -192,9 +189,9 @@ pub struct BrokerReport {
     pub admin: Option<String>,
     pub suspects: Suspects,
     /// The brokers whose heartbeats it hears.
-    pub hears: BrokerSet,
+    pub hears: BTreeSet<BrokerId>,
     /// Those of them that hear its own, but for any to which its link seems to lose large packets.
-    pub reaches: BrokerSet,
+    pub reaches: BTreeSet<BrokerId>,
     /// The shards that it offers to lead, as their host.
     pub gathers: BTreeSet<ShardId>,
 }
@@ -215,12 +212,6 @@ impl LogReport {
 }
 
 impl View {
-    /// The largest share of its quota that a log which this broker leads has used.
-    pub fn fullest_log(&self, leader: BrokerId) -> f32 {
-        let led = self.logs.values().filter(|it| it.leader == Some(leader));
-        led.map(|it| it.fullness).fold(0.0, f32::max)
-    }
-
     /// Two of three voters can keep a leader in a corner of a large cluster. If it misses as many
     /// brokers as it hears, the fault is more likely here than there, and it plans nothing.
     ///
@@ -389,21 +380,6 @@ impl View {
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         self.catalog_leader() == Some(me) && self.own.fitness.may(Duty::Seal).is_ok()
-    }
-
-    /// The brokers that share the work of compaction (I13).
-    pub fn compactors(&self) -> impl Iterator<Item = BrokerId> {
-        let is_fit = |it: &BrokerReport| {
-            let has_bucket =
-                it.bucket.standing == BucketStanding::Confirmed && it.bucket.is_in_reach;
-            it.ready && it.reaches_catalog && has_bucket
-        };
-        self.brokers.iter().filter(move |(_, report)| is_fit(report)).map(|(&id, _)| id)
-    }
-
-    /// Whether this broker may write to its bucket at all (I13).
-    pub fn may_compact(&self) -> bool {
-        self.own.fitness.may(Duty::Seal).is_ok()
     }
 
     /// A shard whose log would be too full for records, once all the shards of `next` had their shares.

@@ -12,20 +12,12 @@ use super::BucketCheck;
 pub(super) struct Claims {
     /// `NEVER` while a look is under way.
     look_at: Moment,
-    /// The catalog's, at the last poll.
-    next_segment: Option<ArchiveSegmentNumber>,
     /// With the claim that began the catalog from which it took the archive.
     found: Option<(ArchiveSegmentNumber, Claim)>,
 }
 
 impl Claims {
     pub fn poll(&mut self, now: Moment, catalog: &Arc<Catalog>, start: impl FnOnce(CheckJob)) {
-        // A catalog that has lost its archive adds nothing to it. So a new segment is as good as a look.
-        let next = catalog.archive_end().next_segment;
-        let has_archived = self.next_segment.replace(next).is_some_and(|last| last < next);
-        if has_archived && self.found.is_none() {
-            self.look_at = self.look_at.max(now + ANSWER_ROLL_CALL_EVERY);
-        }
         if now >= self.look_at {
             self.look_at = Moment::NEVER;
             start(CheckJob::LookForAClaim(catalog.clone()));

@@ -6,7 +6,6 @@ mod borrowing;
 mod contact;
 pub(crate) mod decoding;
 pub(crate) mod incarnations;
-mod large_commands;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 pub(crate) mod revival;
@@ -20,7 +19,7 @@ use weir_log::{
     Change, Checkpoint, Entry, EntryKind, Lineage, Membership, Provenance, Recovered, Vote,
     footprint,
 };
-use weir_machine::interface::job::{AppliedCommand, BlockingJob};
+use weir_machine::interface::job::BlockingJob;
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::Forwarded;
 use weir_machine::interface::message::Proposal;
@@ -36,11 +35,10 @@ use weir_types::{
 use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
-use self::large_commands::{LargeCommands, is_large};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::ArchiveWitness;
 use crate::peer_table::PeerTable;
-use crate::{AccessRules, NodeConfig, Refusal};
+use crate::{NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -77,7 +75,6 @@ pub(crate) struct CatalogCopy {
     pub borrowing: Borrowing,
     pub contact: Contact,
     pub witness: ArchiveWitness,
-    pub large_commands: LargeCommands,
     me: BrokerId,
     /// The newest cluster version whose commands this build applies as every other does.
     knows: ClusterVersion,
@@ -161,7 +158,6 @@ impl CatalogCopy {
             knows: config.info.knows,
             taken: Taken::default(),
             decoding: Decoding::default(),
-            large_commands: LargeCommands::default(),
             starts_its_log: true,
             checkpoint: Bytes::new(),
             applied: Position::default(),
@@ -176,8 +172,6 @@ impl CatalogCopy {
             true => usize::MAX,
             false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
         };
-        // A copy that is catching up counts as done once its replica is, so nothing of that may wait.
-        let may_wait = self.caught_up() && !self.is_replaying();
         let mut committed =
             out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
         if self.is_beginning() {
@@ -190,16 +184,7 @@ impl CatalogCopy {
             }
             match self.decoding.pop() {
                 Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
-                Some(Ready::Entry(entry)) if may_wait && self.is_large(&entry) => {
-                    let Some(applied) = self.large_commands.apply(&self.catalog, &entry, out)
-                    else {
-                        self.decoding.put_back(entry);
-                        committed.for_each(|next| self.decoding.push(next, at_once, out));
-                        break;
-                    };
-                    settled.extend(self.apply(entry, Some(*applied)));
-                }
-                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, None)),
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry)),
                 None => match committed.next() {
                     Some(next) => self.decoding.push(next, at_once, out),
                     None => break,
@@ -242,18 +227,6 @@ impl CatalogCopy {
             });
         }
         settled
-    }
-
-    /// A broker that must doubt every user's rights serves nobody, so it does not wait for a leader.
-    pub fn catch_up_if_left_with_no_users(&mut self, peers: &PeerTable) {
-        let must = self.catalog.cluster_version().fetches_the_catalog_from_any_peer()
-            && matches!(self.contact.access_rules(&self.catalog), AccessRules::ReplacedBy(_))
-            && self.contact.revocations.may_touch_everybody(self.catalog.version());
-        let newest = || {
-            let (&peer, report) = peers.brokers.iter().max_by_key(|(_, it)| it.catalog_version)?;
-            Some((peer, report.holdings.get(&LogId::Catalog)?.remains.committed))
-        };
-        self.replica.catch_up_from(must.then(newest).flatten());
     }
 
     pub fn elected_in(&self) -> Option<Term> {
@@ -325,10 +298,6 @@ impl CatalogCopy {
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
     pub fn forward(&mut self, now: Moment, peers: &PeerTable, out: &mut Output) -> bool {
-        self.proposals
-            .to_encode
-            .drain(..)
-            .for_each(|it| out.start(BlockingJob::EncodeProposal(Box::new(it))));
         let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
@@ -336,7 +305,7 @@ impl CatalogCopy {
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
             if leader == self.me {
-                self.take(forwarded, out);
+                self.take(forwarded);
                 continue;
             }
             // A link that carries heartbeats may still lose all that is large. One that does not
@@ -353,28 +322,15 @@ impl CatalogCopy {
     }
 
     /// Proposes a command if we lead its term. If not, its origin will send it again.
-    pub fn take(&mut self, forwarded: Forwarded, out: &mut Output) {
-        if !self.may_take(&forwarded) {
+    pub fn take(&mut self, forwarded: Forwarded) {
+        let is_new = !self.taken.may_contain(&forwarded);
+        let Forwarded { term, id, entry, .. } = forwarded;
+        let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
+        if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
             return;
         }
-        if is_large(&forwarded.entry, self.replica.smallest_wanted_quota()) {
-            return self.large_commands.begin_reading(forwarded, out);
-        }
-        let command = format::decode(&forwarded.entry).ok().map(|it: Proposal| it.command);
-        self.take_decoded(forwarded, command);
-    }
-
-    fn may_take(&self, forwarded: &Forwarded) -> bool {
-        [self.leading, self.replica.leading()] == [Some(forwarded.term); 2]
-            && !self.taken.may_contain(forwarded)
-            && self.replica.fullness() < TAKES_COMMANDS_BELOW
-    }
-
-    pub fn take_decoded(&mut self, forwarded: Forwarded, command: Option<Command>) {
-        self.large_commands.end_reading(forwarded.id);
         // An entry that could not be decoded would stop every broker, again at each restart.
-        let Some(command) = command.filter(|_| self.may_take(&forwarded)) else { return };
-        let Forwarded { id, entry, .. } = forwarded;
+        let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
         let has_voters = voters::are_enough_for_writes(&self.replica, &self.catalog);
         let is_welcome = match &command {
             Command::Seal(_) => self.has_room_for_a_seal(),
@@ -450,12 +406,7 @@ impl CatalogCopy {
         self.proposals.reached(checkpoint.position);
     }
 
-    fn is_large(&self, entry: &Entry) -> bool {
-        entry.kind == EntryKind::Command
-            && is_large(&entry.data, self.replica.smallest_wanted_quota())
-    }
-
-    fn apply(&mut self, entry: Entry, by_a_job: Option<AppliedCommand>) -> Option<Settled> {
+    fn apply(&mut self, entry: Entry) -> Option<Settled> {
         assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
         debug_assert_eq!(
             entry.position.index,
@@ -470,15 +421,9 @@ impl CatalogCopy {
             self.since_checkpoint += self.checkpoint_every() / MOST_TERMS_AND_MEMBERSHIPS;
             return None;
         }
-        let (id, outcome) = if let Some(AppliedCommand { after, id, outcome, .. }) = by_a_job {
-            self.catalog = Arc::new(after);
-            (id, outcome)
-        } else {
-            let Proposal { id, command } = format::decode(&entry.data).unwrap_or_else(|error| {
-                panic!("catalog entry {} is {error}", entry.position.index)
-            });
-            (id, Arc::make_mut(&mut self.catalog).apply(command))
-        };
+        let Proposal { id, command } = format::decode(&entry.data)
+            .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
+        let outcome = Arc::make_mut(&mut self.catalog).apply(command);
         self.expect_peers();
         self.has_news = true;
         let purpose = self.proposals.applied(id)?;

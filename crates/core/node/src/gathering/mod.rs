@@ -26,7 +26,7 @@ use crate::{LogReport, PlanRules};
 
 /// By then the new leaders have the shards, and have measured what was too much.
 const SPREAD_WITHIN: Duration = Duration::from_secs(4 * WINDOW.as_secs());
-/// A load that was too much twice is tried again only after this many waits. Once may be a hiccup.
+/// A load that was too much is tried again only after this many waits, since a hiccup looks the same.
 /// And an offer that has stood for as long clears the record.
 const LONG_WAIT: u32 = 12;
 const MOST_DOUBLINGS: u32 = 4;
@@ -82,10 +82,6 @@ impl Gatherer {
             calm_since: now,
             setback,
         }
-    }
-
-    pub fn is_host(&self) -> bool {
-        !self.guests.1.is_empty()
     }
 
     /// Returns whether the offer has changed.
@@ -160,9 +156,8 @@ impl Gatherer {
         let calm_for = now - self.calm_since;
         let Some(setback) = &self.setback else { return calm_for >= self.rules.balance_after };
         let wait = self.rules.balance_after.saturating_mul(1 << setback.doublings);
-        let waits_under_the_same_load = if setback.doublings == 0 { 1 } else { LONG_WAIT };
         self.spreading.is_empty()
             && (calm_for.min(now - setback.lighter_since) >= wait
-                || calm_for >= wait.saturating_mul(waits_under_the_same_load))
+                || calm_for >= wait.saturating_mul(LONG_WAIT))
     }
 }

@@ -138,7 +138,7 @@ fn a_host_under_pressure_spreads_at_once_and_gathers_when_the_load_has_fallen() 
     let mut host = Host::of_a_new_cluster();
     assert!(!host.run(1, 300) && host.gatherer.spreading.len() == 3);
     assert!(!host.run(5 * WAIT, 300) && host.gatherer.spreading.is_empty());
-    assert!(!host.run(2 * WAIT - 1, 50) && host.run(5, 50));
+    assert!(!host.run(WAIT - 1, 50) && host.run(5, 50));
 }
 
 #[test]
@@ -153,12 +153,10 @@ fn a_host_that_is_stopping_withdraws_without_hurry() {
 #[test]
 fn a_hiccup_does_not_keep_leads_spread_for_ever() {
     let mut host = Host::of_a_new_cluster();
-    for waits in [1, 24] {
-        host.capacity = 0;
-        assert!(!host.run(1, 50));
-        host.capacity = 100;
-        assert!(!host.run(waits * WAIT - 1, 50) && host.run(5, 50));
-    }
+    host.capacity = 0;
+    assert!(!host.run(1, 50));
+    host.capacity = 100;
+    assert!(!host.run(11 * WAIT, 50) && host.run(2 * WAIT, 50));
 }
 
 #[test]

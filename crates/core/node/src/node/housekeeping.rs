@@ -37,7 +37,6 @@ impl Node {
         self.peer_table.lose_the_silent(now);
         self.clocks.compare(now, |broker| self.peer_table.brokers.contains_key(&broker));
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
-        self.copy.catch_up_if_left_with_no_users(&self.peer_table);
         self.notice_being_left_behind(now);
         self.hear_witnesses(now);
         self.claim_clean_stop(now);

@@ -78,9 +78,6 @@ pub struct Node {
     next_leadership_transfer: Moment,
     housekeeping_at: Moment,
     announce_at: Moment,
-    announced_at: Moment,
-    /// Since the last whole poll, there has been an event other than a heartbeat.
-    is_stirred: bool,
     /// The term in which it last said that it leads the catalog.
     announced_leading: Option<Term>,
     chores: housekeeping::Chores,
@@ -123,8 +120,6 @@ impl Node {
             next_leadership_transfer: now,
             housekeeping_at: now,
             announce_at: now,
-            announced_at: now,
-            is_stirred: true,
             announced_leading: None,
             chores: housekeeping::Chores::default(),
             revivals: revivals::Chores::default(),
@@ -156,8 +151,6 @@ impl Machine for Node {
         if self.too_old_for.is_some() {
             return;
         }
-        self.is_stirred |=
-            !matches!(event, Event::Message(_, PeerMessage { body: Body::Heartbeat(_), .. }));
         match event {
             Event::Command(ticket, command, until) => self.command(now, ticket, command, until),
             Event::Withdraw(ticket) => self.copy.proposals.withdraw(now, Purpose::Client(ticket)),
@@ -174,7 +167,7 @@ impl Machine for Node {
             Event::PeerUp(peer) => {
                 self.peers.insert(peer);
                 self.copy.replica.set_contacts(self.peers.clone());
-                self.announce_soon(now);
+                self.announce_at = now;
             }
             Event::PeerClosed(peer) => {
                 self.note_break(now, peer);
@@ -200,10 +193,6 @@ impl Machine for Node {
                 self.alarms.remove(source);
             }
             Event::Saturated(what) => self.health.pressure.saturated = what,
-            Event::LinkFull => {
-                self.health.pressure.link_is_full();
-                self.housekeeping_at = now;
-            }
             Event::Duplicate(duplicate) => {
                 self.weigh(now, Evidence::Duplicate(duplicate));
                 self.announce_at = now;
@@ -238,15 +227,6 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Moment) -> &mut Outbox {
-        // In a crowd most turns bring only a heartbeat without news, and a poll goes through every peer.
-        if self.is_in_a_crowd()
-            && !self.is_stirred
-            && !self.peer_table.has_news
-            && now < self.next_wake(now)
-        {
-            return &mut self.out.outbox;
-        }
-        self.is_stirred = false;
         if self.too_old_for.is_none() {
             if self.copy.replica.take_superseded() {
                 self.was_superseded(now);
@@ -278,8 +258,7 @@ impl Machine for Node {
         if self.too_old_for.is_some() {
             return Moment::NEVER;
         }
-        let own = self.housekeeping_at.min(self.announce_at);
-        own.min(self.health.next_wake()).min(self.copy.replica.next_wake())
+        self.housekeeping_at.min(self.health.next_wake()).min(self.copy.replica.next_wake())
     }
 
     fn sample(&mut self) -> Sample {
@@ -320,7 +299,7 @@ impl Node {
                 self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }
-            Body::Propose(forwarded) => self.copy.take(forwarded, &mut self.out),
+            Body::Propose(forwarded) => self.copy.take(forwarded),
             Body::Relayed(relayed) => self.relay(from, relayed),
             Body::QuotaUse(_) => {}
             Body::Probe(probe) => {

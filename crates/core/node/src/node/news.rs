@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use weir_log::Standing;
 use weir_machine::disk_standing::Doubt;
@@ -12,23 +11,20 @@ use weir_machine::interface::message::BrokerHeartbeat;
 use weir_types::{BrokerId, LogId, Moment, timing};
 
 use super::Node;
-use crate::{BrokerReport, Holding, Leader, LogReport, View};
+use crate::{BrokerReport, Holding, LogReport, View};
 
 /// So many peers.
 const CROWD_ABOVE: usize = 12;
-const REST_FOR_EACH_PEER: Duration = Duration::from_millis(2);
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
+        let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
+        is_due |= std::mem::take(&mut self.bucket_check.has_news);
+        is_due |= std::mem::take(&mut self.health.has_news);
         // Whoever created a topic waits to hear that every broker has it.
-        let has_new_topics = self.disk.has_caught_up()
+        is_due |= self.disk.has_caught_up()
             && !self.disk.has(Doubt::Outgrown)
             && self.lacks_our_topics(self.config.me);
-        if std::mem::take(&mut self.bucket_check.has_news) || has_new_topics {
-            self.announce_soon(now);
-        }
-        let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
-        is_due |= std::mem::take(&mut self.health.has_news);
         if is_due {
             self.announce(now);
         }
@@ -41,16 +37,6 @@ impl Node {
             self.start_new_shards(now, &view);
             self.out.outbox.view = Some(view);
         }
-    }
-
-    pub(super) fn is_in_a_crowd(&self) -> bool {
-        self.peers.len() > CROWD_ABOVE
-    }
-
-    /// For news that every broker has at the same time, and often. In a crowd, several share a heartbeat.
-    pub(super) fn announce_soon(&mut self, now: Moment) {
-        let rest = REST_FOR_EACH_PEER * self.peers.len().saturating_sub(CROWD_ABOVE) as u32;
-        self.announce_at = self.announce_at.min(now.max(self.announced_at + rest));
     }
 
     /// By that broker's last heartbeat.
@@ -67,7 +53,6 @@ impl Node {
             superseded: self.disk.has(Doubt::Superseded) || self.disk.has(Doubt::Duplicate),
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
-            is_host: self.gatherer.is_host(),
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
@@ -102,9 +87,8 @@ impl Node {
 
     fn announce(&mut self, now: Moment) {
         let ready = self.fitness(now).may(Duty::Serve).is_ok() && self.stopping != Stopping::Now;
-        let (hears, reaches) = self.peer_table.links().of_this_broker(self.config.me);
-        let reaches =
-            reaches.iter().filter(|&it| !self.peer_table.breaks.is_lossy(now, it)).collect();
+        let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
+        reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
         let names_its_admin_port = self.out.version.announces_admin_ports()
             && self.peer_table.leader(LogId::Catalog).is_none();
         let mut heartbeat = BrokerHeartbeat {
@@ -130,16 +114,13 @@ impl Node {
             awaited: self.awaited(),
             open_incarnations: self.copy.catalog.open_incarnations(),
             clock: self.clocks.own(),
-            heard_leaders: BTreeMap::new(),
+            heard_leaders: self.peer_table.leaders_other_than(self.config.me),
         };
-        let mut leaders = self.peer_table.leaders_other_than(self.config.me);
         if self.disk.has(Doubt::Outgrown) {
-            leaders.clear();
             // Whoever reads this may stop the broker at once.
             let is_stored = self.out.is_flushed(self.provenance_flush);
             heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| super::single::OUTGROWN.into()));
         }
-        let answers = std::mem::take(&mut heartbeat.broker.bucket.answers);
         for &peer in &self.peers {
             let told = if self.is_isolated() {
                 BrokerHeartbeat::aloof(heartbeat.broker.troubles.clone())
@@ -147,13 +128,6 @@ impl Node {
                 let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
                 let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
                 told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
-                let its_own = answers.iter().filter(|(question, _)| question.marker.broker == peer);
-                told.broker.bucket.answers.extend(its_own);
-                let hears = self.peer_table.brokers.get(&peer).map(|it| &it.hears);
-                if hears != Some(&heartbeat.broker.hears) {
-                    let is_unheard = |it: &Leader| hears.is_none_or(|all| !all.contains(it.broker));
-                    told.heard_leaders.extend(leaders.iter().filter(|(_, it)| is_unheard(it)));
-                }
                 told
             };
             self.out.send(peer, Body::Heartbeat(Box::new(told)));
@@ -162,9 +136,8 @@ impl Node {
         self.peer_table.gather_hearsay(now, self.config.me);
         self.peer_table.observe_cuts(now, self.config.me);
         self.peer_table.has_news = true;
-        self.announced_at = now;
         self.announced_leading = self.copy.leading;
-        self.announce_at = now.next_tick(match self.is_in_a_crowd() {
+        self.announce_at = now.next_tick(match self.peers.len() > CROWD_ABOVE {
             true => timing::BROKER_HEARTBEAT_IN_A_CROWD,
             false => timing::BROKER_HEARTBEAT_EVERY,
         });

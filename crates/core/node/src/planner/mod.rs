@@ -104,7 +104,7 @@ impl Planner {
         self.plan_at = now + PLAN_EVERY;
         let health = self.health(now, view);
         let is_sealing = self.is_sealing(now, view);
-        self.short_disks.note(now, view, self.rules.repair_after);
+        self.short_disks.note(now, view);
         let leads = view.caught_up && view.catalog_leader() == Some(self.me);
         self.leading_since = leads.then(|| self.leading_since.unwrap_or(now));
         if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || view.misses_half() {
@@ -115,7 +115,7 @@ impl Planner {
         let mut layout = Layout::of(view, &health);
         layout.repair(is_sealing, &self.short_disks);
         if !health.is_unsteady {
-            layout.spread(&self.short_disks);
+            layout.spread();
         }
         self.balancer.note_rates(view);
         if !layout.is_at_rest() {

@@ -86,7 +86,7 @@ impl<'a> Layout<'a> {
             } else if out.is_some() && log.wanted.len() > log.size {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
-                && let Some(spare) = self.best_spare(log, out, |_| true)
+                && let Some(spare) = self.best_spare(log, out)
                 && (is_sealing || self.has_room(spare, log))
             {
                 self.replace(at, out, Some(spare));
@@ -100,7 +100,7 @@ impl<'a> Layout<'a> {
         self.retire_the_drained();
     }
 
-    pub fn spread(&mut self, short_disks: &ShortDisks) {
+    pub fn spread(&mut self) {
         let is_roomy = self.logs.iter().all(|log| log.report.fullness < SPREAD_BELOW_FULLNESS);
         // Every broker has the catalog already, so a vote takes no room.
         let may_move = |log: &PlannedLog| log.is_whole() && (is_roomy || log.id == LogId::Catalog);
@@ -108,8 +108,7 @@ impl<'a> Layout<'a> {
             let whole = self.logs.iter().enumerate().filter(|(_, log)| may_move(log));
             let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
             let best = swaps.filter_map(|(at, out)| {
-                let may_fit = |it| short_disks.may_fit(self.view, self.logs[at].id, it);
-                let spare = self.best_spare(&self.logs[at], Some(out), may_fit)?;
+                let spare = self.best_spare(&self.logs[at], Some(out))?;
                 // Moving a follower costs no client anything.
                 let follows = self.logs[at].wanted[0] != out;
                 Some((self.gain(&self.logs[at], out, spare)?, follows, at, out, spare))
@@ -165,21 +164,16 @@ impl<'a> Layout<'a> {
         (racks > 0 || brokers > 0).then_some((racks, brokers))
     }
 
-    fn best_spare(
-        &self,
-        log: &PlannedLog,
-        out: Option<BrokerId>,
-        is_eligible: impl Fn(BrokerId) -> bool,
-    ) -> Option<BrokerId> {
+    fn best_spare(&self, log: &PlannedLog, out: Option<BrokerId>) -> Option<BrokerId> {
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
-        spares.filter(|&it| is_eligible(it)).min_by_key(|&spare| {
+        spares.min_by_key(|&spare| {
             let has_the_log = log.report.in_sync.contains(&spare);
             (self.rack_mates(log, out, spare), Reverse(has_the_log), self.held(spare))
         })
     }
 
-    /// Who takes the place of a member with a short disk. If that one was only to relieve a voter, the
-    /// voter stays. Otherwise a third copy in a crowded rack is better than none.
+    /// Who may stand in for a newcomer with a short disk, in a rack that is no more crowded. Only a
+    /// log that lacks a voter gets one: a step of spreading would be planned again if it were undone.
     fn second_choice(
         &self,
         log: &PlannedLog,
@@ -187,10 +181,18 @@ impl<'a> Layout<'a> {
         short_disks: &ShortDisks,
     ) -> Option<BrokerId> {
         let voters = voters_of(self.view, log.id)?;
-        let keeps_up = |it| voters.contains(&it) && log.report.in_sync.contains(&it);
-        let may_fit = |it| short_disks.may_fit(self.view, log.id, it);
-        self.best_spare(log, Some(short), keeps_up)
-            .or_else(|| self.best_spare(log, Some(short), may_fit))
+        let stays = |&&it: &&BrokerId| {
+            !self.health.gone.contains(&it) && !self.view.catalog.is_draining(it)
+        };
+        if voters.iter().filter(stays).count() >= log.size {
+            return None;
+        }
+        let rack_mates = |of| self.rack_mates(log, Some(short), of);
+        let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
+        spares
+            .filter(|&it| short_disks.may_fit(self.view, log.id, it))
+            .filter(|&it| rack_mates(it) <= rack_mates(short))
+            .min_by_key(|&it| (rack_mates(it), self.held(it)))
     }
 
     /// Whether that log and those that the broker has would each fit in a share, with one more to share.

@@ -1,7 +1,7 @@
-//! Notices a shard's member that stays out of sync while its broker says that its disk is short.
+//! Notices a shard's newcomer that gets no vote while its broker says that its disk is short.
 //!
-//! Invariant: such a broker is remembered for a good while. It stops saying so once it has dropped the
-//! log, and would otherwise be given it again at once.
+//! Invariant: such a broker is remembered until the shard has the voters that it wants. It stops
+//! saying so once it has dropped the log, and two short spares would otherwise take turns for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,39 +13,30 @@ use crate::View;
 
 /// A short disk may well hold the log after the next few seals.
 const PASS_OVER_AFTER: Duration = Duration::from_secs(10);
-/// By then the disk may have been grown, or the backlog sealed.
-const TRY_AGAIN_AFTER: Duration = Duration::from_secs(15 * 60);
 
 /// Kept by every broker, so that a new leader of the catalog does not try the same ones again.
 #[derive(Default)]
 pub(super) struct ShortDisks {
-    /// When each member was first seen so, since it was last in sync.
+    /// When each newcomer was first seen so.
     seen: BTreeMap<(LogId, BrokerId), Moment>,
-    /// Those of them that still are, and have had their time. A voter waits until no newcomer does.
+    /// Those of them that still are, and have had their time.
     overdue: BTreeMap<LogId, BrokerId>,
-    last_overdue_at: BTreeMap<BrokerId, Moment>,
 }
 
 impl ShortDisks {
-    /// A voter has as long as a broker that is down, which is `repair_after`.
-    pub fn note(&mut self, now: Moment, view: &View, repair_after: Duration) {
+    pub fn note(&mut self, now: Moment, view: &View) {
         self.overdue.clear();
         self.seen.retain(|(log, _), _| view.logs.contains_key(log));
-        self.last_overdue_at.retain(|_, at| now - *at < TRY_AGAIN_AFTER);
         for (&id, info) in view.catalog.shards() {
             let log = LogId::Shard(id, info.incarnation);
             let Some(voters) = voters_of(view, log) else { continue };
-            let lags = |it: &_| info.replicas.contains(it) && !view.logs[&log].in_sync.contains(it);
-            self.seen.retain(|(of, broker), _| *of != log || lags(broker));
-            for &broker in info.replicas.iter().filter(|it| lags(it) && is_short(view, **it)) {
-                let votes = voters.contains(&broker);
-                let patience = if votes { repair_after } else { Duration::ZERO };
-                let since = *self.seen.entry((log, broker)).or_insert(now);
-                if now - since >= patience.max(PASS_OVER_AFTER) {
-                    self.last_overdue_at.insert(broker, now);
-                    if !votes || info.replicas.iter().all(|it| voters.contains(it)) {
-                        self.overdue.insert(log, broker);
-                    }
+            if info.replicas.iter().all(|it| voters.contains(it)) {
+                self.seen.retain(|&(of, _), _| of != log);
+            }
+            let is_new = |it: &_| !voters.contains(it) && !view.logs[&log].in_sync.contains(it);
+            for &broker in info.replicas.iter().filter(|it| is_new(it) && is_short(view, **it)) {
+                if now - *self.seen.entry((log, broker)).or_insert(now) >= PASS_OVER_AFTER {
+                    self.overdue.insert(log, broker);
                 }
             }
         }
@@ -55,10 +46,8 @@ impl ShortDisks {
         self.overdue.get(&log).copied()
     }
 
-    /// Every broker has the catalog already.
     pub fn may_fit(&self, view: &View, log: LogId, spare: BrokerId) -> bool {
-        log == LogId::Catalog
-            || !(self.last_overdue_at.contains_key(&spare) || is_short(view, spare))
+        !self.seen.contains_key(&(log, spare)) && !is_short(view, spare)
     }
 }
 

@@ -185,7 +185,7 @@ impl Broker {
             max_producers: None,
             retry_window: weir_node::RETRY_WINDOW,
             scrub_rate: 0,
-            compresses_log: None,
+            compresses_log: true,
         };
         Self {
             disk,
@@ -392,11 +392,6 @@ impl Broker {
     /// Nobody waits for the reply.
     pub fn tell(&mut self, request: Request) {
         self.node.ask(self.now, request, Ticket(1));
-    }
-
-    /// The latest reply to a request that nobody waited for.
-    pub fn take_unread_reply(&mut self) -> Option<Reply> {
-        self.replies.remove(&Ticket(1))
     }
 
     pub async fn turns_to_answer(&mut self, request: Request) -> usize {

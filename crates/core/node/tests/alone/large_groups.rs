@@ -62,12 +62,8 @@ async fn large_groups_lose_a_deleted_topics_offsets_after_a_while() {
     let wide = Vec::from_iter((0..80).map(|index| PartitionId::new(TopicId(1), index)));
     assert!(broker.commit(&wide, 4000).await && broker.commit(&[SCANS], 0).await);
     let count = async |broker: &mut Broker| {
-        let fetch = GroupRequest::FetchOffsets {
-            group: "readers".into(),
-            partitions: None,
-            caller: None,
-            only_stable: false,
-        };
+        let fetch =
+            GroupRequest::FetchOffsets { group: "readers".into(), partitions: None, caller: None };
         let GroupReply::Offsets(offsets) = ask(broker, fetch).await else { panic!() };
         offsets.len()
     };

@@ -2,8 +2,6 @@
 
 mod broker;
 mod checkpoints;
-mod compaction;
-mod crowd;
 mod forks;
 mod gaps;
 mod large_groups;
@@ -13,10 +11,8 @@ mod placement;
 mod producers;
 mod reading;
 mod restores;
-mod revocations;
 mod room;
 mod stale_catalog;
-mod subscriptions;
 mod survivor;
 mod transactions;
 mod unanswered;

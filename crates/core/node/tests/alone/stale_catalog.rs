@@ -61,12 +61,8 @@ async fn a_group_is_not_read_by_a_catalog_that_lacks_one_of_its_topics() {
     assert!(broker.commit(&[PartitionId::new(TopicId(9), 0)], 0).await);
 
     let mut broker = restart_with(broker, &before).await;
-    let fetch = GroupRequest::FetchOffsets {
-        group: "readers".into(),
-        partitions: None,
-        caller: None,
-        only_stable: false,
-    };
+    let fetch =
+        GroupRequest::FetchOffsets { group: "readers".into(), partitions: None, caller: None };
     let reply = broker.ask(Request::Group(SHARD, fetch.into())).await;
     assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
 }
@@ -86,8 +82,7 @@ async fn a_catalog_from_before_gives_the_offsets_of_a_topic_only_if_the_log_stil
     let mut broker = restart_with(broker, &before).await;
     let mut ask = async |partitions| {
         let (group, partitions) = ("readers".into(), Some(partitions));
-        let fetch =
-            GroupRequest::FetchOffsets { group, partitions, caller: None, only_stable: false };
+        let fetch = GroupRequest::FetchOffsets { group, partitions, caller: None };
         broker.ask(Request::Group(SHARD, fetch.into())).await
     };
     let reply = ask(vec![SCANS, routes]).await;
@@ -97,8 +92,9 @@ async fn a_catalog_from_before_gives_the_offsets_of_a_topic_only_if_the_log_stil
     assert!(matches!(offsets[..], [(SCANS, Some(_))]), "{offsets:?}");
 }
 
+/// A consumer asks for stable offsets, so this question comes before each of its fetches of offsets.
 #[tokio::test(start_paused = true)]
-async fn a_catalog_from_before_still_serves_stable_offsets() {
+async fn a_catalog_from_before_still_says_which_offsets_are_unstable() {
     let mut broker = Broker::found().await;
     let before = catalog_so_far(&broker);
     for topic in 1..=9 {
@@ -109,14 +105,9 @@ async fn a_catalog_from_before_still_serves_stable_offsets() {
     let mut broker = restart_with(broker, &before).await;
     let reply = broker.ask(fetch_of_scans_offset()).await;
     assert!(matches!(reply, Reply::Group(Ok(GroupReply::Offsets(_)))), "{reply:?}");
-    let stable = GroupRequest::FetchOffsets {
-        group: "readers".into(),
-        partitions: Some(vec![SCANS]),
-        caller: None,
-        only_stable: true,
-    };
-    let reply = broker.ask(Request::Group(SHARD, stable.into())).await;
-    assert!(matches!(reply, Reply::Group(Ok(GroupReply::Offsets(_)))), "{reply:?}");
+    let unstable = GroupRequest::Unstable { group: "readers".into(), partitions: None };
+    let reply = broker.ask(Request::Group(SHARD, unstable.into())).await;
+    assert!(matches!(reply, Reply::Group(Ok(GroupReply::Unstable(_)))), "{reply:?}");
 }
 
 /// Deletes the topic, and returns what would bring it back under that name.
@@ -128,10 +119,7 @@ async fn delete_scans(broker: &mut Broker, name: &str) -> Request {
 
 fn fetch_of_scans_offset() -> Request {
     let (group, partitions) = ("readers".into(), Some(vec![SCANS]));
-    Request::Group(
-        SHARD,
-        GroupRequest::FetchOffsets { group, partitions, caller: None, only_stable: false }.into(),
-    )
+    Request::Group(SHARD, GroupRequest::FetchOffsets { group, partitions, caller: None }.into())
 }
 
 #[tokio::test(start_paused = true)]

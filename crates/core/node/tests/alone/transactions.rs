@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_archive::TransactionsInDoubt;
-use weir_bucket::{Faults, MemoryBucket, Uncached, find_aborts};
+use weir_bucket::{Faults, MemoryBucket};
 use weir_catalog::{Body, Command};
 use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
 use weir_node::*;
@@ -17,13 +17,13 @@ use weir_types::*;
 use crate::broker::*;
 use crate::restores::{catalog_of, on};
 
-pub const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
+const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
 const GROUP: &str = "readers";
 /// Every request takes five seconds of the broker's time.
 const LONG: Duration = Duration::from_secs(900);
 
 /// `SCANS` is on the first, and `PARCELS` on the second.
-pub async fn two_shards() -> Broker {
+async fn two_shards() -> Broker {
     let mut broker = Broker::found_with(8 * CAPACITY).await;
     broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
     broker.create("parcels", 1).await;
@@ -33,7 +33,7 @@ pub async fn two_shards() -> Broker {
     broker
 }
 
-pub async fn move_to(broker: &mut Broker, partition: PartitionId, to: ShardId) {
+async fn move_to(broker: &mut Broker, partition: PartitionId, to: ShardId) {
     broker.ask(Request::Catalog(Command::Move { partitions: vec![partition], to })).await;
     broker.run_and_archive().await;
     assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(partition), Some(to));
@@ -58,14 +58,14 @@ async fn ask_group(broker: &mut Broker, request: GroupRequest) -> GroupReply {
 }
 
 #[derive(Clone)]
-pub struct Producer {
+struct Producer {
     me: Transactor,
     sequences: [i32; 2],
     reuse: Option<Reuse>,
 }
 
 impl Producer {
-    pub async fn start(broker: &mut Broker, id: &str, protocol: TransactionProtocol) -> Self {
+    async fn start(broker: &mut Broker, id: &str, protocol: TransactionProtocol) -> Self {
         Self::with_timeout(broker, id, protocol, LONG).await
     }
 
@@ -95,7 +95,7 @@ impl Producer {
         }
     }
 
-    pub async fn write(&mut self, broker: &mut Broker, to: PartitionId) -> Offset {
+    async fn write(&mut self, broker: &mut Broker, to: PartitionId) -> Offset {
         self.add(broker, Participant::Partition(to)).await;
         self.send(broker, to).await.unwrap()
     }
@@ -120,7 +120,7 @@ impl Producer {
         commit_offset(broker, Some(self.me.clone()), offset).await
     }
 
-    pub async fn end(
+    async fn end(
         &mut self,
         broker: &mut Broker,
         decision: Decision,
@@ -149,19 +149,9 @@ async fn commit_offset(
 /// The group's offset in `SCANS`, and whether another is pending.
 async fn group_offset(broker: &mut Broker) -> (Option<u64>, bool) {
     let (group, partitions) = (String::from(GROUP), Some(vec![SCANS]));
-    let unstable = GroupRequest::FetchOffsets {
-        group: group.clone(),
-        partitions: partitions.clone(),
-        caller: None,
-        only_stable: true,
-    };
+    let unstable = GroupRequest::Unstable { group: group.clone(), partitions: partitions.clone() };
     let is_pending = ask_group(broker, unstable).await == GroupReply::Unstable(vec![SCANS]);
-    match ask_group(
-        broker,
-        GroupRequest::FetchOffsets { group, partitions, caller: None, only_stable: false },
-    )
-    .await
-    {
+    match ask_group(broker, GroupRequest::FetchOffsets { group, partitions, caller: None }).await {
         GroupReply::Offsets(all) => (all[0].1.as_ref().map(|it| it.offset.0), is_pending),
         other => panic!("{other:?}"),
     }
@@ -319,84 +309,6 @@ async fn offsets_are_pending_until_their_transaction_commits_and_never_move_back
     }
 }
 
-async fn rewind(broker: &mut Broker, offset: u64) -> GroupReply {
-    let described = ask_group(broker, GroupRequest::Describe { group: GROUP.into() }).await;
-    let GroupReply::Described(group) = described else { panic!("{described:?}") };
-    let rewinds_from = Some(group.counters.last_change);
-    let offsets = vec![(SCANS, Committed { offset: Offset(offset), ..Committed::default() })];
-    let commit = Commit { group: GROUP.into(), rewinds_from, offsets, ..Commit::default() };
-    ask_group(broker, GroupRequest::Commit(commit)).await
-}
-
-/// `SCANS` has five records.
-async fn with_the_group_at(offset: u64) -> Broker {
-    let mut broker = two_shards().await;
-    for _ in 0..5 {
-        broker.produce().await.unwrap();
-    }
-    commit_offset(&mut broker, None, offset).await;
-    broker
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rewind_is_refused_while_a_transaction_could_undo_it() {
-    let broker = &mut with_the_group_at(3).await;
-    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
-    producer.commit_offset(broker, 4).await;
-    assert_eq!(rewind(broker, 1).await, GroupReply::Refused(GroupRefusal::InTransaction));
-    assert_eq!(producer.end(broker, Committing).await, Ok(()));
-    assert_eq!(rewind(broker, 1).await, GroupReply::Each(vec![Ok(())]));
-    assert_eq!(group_offset(broker).await, (Some(1), false));
-}
-
-#[tokio::test(start_paused = true)]
-async fn in_a_group_that_allows_rewinds_the_later_commit_wins_in_a_transaction_or_not() {
-    let broker = &mut with_the_group_at(4).await;
-    broker
-        .ask(Request::Catalog(Command::AlterGroup { name: GROUP.into(), allows_rewind: true }))
-        .await;
-    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
-    for (pending, plain, decision, then) in [
-        ([3, 2], None, Abort, 4),
-        ([5, 2], None, Committing, 2),
-        ([3, 4], Some(1), Committing, 1),
-        ([2, 3], Some(5), Committing, 5),
-    ] {
-        for offset in pending {
-            assert_eq!(
-                producer.commit_offset(broker, offset).await,
-                GroupReply::Each(vec![Ok(())])
-            );
-        }
-        if let Some(offset) = plain {
-            commit_offset(broker, None, offset).await;
-        }
-        assert_eq!(producer.end(broker, decision).await, Ok(()));
-        assert_eq!(group_offset(broker).await, (Some(then), false));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_open_transaction_undoes_no_commit_from_after_rewinds_were_forbidden() {
-    for is_plain in [true, false] {
-        let broker = &mut with_the_group_at(3).await;
-        let allow = |allows_rewind| Command::AlterGroup { name: GROUP.into(), allows_rewind };
-        broker.ask(Request::Catalog(allow(true))).await;
-        let mut early = Producer::start(broker, "biller", EpochForEach).await;
-        assert_eq!(early.commit_offset(broker, 1).await, GroupReply::Each(vec![Ok(())]));
-        broker.ask(Request::Catalog(allow(false))).await;
-        if is_plain {
-            commit_offset(broker, None, 5).await;
-        } else {
-            let mut late = Producer::start(broker, "auditor", EpochForEach).await;
-            late.commit_offset(broker, 5).await;
-            assert_eq!(late.end(broker, Committing).await, Ok(()));
-        }
-        assert_eq!(early.end(broker, Committing).await, Ok(()));
-        assert_eq!(group_offset(broker).await, (Some(5), false));
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_partition_takes_its_open_transaction_to_another_shard() {
     let broker = &mut two_shards().await;
@@ -521,26 +433,4 @@ async fn after_a_restore_no_transaction_stays_open_and_no_group_skips_input_whos
     for mut producer in [settled, open, torn] {
         assert_eq!(producer.end(broker, Committing).await, Err(Fenced));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_commit_that_its_coordinator_has_lost_is_completed_if_another_shard_has_had_it() {
-    let lost = &mut two_shards().await;
-    let (unmarked, witness) =
-        if shard_of(lost, "biller") == SHARD { (SCANS, ShardId(1)) } else { (PARCELS, SHARD) };
-    let mut producer = Producer::start(lost, "biller", EpochForEach).await;
-    producer.write(lost, SCANS).await;
-    producer.write(lost, PARCELS).await;
-    lost.run_and_archive().await;
-    (lost.held_uploads, lost.spared) = (Some(Default::default()), Some(Address::Shard(witness)));
-    assert_eq!(producer.end(lost, Committing).await, Ok(()));
-    lost.run_and_archive().await;
-
-    let (broker, _) = &mut restore(lost).await;
-    let fetched = fetch(broker, unmarked, Offset(0)).await;
-    assert_eq!(fetched.stable(), fetched.end);
-    assert_eq!(fetched.isolation.unwrap().sealed_end, fetched.end, "its marker is sealed");
-    let (catalog, index) = (catalog_of(broker), Uncached(broker.bucket.as_deref().unwrap()));
-    let aborts = find_aborts(catalog.history(), &index, unmarked, &(Offset(0)..fetched.end)).await;
-    assert_eq!(aborts, Ok(Vec::new()));
 }

@@ -8,7 +8,6 @@ mod membership_queries;
 mod quota;
 mod read_index_requests;
 mod replication;
-mod spare;
 mod transfer;
 
 use std::time::Duration;
@@ -26,7 +25,7 @@ use self::replication::Replication;
 use self::transfer::LeadershipTransfer;
 use crate::config::LEADER_BACKLOG_BYTES;
 use crate::raft_core::RaftCore;
-use crate::{PromptRead, RaftEvent, ReadRound, TransferReason};
+use crate::{RaftEvent, ReadRound, TransferReason};
 
 /// The entry was not taken, and never will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,16 +119,10 @@ impl LeaderState {
     }
 
     /// Looked at once in each heartbeat, and not before the voters have had the time to answer.
-    pub fn has_lost_quorum(
-        &self,
-        raft: &RaftCore,
-        timeout: Duration,
-        patient_until: Moment,
-    ) -> bool {
-        let grace = (self.since + timeout).max(patient_until);
-        let is_live = |(_, it): &(_, &Follower)| it.was_heard_within(timeout, raft.now);
+    pub fn has_lost_quorum(&self, raft: &RaftCore, patient_until: Moment) -> bool {
+        let grace = (self.since + raft.config.timing.election_max).max(patient_until);
         raft.now >= self.heartbeat_at.max(grace)
-            && !is_quorum(raft, self.followers().voters(raft).filter(is_live).count())
+            && !is_quorum(raft, self.followers().live_voters(raft).count())
     }
 
     /// Voters whose disks are full or stalled still answer heartbeats. Whoever waits for an entry,
@@ -186,9 +179,6 @@ impl LeaderState {
             }
         }
         self.step_toward_wanted(raft);
-        if self.transfer.is_some() || self.read_index_requests.has_readers(raft.now) {
-            self.replication.spare.release();
-        }
         self.replication.replicate(raft);
         raft.apply_committed();
         self.run_read_index(raft);
@@ -200,7 +190,7 @@ impl LeaderState {
         if let Some(failed) = self.transfer.take_if(|transfer| !transfer.run(raft, followers)) {
             raft.tell(RaftEvent::TransferFailed { to: failed.transferee });
         }
-        self.heartbeat_at.min(self.tell_commit(raft)).min(self.replication.spare.next_wake())
+        self.heartbeat_at.min(self.tell_commit(raft))
     }
 
     fn step_toward_wanted(&mut self, raft: &mut RaftCore) {
@@ -231,29 +221,12 @@ impl LeaderState {
         raft.read_index.end_entry_rounds(applied);
         self.end_heartbeat_round(raft);
         if raft.read_index.start_heartbeat_round(applied) {
-            self.send_round(raft);
+            let voters: Vec<_> = self.followers().voters(raft).map(|(voter, _)| voter).collect();
+            for voter in voters {
+                self.replication.send_heartbeat(raft, voter);
+            }
             // A sole voter waits for nobody.
             self.end_heartbeat_round(raft);
-        }
-    }
-
-    pub fn start_prompt_read(&mut self, raft: &mut RaftCore) -> Option<PromptRead> {
-        let committed = Some(raft.store().committed()).filter(|it| it.term == raft.term())?;
-        let round = raft.read_index.start_prompt_round();
-        self.send_round(raft);
-        Some(PromptRead { round, committed })
-    }
-
-    pub fn may_answer(&self, raft: &RaftCore, read: PromptRead) -> bool {
-        read.committed.term == raft.term()
-            && read.committed.index <= raft.applied()
-            && self.followers().have_answered(raft, read.round)
-    }
-
-    fn send_round(&mut self, raft: &mut RaftCore) {
-        let voters: Vec<_> = self.followers().voters(raft).map(|(voter, _)| voter).collect();
-        for voter in voters {
-            self.replication.send_heartbeat(raft, voter);
         }
     }
 

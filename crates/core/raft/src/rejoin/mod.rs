@@ -330,23 +330,13 @@ impl Rejoin {
         holders.into_iter().filter(is_silent).collect()
     }
 
-    /// Orders that still want a voter which the log has left behind may be as old as its own log.
-    /// And there are none until its broker's catalog has the shard.
-    fn knows_successors(&self, raft: &RaftCore) -> bool {
-        let (wanted, known) = (&raft.orders.wanted.voters, self.responses.voters());
-        let latest = if wanted.is_empty() { &known } else { wanted };
-        !latest.iter().any(|&it| self.responses.is_left_behind(it))
-    }
-
     pub fn trouble(&self, raft: &RaftCore) -> Trouble {
         let (voters, missing) = (self.responses.voters(), self.responses.missing());
         if let Some(conditions) = &self.conditions {
             conditions.copying.trouble()
         } else if let Some(lost) = self.responses.lost_majority() {
             match self.silent_successors(raft) {
-                silent if silent.is_empty() && self.knows_successors(raft) => {
-                    Trouble::MajorityLost(lost)
-                }
+                silent if silent.is_empty() => Trouble::MajorityLost(lost),
                 silent => Trouble::WaitingFor(silent),
             }
         } else if voters.is_empty() {

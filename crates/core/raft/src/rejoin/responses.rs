@@ -109,12 +109,6 @@ impl RecoveryResponses {
         self.answers.values().any(|answer| answer.dismissed_at > best)
     }
 
-    /// Whether it was removed at an entry that no known voter has.
-    pub fn is_left_behind(&self, broker: BrokerId) -> bool {
-        let best = self.best_log().map(|(best, _)| best).unwrap_or_default();
-        self.answers.get(&broker).is_some_and(|answer| answer.dismissed_at > best)
-    }
-
     /// Removed members never count.
     fn counted(&self) -> impl Iterator<Item = (&BrokerId, &RecoveryResponse)> {
         let voters = self.voters();

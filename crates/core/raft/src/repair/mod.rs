@@ -8,7 +8,6 @@
 //! Invariant: a damaged entry is never skipped. It leaves the log only as any entry does, or if too
 //! few voters hold it for it to have been committed.
 
-pub(crate) mod catching_up;
 mod donor;
 mod search;
 
@@ -34,7 +33,6 @@ pub(crate) struct Repairer {
     /// does not keep the rest from being repaired.
     cursor: LogIndex,
     search_at: Moment,
-    catch_up_at: Moment,
     /// It is asked first, so that a peer that is down costs one timeout and not one for each part.
     last_donor: Option<BrokerId>,
 }
@@ -42,10 +40,9 @@ pub(crate) struct Repairer {
 impl Repairer {
     /// Asks whomever is due, the members and `others`. Returns when to look again.
     pub fn run(&mut self, raft: &mut RaftCore, others: &BTreeSet<BrokerId>) -> Moment {
-        catching_up::ask_if_due(raft, &mut self.catch_up_at);
         let store = raft.store();
         if store.damage.is_empty() {
-            *self = Self { catch_up_at: self.catch_up_at, ..Self::default() };
+            *self = Self::default();
             return Moment::NEVER;
         }
         self.search.take_if(|search| !is_damaged(store, search.wanted));
@@ -101,11 +98,10 @@ impl Repairer {
         }
     }
 
-    /// It takes the place of a damaged one, or of damaged entries that the peer has dropped. Or it is for `catching_up`.
+    /// It takes the place of a damaged one, or of damaged entries that the peer has dropped.
     pub fn on_checkpoint(&mut self, raft: &mut RaftCore, from: BrokerId, checkpoint: Checkpoint) {
         let (store, position) = (raft.store(), checkpoint.position);
         let first = wanted_from(store, LogIndex(0)).map(WantedCopy::start);
-        let first = first.or(catching_up::wanted(raft).map(|(_, position)| position));
         if first.is_none_or(|first| first.index > position.index)
             || !store.is_advanced_by(&checkpoint)
             || !raft.has_room_for(&checkpoint)

@@ -8,14 +8,9 @@ use weir_types::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
 use crate::raft_event::StepDownReason;
-use crate::{NotLeader, PromptRead, Quota, RaftEvent, ReadRound, TransferReason};
+use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};
 
 impl Replica {
-    /// While it hears no leader, it is to get a checkpoint from this peer, which is committed so far.
-    pub fn catch_up_from(&mut self, peer: Option<(BrokerId, Position)>) {
-        self.raft.orders.catch_up_from = peer;
-    }
-
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
     ///
     /// Also refused during a leadership transfer, and rather than exceed the quota or swamp the
@@ -27,16 +22,6 @@ impl Replica {
         Ok(position)
     }
 
-    /// Whether others will soon follow the next entry. One follower may then be sent them together.
-    pub fn expect_more_entries(&mut self, expects: bool) {
-        self.raft.orders.expects_more_entries = expects;
-    }
-
-    /// A poll that has handed over so many `bytes` of committed entries leaves the rest to the next.
-    pub fn limit_applying(&mut self, bytes: Option<u64>) {
-        self.raft.orders.applied_at_once = bytes;
-    }
-
     /// ReadIndex (thesis §6.4).
     ///
     /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this
@@ -44,21 +29,6 @@ impl Replica {
     pub fn request_read_index(&mut self) -> ReadRound {
         self.is_stirred = true;
         self.raft.request_read_index()
-    }
-
-    /// ReadIndex for a read that need see only what is committed. It costs a heartbeat to each voter.
-    ///
-    /// Only a leader that has committed an entry of its own term can start one.
-    pub fn start_prompt_read(&mut self) -> Option<PromptRead> {
-        let Role::Leader(leader) = &mut self.role else { return None };
-        self.is_stirred = true;
-        leader.start_prompt_read(&mut self.raft)
-    }
-
-    /// Whether a quorum has confirmed this leader since the read's start, and all that was committed
-    /// by then has been applied.
-    pub fn may_answer(&self, read: PromptRead) -> bool {
-        self.as_leader().is_some_and(|leader| leader.may_answer(&self.raft, read))
     }
 
     /// ReadIndex on a follower. Every broker must be at cluster version 2.

@@ -160,28 +160,6 @@ fn voters_that_a_log_has_left_behind_are_no_lost_majority_while_its_later_ones_a
 }
 
 #[test]
-fn voters_that_a_log_has_left_behind_are_no_lost_majority_to_one_who_knows_no_later_ones() {
-    const E: usize = 4;
-    let mut cluster = Cluster::new(1, 5, &[A, B, C]);
-    cluster.commit(10);
-    cluster.run(100);
-    let before = cluster.brokers[A].disk.image();
-    cluster.want(membership(&[A, D, E], &[]));
-    cluster.run_until(5000, |cluster| [B, C].iter().all(|&it| cluster.replica(it).is_dismissed()));
-
-    [D, E].into_iter().for_each(|broker| cluster.kill(broker));
-    cluster.restart_with(A, before);
-    [B, C].into_iter().for_each(|broker| cluster.drop_log(broker));
-    // Its broker's catalog does not have the shard yet, and is then as old as its log.
-    for wanted in [&[][..], &[A, B, C]] {
-        cluster.replica(A).set_wanted(membership(wanted, &[]));
-        cluster.run(3000);
-        assert_eq!(cluster.replica(A).trouble(), Some(Trouble::WaitingFor(Vec::new())));
-        assert!(cluster.replica(A).remains().is_beyond_repair);
-    }
-}
-
-#[test]
 fn a_log_that_cannot_elect_a_leader_asks_for_its_missing_voters() {
     let mut cluster = Cluster::of_three();
     cluster.run(2000);

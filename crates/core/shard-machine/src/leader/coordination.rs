@@ -7,7 +7,7 @@ use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
     ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupReply,
-    GroupRequest, Unrest,
+    GroupRequest,
 };
 use weir_log::footprint;
 use weir_machine::interface::job::{BlockingJob, ForGroups};
@@ -56,19 +56,15 @@ impl Coordination {
         }
     }
 
-    pub fn expect_a_reign_like(&mut self, earlier: &Unrest) {
-        self.coordinator.expect_a_reign_like(earlier);
-    }
-
     pub fn follow_quota(&mut self, replica: &Replica) {
         self.coordinator.set_quota(replica.smallest_wanted_quota());
     }
 
     pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
-        if let GroupRequest::FetchOffsets { group, only_stable: true, .. } = &call.request
-            && let unstable = shard.transactions().parts.unstable(group)
-            && !unstable.is_empty()
+        if let GroupRequest::Unstable { group, partitions } = &call.request
+            && shard.groups().split().holds(group)
         {
+            let unstable = shard.transactions().parts.unstable(group, partitions.as_deref());
             return self.effects.push(GroupEffect::Reply(ticket, GroupReply::Unstable(unstable)));
         }
         if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
@@ -236,7 +232,7 @@ impl Coordination {
 /// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets
 /// would read as "none". But a topic that both know has the same name in both, unless it was brought back.
 /// A log that has yet to hear of such a topic's return still has its offsets set aside.
-pub(crate) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
     if shard.may_have_renamed_since(catalog.version())
         || shard.adopted() < catalog.last_undeletion()
     {
@@ -247,4 +243,6 @@ pub(crate) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard)
     (catalog.version() >= shard.adopted() && !has_lost_some)
         || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
             if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))
+        // Its answer is in ids, and the offsets are asked for next.
+        || matches!(request, GroupRequest::Unstable { .. })
 }

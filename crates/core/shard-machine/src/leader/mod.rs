@@ -16,7 +16,7 @@
 //! None of it needs to outlive it.
 
 mod assignment_proposer;
-pub(crate) mod coordination;
+mod coordination;
 mod mover;
 pub(crate) mod producers;
 mod read_index;
@@ -54,8 +54,6 @@ use crate::uploader::Uploader;
 
 /// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
 const SEAL_IS_OVERDUE_AFTER: Duration = Duration::from_secs(60);
-/// Several times a step of its work, since the shards of one thread may all be at it.
-const SEALER_YIELDS_FOR: Duration = Duration::from_millis(8);
 
 pub(crate) struct ShardLeader {
     pub term: Term,
@@ -75,7 +73,6 @@ pub(crate) struct ShardLeader {
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
     is_seal_overdue: bool,
-    sealer_resumes_at: Moment,
     eviction: Eviction,
 }
 
@@ -104,7 +101,6 @@ impl ShardLeader {
             assignment_proposer: AssignmentProposer::new(shard),
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
             is_seal_overdue: false,
-            sealer_resumes_at: Moment::NEVER,
             eviction: Eviction::default(),
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
@@ -164,16 +160,12 @@ impl ShardLeader {
         let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
         let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
         self.tail.budget = replica.memory().applied - checkpoints - evicted - producers;
-        self.read_index.ask_promptly(replica);
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);
         let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
         self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;
 
-        if turn.now >= self.sealer_resumes_at {
-            self.sealer_resumes_at = Moment::NEVER;
-        }
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         let (id, incarnation) = (self.id, self.incarnation);
         if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation)
@@ -181,11 +173,7 @@ impl ShardLeader {
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
-            if self.sealer_resumes_at == Moment::NEVER
-                && self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader)
-            {
-                self.sealer_resumes_at = turn.now + SEALER_YIELDS_FOR;
-            }
+            self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let is_assigned = self.is_assigned(turn);
@@ -207,7 +195,6 @@ impl ShardLeader {
     pub fn is_assigned(&self, turn: &Turn) -> bool {
         self.assignment_proposer.withheld_bytes().is_none()
             && !self.assignment_proposer.is_giving_back()
-            && !self.mover.is_giving_back
             && !turn.view.own.fitness.is_catalog_revived
     }
 
@@ -231,11 +218,7 @@ impl ShardLeader {
         if self.read_index.has_confirmed(replica) {
             return Moment::START;
         }
-        self.read_index
-            .ask_at()
-            .min(self.sealer_resumes_at)
-            .min(self.coordination.next_wake())
-            .min(self.reads.next_wake())
+        self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
     }
 
     /// The cut whose checkpoint the next upload waits for.
@@ -281,9 +264,6 @@ impl ShardLeader {
         }
         turn.out.refuse(self.mover.abdicate(), Refusal::NotLeader);
         self.reads.refuse_all(turn.out);
-        if self.tail.is_slow_to_free() {
-            turn.out.start(BlockingJob::Free(Box::new((self.tail, self.sealing.sealer))));
-        }
     }
 
     fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
@@ -309,11 +289,10 @@ impl ShardLeader {
 
     fn follow_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
         if self.assignment_proposer.give_back_lost_changes(turn, shard)
-            && !self.mover.holds_assignments_back(turn, shard)
             && replica.takes_proposals()
-            && self.assignment_proposer.is_due(turn.now, turn.catalog, self.id)
+            && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
         {
-            self.assignment_proposer.offer(turn, self.id, shard, replica);
+            self.assignment_proposer.offer(turn, assignment, shard, replica);
         }
     }
 
@@ -322,9 +301,6 @@ impl ShardLeader {
         let (log, owner) = (LogId::Shard(self.id, self.incarnation), TailOwner::Leader(self.term));
         if let Some(range) = self.tail.poll(turn.now, shard, replica.persisted()) {
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
-        }
-        for contents in self.tail.take_dropped() {
-            turn.out.start(BlockingJob::Free(Box::new(contents)));
         }
         if let Some(order) = self.tail.order_slab() {
             turn.out.start(BlockingJob::TouchSlab { log, owner, order });

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{
-    Command as CatalogCommand, HandOver, Move, MoveFinding, MoveId, Opening, PlacementEpoch,
-};
+use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId};
 use weir_log::footprint;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::shard_event::Purpose;
@@ -52,8 +50,6 @@ pub(crate) struct Mover {
     /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
     arrivals: BTreeMap<(PartitionId, MoveId), LogIndex>,
     held: Vec<HeldRefusal>,
-    /// What [`Self::holds_assignments_back`] last said.
-    pub is_giving_back: bool,
 }
 
 struct HeldRefusal {
@@ -90,7 +86,6 @@ impl Mover {
             chunks_proposed: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             held: Vec::new(),
-            is_giving_back: false,
         }
     }
 
@@ -123,57 +118,6 @@ impl Mover {
         self.send_held_refusals(turn, shard);
     }
 
-    /// A revived catalog's assignment would drop a partition whose hand-over it has lost. Chunks that are
-    /// on their way through the log may be about to open one.
-    pub fn holds_assignments_back(&mut self, turn: &Turn, shard: &Shard) -> bool {
-        let is_in_doubt = |partition| {
-            turn.catalog.moves().get(partition).is_some_and(|it| it.opening.awaits_the_target())
-        };
-        self.is_giving_back = self.chunks_proposed.keys().any(is_in_doubt)
-            || !self.lost_hand_overs(turn, shard).is_empty();
-        self.is_giving_back
-    }
-
-    fn lost_hand_overs(
-        &self,
-        turn: &Turn,
-        shard: &Shard,
-    ) -> Vec<(PartitionId, MoveId, PlacementEpoch)> {
-        turn.catalog.lost_hand_overs(self.here, shard.adopted(), |it| shard.opened(it)).collect()
-    }
-
-    /// This shard's next step in a move that the catalog's revival has interrupted.
-    fn settle(
-        &self,
-        turn: &Turn,
-        shard: &Shard,
-        partition: PartitionId,
-        &Move { id, to, opening, .. }: &Move,
-    ) -> Option<CatalogCommand> {
-        if let Some(lost) =
-            self.lost_hand_overs(turn, shard).into_iter().find(|it| it.0 == partition)
-        {
-            let is_sealed = self.is_arrival_sealed(shard, (partition, id));
-            let arrived = is_sealed.then_some(CatalogCommand::Arrived { partition, id });
-            return turn.catalog.news_of_hand_over(lost).or(arrived);
-        }
-        // Until then an assignment of the lost catalog may still come.
-        if Some(shard.adopted()) < turn.catalog.revived_at() {
-            return None;
-        }
-        let is_final = shard.outgoing_moves().get(partition) == Some((id, MoveStage::Final));
-        let finding = match (opening, to == self.here) {
-            (Opening::InDoubt | Opening::Opened(_), true) => MoveFinding::NeverOpened,
-            (Opening::TargetLost, false) if is_final => MoveFinding::Released,
-            (Opening::TargetLost, false) => MoveFinding::NeverReleased,
-            (Opening::Returning(at), _) if at <= turn.catalog.archive_end().through => {
-                return Some(CatalogCommand::CancelMove { partition, id });
-            }
-            _ => return None,
-        };
-        Some(CatalogCommand::SettleMove { partition, id, finding })
-    }
-
     /// Those whose partition has left or thawed, or that have waited for long enough.
     fn send_held_refusals(&mut self, turn: &mut Turn, shard: &Shard) {
         let (now, catalog) = (turn.now, turn.catalog);
@@ -187,11 +131,9 @@ impl Mover {
 
     fn advance(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
         let now = turn.now;
-        let is_interrupted = |it: &Move| it.from == self.here && it.opening.is_interrupted();
         // A log that is filling has a slow bucket, and no room for cuts that it does not need.
         let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
-            && replica.fullness() < Room::SLOW_FROM
-            && !turn.catalog.moves().values().any(is_interrupted);
+            && replica.fullness() < Room::SLOW_FROM;
         let is_any_frozen =
             shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
         let mut propose =
@@ -263,9 +205,7 @@ impl Mover {
                 && shard.awaited_chunks(partition) == Some(0)
                 && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
         });
-        let lost =
-            self.lost_hand_overs(turn, shard).into_iter().map(|(partition, id, _)| (partition, id));
-        let arrived = arrived.map(|(&partition, it)| (partition, it.id)).chain(lost);
+        let arrived = arrived.map(|(&partition, it)| (partition, it.id));
         let new = Vec::from_iter(arrived.filter(|it| !self.arrivals.contains_key(it)));
         if new.is_empty() {
             return;
@@ -306,7 +246,6 @@ impl Mover {
             }
             let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
             let command = match outgoing {
-                _ if moving.opening.is_interrupted() => self.settle(turn, shard, partition, moving),
                 Some((_, MoveStage::Final)) => {
                     self.hand_over(turn, shard, partition, moving);
                     None

@@ -50,7 +50,6 @@ impl Sealing {
         }
     }
 
-    /// Returns whether it has left work for the next turn.
     pub fn upload_and_record(
         &mut self,
         turn: &mut Turn,
@@ -58,12 +57,12 @@ impl Sealing {
         shard: &Shard,
         tail: &mut Tail,
         uploader: &mut Uploader,
-    ) -> bool {
+    ) {
         // The other brokers could not read what this one put into another bucket (I13).
         if turn.view.own.fitness.may(Duty::Seal).is_err() {
-            return false;
+            return;
         }
-        let Some(oldest) = shard.unsealed().front() else { return false };
+        let Some(oldest) = shard.unsealed().front() else { return };
         // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
         uploader.forget_through(self.owner, recorded);
@@ -97,10 +96,8 @@ impl Sealing {
                 SealStep::Record(seal) => {
                     turn.out.propose(CatalogCommand::Seal(seal), Purpose::Seal);
                 }
-                SealStep::Yield => return true,
             }
         }
-        false
     }
 
     pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {

@@ -16,14 +16,14 @@ use weir_machine::{Refusal, Reply, TransactionReport};
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{Room, Shard, ShardCommand, pack_markers};
 use weir_transaction::{
-    Asker, Change, Changes, Coordinator, Gate, Inquirer, Ledger, Marker, Note, Notes, Outbox,
-    Outcome, Participant, QuestionId, Read, Route, Routes, Settler, TransactionReply,
-    TransactionRequest, limits,
+    Asker, Change, Changes, Coordinator, Gate, Ledger, Marker, Note, Notes, Outbox, Outcome,
+    Participant, QuestionId, Read, Route, Routes, Settler, TransactionReply, TransactionRequest,
+    limits,
 };
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{
-    Batch, Decision, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ShardId, Term, Ticket,
-    Timestamp, TransactionRefusal, Transactor,
+    Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ShardId, Term, Ticket, Timestamp,
+    TransactionRefusal, Transactor,
 };
 
 use crate::turn::Turn;
@@ -36,7 +36,6 @@ pub(crate) struct TransactionLead {
     here: (ShardId, Incarnation),
     coordinator: Coordinator,
     gate: Gate<Write>,
-    inquirer: Inquirer,
     settler: Settler,
     outbox: Outbox,
     /// The next four wait for `entry_pace`, as batches do.
@@ -60,8 +59,6 @@ enum Question {
     /// Which of its participants have it?
     Marker(ShardId, Marker),
     Producers(Ticket, PartitionId),
-    /// Has this shard had it?
-    Commit(ShardId, Marker),
     SealGoal(ShardId, QuestionId),
 }
 
@@ -77,13 +74,11 @@ impl TransactionLead {
         let (outbox, paced_until, changes, passed, markers, unasked, confirming, proposed) =
             Default::default();
         let coordinator = Coordinator::new(now, &shard.transactions().ids);
-        let (gate, inquirer) = (Gate::new(now, term), Inquirer::new(now, here.0));
-        let settler = Settler::new(now, term, shard.transactions().ids.losses());
+        let (gate, settler) = (Gate::new(now, term), Settler::new(now, term));
         Self {
             here,
             coordinator,
             gate,
-            inquirer,
             settler,
             outbox,
             paced_until,
@@ -113,7 +108,6 @@ impl TransactionLead {
         &mut self,
         now: Moment,
         shard: &Shard,
-        catalog: &Catalog,
         from: Transactor,
         write: Write,
     ) -> Option<Write> {
@@ -122,8 +116,7 @@ impl TransactionLead {
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
         // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
-        if matches!(&write, Write::Offsets(_, commit) if is_refused_as_lower(commit, shard, catalog))
-        {
+        if matches!(&write, Write::Offsets(_, commit) if goes_backward(commit, shard)) {
             self.gate.arrive_doomed(now, shard, (from, participants), write);
             return None;
         }
@@ -136,7 +129,7 @@ impl TransactionLead {
         None
     }
 
-    pub fn receive(&mut self, now: Moment, Notes { from, notes, .. }: Notes) {
+    pub fn receive(&mut self, Notes { from, notes, .. }: Notes) {
         for note in notes {
             match note {
                 Note::Enlist(question, transactor, all) => {
@@ -160,12 +153,6 @@ impl TransactionLead {
                 Note::Inquire(key, all) => {
                     self.unasked.push(Question::Coordinator(Read::Inquire(from, key, all)))
                 }
-                Note::Disowned(key) => self.inquirer.disowned(now, &key),
-                Note::AskForCommit(key, participants) => {
-                    let commit = Marker { key, decision: Decision::Commit, participants };
-                    self.unasked.push(Question::Commit(from, commit))
-                }
-                Note::NoCommit(key) => self.inquirer.denied(now, from, &key),
                 Note::AskSealGoal(question) => {
                     self.unasked.push(Question::SealGoal(from, question))
                 }
@@ -192,9 +179,7 @@ impl TransactionLead {
         }
         let (now, routes, state) = (turn.now, &ByCatalog(turn.catalog), shard.transactions());
         let expiry = turn.view.time.for_expiry();
-        let limit = limits::stored_bytes(raft.smallest_wanted_quota());
-        self.coordinator.poll((now, expiry), (state, limit), routes, &mut self.outbox);
-        self.inquirer.poll(now, &state.parts, routes, &mut self.outbox);
+        self.coordinator.poll((now, expiry), &state.ids, routes, &mut self.outbox);
         self.changes.extend(self.coordinator.take_changes());
         let leaving = self.gate.poll(now, shard, routes, &mut self.outbox);
         let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
@@ -253,8 +238,8 @@ impl TransactionLead {
         }
         let state = shard.transactions();
         let participants =
-            self.inquirer.next_wake(&state.parts).min(self.settler.next_wake(&state.fallbacks));
-        self.coordinator.next_wake(&state.ids).min(self.gate.next_wake()).min(participants)
+            self.gate.next_wake(&state.parts).min(self.settler.next_wake(&state.fallbacks));
+        self.coordinator.next_wake(&state.ids).min(participants)
     }
 
     /// `None` if the shard has nothing to do with transactions.
@@ -266,7 +251,7 @@ impl TransactionLead {
             percent_of_limit: state.ids.fullest_user(limit).map_or(0, |it| it.1 as u32),
             open: open as u64,
             ending: ending as u64,
-            oldest: self.inquirer.oldest().map(|(key, age)| (key.id.to_string(), age)),
+            oldest: self.gate.oldest().map(|(key, age)| (key.id.to_string(), age)),
         })
     }
 
@@ -279,7 +264,7 @@ impl TransactionLead {
         let readers = confirming.chain(&self.unasked).filter_map(|question| match question {
             Question::Coordinator(read) => read.ticket(),
             Question::Producers(ticket, _) => Some(*ticket),
-            Question::Marker(..) | Question::Commit(..) | Question::SealGoal(..) => None,
+            Question::Marker(..) | Question::SealGoal(..) => None,
         });
         let writers = self
             .proposed
@@ -351,12 +336,6 @@ impl TransactionLead {
                     shard.describe_producers(partition).map(TransactionReply::Producers);
                 turn.out.reply(ticket, Reply::Transaction(producers.ok_or(Refusal::NotLeader)));
             }
-            Question::Commit(from, commit) if state.fallbacks.has_commit(&commit.key) => {
-                self.outbox.notes.push((from, Note::Marker(commit)))
-            }
-            Question::Commit(from, commit) => {
-                self.outbox.notes.push((from, Note::NoCommit(commit.key)))
-            }
             Question::SealGoal(from, question) => self
                 .outbox
                 .notes
@@ -375,7 +354,7 @@ impl TransactionLead {
         for (to, notes) in by_shard {
             let notes = Notes { from: self.here.0, to, notes };
             if to == self.here.0 {
-                self.receive(turn.now, notes);
+                self.receive(notes);
             } else {
                 turn.send_to_leader(
                     to,
@@ -458,10 +437,9 @@ impl Log<'_> {
     }
 }
 
-fn is_refused_as_lower(commit: &Commit, shard: &Shard, catalog: &Catalog) -> bool {
+fn goes_backward(commit: &Commit, shard: &Shard) -> bool {
     let stored = |partition| shard.groups().committed(&commit.group, partition).map(|it| it.offset);
     commit.offsets.iter().any(|(partition, new)| Some(new.offset) < stored(*partition))
-        && !catalog.allows_rewind(&commit.group)
 }
 
 fn mark_for_groups(marker: &Marker) -> Option<Change> {
@@ -488,10 +466,6 @@ impl Routes for ByCatalog<'_> {
 
     fn shards(&self) -> Vec<ShardId> {
         self.0.shards().keys().copied().collect()
-    }
-
-    fn losses(&self) -> u64 {
-        self.0.shard_losses()
     }
 
     fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {

@@ -77,10 +77,10 @@ impl ShardReplica {
                 }
             } else if let Some(follower) = &mut self.follower {
                 for (&BatchRow { partition, ref header, .. }, outcome) in judged() {
-                    follower.reads.wake_watchers(partition);
                     if follower.tail.is_read(partition) {
                         let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
                         follower.tail.keep(partition, &batch, outcome, position.term);
+                        follower.reads.wake_watchers(partition);
                     } else {
                         records.skip(header);
                     }
@@ -115,8 +115,7 @@ impl ShardReplica {
         if let Some(warm) = self.stop_following(turn) {
             tail.inherit(turn.now, warm);
         }
-        let mut leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
-        leader.coordination.expect_a_reign_like(&self.unrest);
+        let leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
         let leader = self.leader.insert(leader);
         leader.coordination.follow_quota(&self.raft);
         self.has_news = true;

@@ -42,7 +42,7 @@ impl ShardReplica {
     }
 
     /// A log that ends before what is sealed is far behind, or it and its leader's are old copies.
-    pub(super) fn can_serve_as_follower(&self, turn: &Turn) -> bool {
+    fn can_serve_as_follower(&self, turn: &Turn) -> bool {
         self.raft.is_a_sound_follower()
             && turn.catalog.recorded_end(self.id) <= self.shard.last_cut()
     }

@@ -4,31 +4,21 @@
 //! entry can never commit.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::{CompressionNeed, EntryRecords, Window, WindowShare};
+use weir_shard::{EntryRecords, Window, WindowShare};
 use weir_types::{Moment, Position};
 
 use crate::leader::traffic::TrafficGauge;
 use crate::turn::Turn;
 
-/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
-const BYTES_IN_FLIGHT: RangeInclusive<u64> = (4 << 20)..=(8 << 20);
-/// Within those bounds, a shard may have in flight what it commits in this time.
-const LONGEST_QUEUE: Duration = Duration::from_millis(30);
-
 #[derive(Default)]
 pub(crate) struct InFlight {
     /// In the log's order.
     entries: VecDeque<OwnEntry>,
-    /// What the shard commits in [`LONGEST_QUEUE`], going by its last entry.
-    queue_bytes: u64,
     pub window: Window,
-    pub compression: CompressionNeed,
 }
 
 pub(crate) struct OwnEntry {
@@ -55,10 +45,6 @@ impl InFlight {
         self.entries.iter().map(|own| own.bytes).sum()
     }
 
-    pub fn has_room_for_bytes(&self) -> bool {
-        self.bytes() < self.queue_bytes.clamp(*BYTES_IN_FLIGHT.start(), *BYTES_IN_FLIGHT.end())
-    }
-
     pub fn new_rows(&self) -> usize {
         self.entries.iter().map(|own| own.new_rows).sum()
     }
@@ -77,7 +63,6 @@ impl InFlight {
             self.entries.back().is_none_or(|last| last.position < own.position),
             "in the log's order"
         );
-        self.compression.proposed(own.proposed.at, own.bytes);
         self.entries.push_back(own);
     }
 
@@ -94,11 +79,7 @@ impl InFlight {
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
         let own = self.entries.pop_front_if(|own| own.position == position)?;
-        let took = turn.now - own.proposed.at;
-        self.window.committed(turn.now, own.share, took);
-        // By Little's law.
-        let rate = (self.bytes() + own.bytes) as f64 / took.as_secs_f64();
-        self.queue_bytes = (rate * LONGEST_QUEUE.as_secs_f64()) as u64;
+        self.window.committed(turn.now, own.share, turn.now - own.proposed.at);
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge {

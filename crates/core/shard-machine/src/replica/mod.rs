@@ -10,21 +10,19 @@ mod draining;
 mod following;
 mod in_flight;
 pub(crate) mod lost_checkpoint;
-mod offset_reads;
-mod pace;
 mod proposing;
 mod restoring;
 mod transactions;
 
 use std::time::Duration;
 
-use weir_group::{GroupCall, Unrest};
+use weir_group::GroupCall;
 use weir_log::{Damage, ReadError};
 use weir_machine::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner, Uploaded};
 use weir_machine::interface::message::EndsRequest;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::query::Query;
-use weir_machine::{Holding, LogReport, NodeConfig, Refusal};
+use weir_machine::{Holding, LogReport, NodeConfig, Refusal, Reply};
 use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
@@ -32,8 +30,6 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, Shard
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
-use self::offset_reads::OffsetReads;
-use self::pace::Pace;
 use self::restoring::Restoring;
 use crate::follower::ShardFollower;
 use crate::leader::sealing::has_diverged;
@@ -43,9 +39,6 @@ use crate::uploader::Uploader;
 
 /// A shard is busy for this long after its pace has allowed the next entry.
 const BUSY_FOR: Duration = Duration::from_millis(2);
-/// While heavy users give way, a leader's turn applies one of their entries. Light users' answers then leave
-/// sooner, and the next entry is replicated while the rest of the window is applied.
-const APPLIED_IN_A_SHORT_TURN: u64 = 8 << 10;
 
 pub(crate) struct ShardReplica {
     pub id: ShardId,
@@ -56,14 +49,11 @@ pub(crate) struct ShardReplica {
     pub has_news: bool,
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
-    pace: Pace,
     shard: Shard,
     restoring: Option<Restoring>,
     recent: RecentEntries,
     leader: Option<ShardLeader>,
     follower: Option<ShardFollower>,
-    offset_reads: OffsetReads,
-    unrest: Unrest,
     draining: Draining,
     proposal_queue: ProposalQueue<ReplySlot>,
     in_flight: InFlight,
@@ -94,15 +84,12 @@ impl ShardReplica {
             uploader: Uploader::new(id, incarnation),
             has_news: false,
             next_entry_at: Moment::START,
-            pace: Pace::default(),
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             restoring: None,
             recent: RecentEntries::default(),
             leader: None,
             follower: None,
-            unrest: Unrest::default(),
-            offset_reads: OffsetReads::default(),
             draining: Draining::NotNeeded,
             proposal_queue: ProposalQueue::default(),
             in_flight: InFlight::default(),
@@ -127,13 +114,6 @@ impl ShardReplica {
         &self.shard
     }
 
-    /// A flood's entries keep to no tick, so no request should wait for one.
-    pub fn paced_until(&self) -> Moment {
-        let window = &self.in_flight.window;
-        let is_unpaced = window.holds_a_flood(self.next_entry_at) && window.is_unpaced();
-        if is_unpaced { Moment::START } else { self.next_entry_at }
-    }
-
     pub fn leading_since(&self) -> Option<Moment> {
         self.leader.as_ref().map(|leader| leader.since)
     }
@@ -148,11 +128,7 @@ impl ShardReplica {
             return self.read_as_follower(turn, ticket, query);
         };
         leader.has_readers_in_its_rack |= query.may_follow();
-        if self.in_flight.window.holds_a_flood(turn.now) && query.is_an_unpaced_tail() {
-            leader.read_index.wait_for_no_entry(Reader::Records(ticket));
-        } else {
-            leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
-        }
+        leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
         leader.reads.arrive(turn.now, ticket, query);
     }
 
@@ -168,7 +144,7 @@ impl ShardReplica {
         let is_busy = self.is_busy(turn.now);
         match &mut self.leader {
             Some(leader) => leader.group(turn, is_busy, &self.shard, ticket, call),
-            None => self.group_as_follower(turn, ticket, call),
+            None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }
 
@@ -229,12 +205,7 @@ impl ShardReplica {
         if let Some(follower) = &mut self.follower {
             follower.ask_if_due(turn.now, &mut self.raft);
         }
-        if self.raft.leader().is_some() {
-            self.unrest.note_leader(turn.now, self.raft.term());
-        }
         self.download_checkpoint_if_it_helps(turn);
-        let takes_short_turns = self.leader.is_some() && self.in_flight.window.is_in_use();
-        self.raft.limit_applying(takes_short_turns.then_some(APPLIED_IN_A_SHORT_TURN));
         self.apply_committed(turn);
         if self.is_restoring() {
             return self.refuse_the_overdue(turn);
@@ -251,7 +222,6 @@ impl ShardReplica {
             // Before any batch, so that a partition exists by the time that its first one applies.
             leader.poll(turn, &self.shard, &mut self.raft, &mut self.uploader);
             self.propose_batches(turn);
-            self.raft.limit_applying(takes_short_turns.then_some(0));
             self.apply_committed(turn);
         }
         self.truncate_if_overdue(turn);
@@ -265,14 +235,12 @@ impl ShardReplica {
     pub fn answer_reads(&mut self, turn: &mut Turn) {
         if let Some(leader) = &mut self.leader {
             let is_urgent = turn.out.outbox.flush.is_some() || !turn.out.outbox.answers.is_empty();
-            let is_prompt = std::mem::take(&mut leader.read_index.has_let_in_promptly);
-            self.has_put_off_reads = is_urgent && !is_prompt && !self.has_put_off_reads;
+            self.has_put_off_reads = is_urgent && !self.has_put_off_reads;
             if !self.has_put_off_reads {
                 leader.answer_reads(turn, &self.shard);
             }
         }
         self.serve_as_follower(turn);
-        self.read_offsets_as_follower(turn);
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {
@@ -280,7 +248,6 @@ impl ShardReplica {
             leader.next_wake(&self.raft).min(self.transactions_wake())
         });
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
-        let follower = follower.min(self.offset_reads.next_wake(self.raft.confirmed_by_leader()));
         let may_sweep = self.shard.has_rows_to_sweep() && !self.is_restoring();
         let sweep = if may_sweep { self.sweep_at } else { Moment::NEVER };
         self.raft.next_wake().min(sweep).min(leader).min(follower).min(self.next_entry_wake(now))
@@ -343,7 +310,6 @@ impl ShardReplica {
     pub fn close(mut self, turn: &mut Turn) {
         self.step_down(turn);
         self.stop_following(turn);
-        self.offset_reads.refuse_all(turn);
         self.in_flight.lose_track(turn);
         self.proposal_queue.ask_for_rows_again(turn.now, Moment::NEVER);
         turn.out.refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);

@@ -33,9 +33,8 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
 /// trip before its own can begin.
 const ENTRIES_IN_FLIGHT: usize = 32;
-/// Beyond either of these the bucket is behind, and compression makes the log last longer.
-const USUAL_UNSEALED_RANGES: usize = 3;
-const USUAL_FULLNESS: f64 = 0.25;
+/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
+const BYTES_IN_FLIGHT: u64 = 4 << 20;
 /// A log that has kept a batch waiting for so long, and committed none, takes no writes.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A sweep of the producers' table then takes a tenth of the thread at most.
@@ -55,11 +54,6 @@ impl ShardReplica {
         self.proposal_queue.push(now, to, batch, slot)
     }
 
-    /// See [`ShardEvent::Tick`](weir_machine::ShardEvent::Tick).
-    pub fn tick(&mut self, now: Moment, pace: Duration) {
-        self.pace.tick(now, pace, &mut self.next_entry_at);
-    }
-
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
         // These were queued before this replica had applied that far.
         if self.shard.may_have_renamed_since(turn.catalog.version()) {
@@ -68,7 +62,6 @@ impl ShardReplica {
         }
         self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
-            let format = EntryFormat { may_compress: self.should_compress(turn) };
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
@@ -83,6 +76,7 @@ impl ShardReplica {
                 turn.out.answer(slot, Err(Refusal::LogFull));
                 continue;
             }
+            let format = EntryFormat { may_compress: turn.config.compresses_log };
             let promised = self.in_flight.new_rows();
             let mut admission = leader.producers.admission(turn, &self.shard, &self.raft, promised);
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
@@ -119,18 +113,14 @@ impl ShardReplica {
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
-            self.raft.expect_more_entries(is_shared && self.is_busy(turn.now));
-            let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
-            self.next_entry_at = if is_shared { paced } else { turn.now };
+            self.next_entry_at =
+                if is_shared { turn.now.next_tick(turn.config.entry_pace) } else { turn.now };
 
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {
                 Ok(position) => {
                     self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
                     let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
-                    if weight > 0 && self.proposal_queue.is_empty() {
-                        self.in_flight.window.caught_up(turn.now);
-                    }
                     self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
                     self.in_flight.push(OwnEntry {
                         position,
@@ -182,27 +172,11 @@ impl ShardReplica {
         weir_machine::voters::are_enough_for_writes(&self.raft, turn.catalog)
     }
 
-    fn should_compress(&mut self, turn: &Turn) -> bool {
-        turn.config.compresses_log.unwrap_or_else(|| {
-            // Clouds charge for each byte between zones, and far more than it costs to compress it.
-            let own_rack = turn.view.rack(turn.config.me);
-            let spans_racks =
-                self.raft.membership().voters.iter().any(|&it| turn.view.rack(it) != own_rack);
-            let has_backlog = self.shard.unsealed().len() > USUAL_UNSEALED_RANGES
-                || self.raft.fullness() > USUAL_FULLNESS;
-            let waited = self.in_flight.proposed_at().map_or(Duration::ZERO, |at| turn.now - at);
-            spans_racks || has_backlog || self.in_flight.compression.is_needed(turn.now, waited)
-        })
-    }
-
     fn may_propose(&self, now: Moment) -> bool {
         !self.proposal_queue.is_empty()
-            && (now >= self.next_entry_at
-                || self.proposal_queue.fills_an_entry(now)
-                || (self.in_flight.window.is_unpaced()
-                    && self.proposal_queue.fills_the_window(now)))
+            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry(now))
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
-            && self.in_flight.has_room_for_bytes()
+            && self.in_flight.bytes() < BYTES_IN_FLIGHT
     }
 
     fn takes_records(&self, turn: &Turn) -> bool {

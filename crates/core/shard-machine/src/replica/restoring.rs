@@ -32,7 +32,6 @@ impl ShardReplica {
         let (log, Checkpoint { position: at, state, .. }) = (self.log(), checkpoint);
         self.step_down(turn);
         self.stop_following(turn);
-        self.offset_reads.refuse_all(turn);
         self.in_flight.lose_track(turn);
         self.restoring = Some(Restoring { at, decoded: None, entries: Vec::new() });
         if state.len() as u64 > (self.raft.smallest_wanted_quota() / 256).min(DECODES_AT_ONCE) {

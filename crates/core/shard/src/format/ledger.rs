@@ -44,7 +44,7 @@ impl Format for Ledger {
             allowance,
             log_digest,
         } = self;
-        let mut partitions = Vec::from_iter(partitions.iter());
+        let mut partitions = Vec::from_iter(partitions);
         partitions.sort_unstable_by_key(|&(id, _)| id);
         proto::Ledger {
             catalog_version: adopted.to_proto(),
@@ -89,7 +89,7 @@ impl Ledger {
         let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut self));
         let partitions = unpack_map(proto.partitions, unpack)?;
         let Self { partitions: replaced, census, mut sweep, .. } = self;
-        replaced.values().for_each(|it| sweep.abandon(it.producers.table.clone()));
+        replaced.into_values().for_each(|it| sweep.abandon(it.producers.table));
         let clock = Clock {
             now: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
             horizon: Uptime(proto.horizon_seconds),

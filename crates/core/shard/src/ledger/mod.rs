@@ -7,29 +7,28 @@ pub(crate) mod allowance;
 mod eviction;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
-mod partition_map;
 mod sweep;
 mod topics;
 mod transactions;
-mod warming;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_transaction::Transactions;
+use weir_types::prefetch_whole;
 use weir_types::{
-    CatalogVersion, LogDigest, LogIndex, Offset, PartitionId, Sequence, TopicId,
-    UNSEALED_OFFSET_LIMIT, format,
+    CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
+    TopicId, UNSEALED_OFFSET_LIMIT, UserKey, format,
 };
 
 use self::allowance::Allowance;
-use self::partition::{Partition, Span, Spans, last_chunk};
-use self::partition_map::PartitionMap;
+use self::partition::{Partition, Span, last_chunk};
 use self::sweep::Sweep;
-use self::warming::Guess;
 use crate::packing::Row;
 use crate::producers::producer::Content;
 use crate::producers::{SequenceCheck, Uptime};
@@ -39,8 +38,8 @@ use crate::{
 
 /// A restore that recalls producers reads one part in so many more than their window.
 const DATED_CUTS_IN_A_WINDOW: u32 = 8;
-/// How many batches or partitions wait for memory together.
-pub const LOOKED_UP_TOGETHER: usize = 32;
+/// How many batches [`Ledger::warm_up`] takes at a time.
+pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ledger {
@@ -71,7 +70,7 @@ pub(crate) struct Ledger {
     pub last_undeletion: CatalogVersion,
     /// As of the last assignment.
     pub unarchived: UnarchivedTopics,
-    pub partitions: PartitionMap,
+    pub partitions: FxHashMap<PartitionId, Partition>,
     /// At version 4, what the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
     pub allowance: Allowance,
@@ -106,19 +105,57 @@ impl Ledger {
         self.partitions.get(&id).map(|partition| partition.open)
     }
 
-    #[inline(always)]
-    pub fn append_row(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
-        if row.header.is_transactional() {
-            return self.append_in_transaction(row, guess);
+    /// Brings what these batches will need into the processor's cache, and changes nothing.
+    ///
+    /// One append waits for memory five times in a row. In these short loops nothing depends on the
+    /// step before, so the processor waits for many batches at once.
+    pub fn warm_up(&self, batches: &[Row]) {
+        let mut partitions = [None; LOOKED_UP_TOGETHER];
+        for (row, partition) in batches.iter().zip(&mut partitions) {
+            *partition = self.partitions.get(&row.partition);
         }
-        self.append_records(row, guess)
+        let mut found = [None; LOOKED_UP_TOGETHER];
+        for ((row, partition), found) in batches.iter().zip(partitions).zip(&mut found) {
+            partition.inspect(|it| prefetch_whole(*it));
+            let producer = row.header.sequence().map(|it| it.producer);
+            *found = partition.map(|it| &it.producers.table).zip(producer);
+        }
+        let tables = || found[..batches.len()].iter().flatten();
+        tables().for_each(|(table, _)| table.prefetch_directory());
+        tables().for_each(|(table, _)| table.prefetch_list_of_pages());
+        let mut pages = [None; LOOKED_UP_TOGETHER];
+        for (&(table, producer), page) in tables().zip(&mut pages) {
+            *page = table.page_of(producer).inspect(|it| it.prefetch()).zip(Some(producer));
+        }
+        for (page, producer) in pages[..batches.len()].iter().flatten() {
+            page.prefetch_row(*producer);
+        }
+    }
+
+    #[inline]
+    pub fn append(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
+        if batch.is_transactional() {
+            return self.append_in_transaction(id, batch, fingerprint, user);
+        }
+        self.append_records(id, batch, fingerprint, user)
     }
 
     #[inline(always)]
-    fn append_records(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
-        let &Row { partition: id, header: ref batch, fingerprint, user } = row;
+    fn append_records(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
         let is_deleted = self.is_deleted(id.topic);
-        let Some(partition) = self.partitions.get_mut_near(&id, guess.partition) else {
+        let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
             let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
@@ -147,8 +184,7 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         let content = Content::new(count, fingerprint, batch.append_time());
-        let continues =
-            |it| partition.producers.continue_steadily((it, content), guess.row, base, clock);
+        let continues = |it| partition.producers.continue_steadily(it, content, base, clock);
         if !batch.sequence().is_none_or(continues) {
             match partition.admit(batch, (fingerprint, user), clock, rows, census) {
                 SequenceCheck::New => {}
@@ -243,7 +279,7 @@ impl Ledger {
     }
 
     /// Ends the open range at `index`, and says what it holds.
-    pub fn cut(&mut self, index: LogIndex, age: Duration) -> Spans {
+    pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
         self.transactions.fallbacks.retain(|group, id| self.groups.committed(group, id).is_some());
         if !self.has_producer_table {
@@ -310,16 +346,22 @@ impl Ledger {
             }
             // One with another placement epoch has left and come back, between two assignments or two
             // checkpoints.
-            if self.placement_epoch(told.id) != Some(told.placement_epoch) {
-                let role = assignment.move_roles.get(&told.id);
-                self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
-                let census = self.has_producer_table.then_some(&mut self.census);
-                let gone =
-                    self.partitions.insert(told.id, Partition::new(told, role, self.clock, census));
-                rows_changed |= role.is_some() || gone.is_some();
-                gone.into_iter().for_each(|it| self.sweep.abandon(it.producers.table));
-            }
-            let partition = self.partitions.get_mut(&told.id).expect("it has just been seen to");
+            let partition = match self.partitions.entry(told.id) {
+                Entry::Occupied(it) if it.get().placement_epoch == told.placement_epoch => {
+                    it.into_mut()
+                }
+                entry => {
+                    let role = assignment.move_roles.get(&told.id);
+                    rows_changed |= role.is_some() || matches!(entry, Entry::Occupied(_));
+                    if let Entry::Occupied(gone) = &entry {
+                        self.sweep.abandon(gone.get().producers.table.clone());
+                    }
+                    self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
+                    let census = self.has_producer_table.then_some(&mut self.census);
+                    let new = Partition::new(told, role, self.clock, census);
+                    entry.insert_entry(new).into_mut()
+                }
+            };
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
                 rows_changed = true;
@@ -329,19 +371,14 @@ impl Ledger {
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
         let had = self.partitions.len();
-        let loses_some =
-            assignment.amends.as_ref().map_or(had > assignment.partitions.len(), |it| {
-                !it.purged_topics.is_empty() || !it.lost_partitions.is_empty()
-            });
-        if loses_some {
-            let is_gone = |&id: &PartitionId| match &assignment.amends {
+        if assignment.amends.is_some() || had > assignment.partitions.len() {
+            let is_gone = |&id: &PartitionId, _: &mut Partition| match &assignment.amends {
                 Some(amendment) => !amendment.keeps_partition(id),
                 None => assignment.partition(id).is_none(),
             };
-            for id in Vec::from_iter(self.partitions.keys().copied().filter(is_gone)) {
-                self.sweep
-                    .abandon(self.partitions.remove(&id).expect("it was listed").producers.table);
-            }
+            self.partitions
+                .extract_if(is_gone)
+                .for_each(|(_, it)| self.sweep.abandon(it.producers.table));
             let parts = &mut self.transactions.parts;
             parts.retain(|it| it.partition().is_none_or(|id| self.partitions.contains_key(&id)));
         }

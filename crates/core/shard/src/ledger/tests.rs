@@ -7,9 +7,7 @@ mod version_4;
 
 use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};
-use weir_types::{
-    BatchBuilder, Fingerprint, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT, UserKey,
-};
+use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
 
 use super::*;
 use crate::{StandIn, Uptime};
@@ -35,7 +33,6 @@ fn a_late_assignment_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_n
         group: "g".into(),
         charge: Default::default(),
         from_member: true,
-        lower: Default::default(),
         offsets,
     });
 
@@ -55,7 +52,6 @@ fn offsets_come_back_with_their_topic_whether_the_ledger_or_its_leader_set_them_
             group: group(),
             charge: Default::default(),
             from_member: true,
-            lower: Default::default(),
             offsets,
         });
         if is_left_to_the_leader {
@@ -80,18 +76,6 @@ fn offsets_come_back_with_their_topic_whether_the_ledger_or_its_leader_set_them_
             }
             assert_eq!(ledger.groups.count(), groups);
         }
-    }
-}
-
-impl Ledger {
-    fn append(
-        &mut self,
-        partition: PartitionId,
-        &header: &weir_types::Header,
-        fingerprint: Option<Fingerprint>,
-        user: UserKey,
-    ) -> AppendOutcome {
-        self.append_row(&Row { partition, header, fingerprint, user }, Guess::default())
     }
 }
 

@@ -4,7 +4,7 @@
 //! offsets again from the very entry that brings a topic back.
 
 use weir_catalog::ShardAssignment;
-use weir_group::{GroupChange, GroupOutcome, GroupRefusal, LowerCommits};
+use weir_group::{GroupChange, GroupOutcome};
 use weir_types::TopicId;
 
 use super::Ledger;
@@ -16,30 +16,11 @@ impl Ledger {
     }
 
     pub fn change_groups(&mut self, change: &GroupChange) -> GroupOutcome {
-        // P7 covers this commit, also against transactions from when the group allowed rewinds.
-        if let GroupChange::Commit { group, lower, .. }
-        | GroupChange::CommitInTransaction { group, lower, .. } = change
-            && *lower != LowerCommits::Taken
-        {
-            self.transactions.parts.forbid_rewinds(group);
-        }
         match change {
             // It has come back since the leader looked.
             GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
-            GroupChange::CommitInTransaction { group, charge, instance, lower, offsets } => self
-                .transactions
-                .hold_offsets((group, *instance), charge, *lower, offsets, &mut self.groups),
-            // Its marker would undo the rewind.
-            GroupChange::Rewind { group, .. } if self.transactions.parts.has_group(group) => {
-                GroupOutcome::Refused(GroupRefusal::InTransaction)
-            }
-            GroupChange::Commit { group, lower: LowerCommits::Taken, offsets, .. } => {
-                let outcome = self.groups.apply(change);
-                if let GroupOutcome::Each(results) = &outcome {
-                    let taken = offsets.iter().zip(results).filter(|(_, result)| result.is_ok());
-                    self.transactions.parts.supersede(group, taken.map(|((id, _), _)| *id));
-                }
-                outcome
+            GroupChange::CommitInTransaction { group, charge, instance, offsets } => {
+                self.transactions.hold_offsets((group, *instance), charge, offsets, &self.groups)
             }
             &GroupChange::Split { shard, shards } => {
                 self.groups.split_keeping(shard, shards, self.transactions.names());
@@ -56,16 +37,6 @@ impl Ledger {
         match assignment.amends {
             None => self.unarchived = unarchived,
             Some(amendment) => {
-                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
-                self.unarchived.extend(unarchived);
-                // Nearly all bring only new topics, or none, and need not go through the others.
-                let newest = self.topics.last().max(self.deleted_topics.last());
-                if amendment.purged_topics.is_empty()
-                    && deleted.is_empty()
-                    && live.iter().all(|it| Some(it) > newest)
-                {
-                    return self.topics.extend(live);
-                }
                 let amended = |before: &[TopicId], joined: &[TopicId], left: &[TopicId]| {
                     let stays = |id: &&TopicId| amendment.keeps_topic(**id) && !has(left, **id);
                     let mut all =
@@ -78,6 +49,8 @@ impl Ledger {
                     amended(&self.topics, &live, &deleted),
                     amended(&self.deleted_topics, &deleted, &live),
                 );
+                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
+                self.unarchived.extend(unarchived);
             }
         }
         self.follow_with_offsets(&live, &deleted);
@@ -106,7 +79,6 @@ impl Ledger {
     }
 }
 
-#[inline]
 fn has(sorted: &[TopicId], topic: TopicId) -> bool {
     sorted.binary_search(&topic).is_ok()
 }

@@ -1,4 +1,4 @@
-//! How the ledger takes transactions' records, markers and changes (transaction/README.md).
+//! How the ledger takes transactions' records, markers and changes (docs/design/transactions.md).
 //!
 //! Invariant: a transactional batch is appended only into its transaction's part, and a marker only if
 //! it ends a part that has records. So each transaction's records in a partition have exactly one marker.
@@ -7,12 +7,11 @@ use bytes::Bytes;
 use weir_catalog::MoveRole;
 use weir_transaction::{Changes, MovedParts, Outcome, Participant, Partitions};
 use weir_types::{
-    Decision, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
-    TransactionRefusal, format,
+    Decision, Fingerprint, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
+    TransactionRefusal, UserKey, format,
 };
 
-use super::{Guess, Ledger};
-use crate::packing::Row;
+use super::Ledger;
 use crate::{AppendOutcome, Appended, MoveStage, Refusal};
 
 /// The leader lets no batch through whose part is not on its way, so a retry will find out more.
@@ -21,8 +20,13 @@ const NO_PART: AppendOutcome =
 
 impl Ledger {
     #[inline(never)]
-    pub(super) fn append_in_transaction(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
-        let &Row { partition: id, header: ref batch, fingerprint, .. } = row;
+    pub(super) fn append_in_transaction(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
         let Some(sequence) = batch.sequence() else { return NO_PART };
         let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
         if batch.is_marker() {
@@ -37,7 +41,7 @@ impl Ledger {
         {
             return NO_PART;
         }
-        let outcome = self.append_records(row, guess);
+        let outcome = self.append_records(id, batch, fingerprint, user);
         if let AppendOutcome::Appended(at, _) = outcome {
             self.transactions.parts.wrote(id, instance.producer, at.base);
         }

@@ -9,7 +9,6 @@
 //! | module | holds |
 //! |---|---|
 //! | `table` | the rows, in pages |
-//! | `page` | one page |
 //! | `row` | one row, and its form in memory |
 //! | `producer` | a producer's last five batches under one leader |
 //! | `rules` | how a row judges a batch |
@@ -25,7 +24,6 @@ pub(crate) mod census;
 mod disasters;
 pub(crate) mod format;
 pub(crate) mod moving;
-mod page;
 pub(crate) mod producer;
 pub(crate) mod row;
 pub(crate) mod rules;
@@ -40,7 +38,7 @@ use self::census::Census;
 use self::producer::Content;
 use self::row::{Row, Steady, Words};
 use self::rules::Circumstances;
-use self::table::{RowGuess, Table};
+use self::table::Table;
 use crate::Refusal;
 pub(crate) use crate::uptime::Uptime;
 
@@ -89,8 +87,8 @@ impl Producers {
     #[inline(always)]
     pub fn continue_steadily(
         &mut self,
-        (batch, content): (Sequence, Content),
-        guess: RowGuess,
+        batch: Sequence,
+        content: Content,
         base: Offset,
         clock: Clock,
     ) -> bool {
@@ -100,9 +98,8 @@ impl Producers {
             changed: clock.horizon,
             earlier: clock.earliest_retry(),
         };
-        let (id, batch) = (batch.producer, (batch, at.remembered(content)));
-        let remember = |words: &mut _| row::continue_in_place(words, steady, batch, base, at.now);
-        self.table.change(id, guess, remember) == Some(true)
+        let Some(words) = self.table.get_mut(batch.producer) else { return false };
+        row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
     }
 
     /// Judges a batch and, if it is new, remembers that it went to `base`.
@@ -113,9 +110,7 @@ impl Producers {
         clock: Clock,
         census: &mut Census,
     ) -> SequenceCheck {
-        if let Some(place) = self.table.find(batch.producer)
-            && self.continue_steadily((batch, content), place, base, clock)
-        {
+        if self.continue_steadily(batch, content, base, clock) {
             return SequenceCheck::New;
         }
         let at = self.circumstances(base, clock.now);

@@ -16,8 +16,6 @@
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -111,7 +109,7 @@ enum Pacing {
 }
 
 struct Uploading {
-    runs: Arc<Vec<FinishedRun>>,
+    runs: Vec<FinishedRun>,
     checkpoint: Bytes,
     bytes: u64,
     /// `NEVER` unless the last attempt has failed.
@@ -127,15 +125,13 @@ pub enum SealStep<'a> {
     /// Without a pace it goes as fast as it can.
     Upload {
         range: &'a Range,
-        runs: Arc<Vec<FinishedRun>>,
+        runs: Vec<FinishedRun>,
         checkpoint: Bytes,
         pace: Option<Pace>,
     },
     /// The rest of each upload that has a pace is to go within this time.
     Hurry(Duration),
     Record(Seal),
-    /// The next upload is being got ready. Poll again in the next turn, which should come soon.
-    Yield,
 }
 
 impl Sealer {
@@ -282,17 +278,16 @@ impl Sealer {
             self.awaited_checkpoint = Some(range.to);
             return None;
         };
-        let upload = match self.uploading.entry(to) {
-            Entry::Occupied(failed) => failed.into_mut(),
-            Entry::Vacant(new) => {
-                let contents = tail.contents_to_upload(to);
-                let Some(runs) = contents.runs_to_upload(range, retention_class) else {
-                    return Some(SealStep::Yield);
-                };
-                let (checkpoint, bytes) = (checkpoint.clone(), contents.memory());
-                new.insert(Uploading { runs, checkpoint, bytes, retry_at: now })
+        let upload = self.uploading.entry(to).or_insert_with(|| {
+            let contents = tail.contents_to_upload(to);
+            contents.assert_is(range);
+            Uploading {
+                runs: contents.runs(&range.aborted, retention_class),
+                checkpoint: checkpoint.clone(),
+                bytes: contents.memory(),
+                retry_at: now,
             }
-        };
+        });
         upload.retry_at = Moment::NEVER;
         let runs = upload.runs.clone();
         Some(SealStep::Upload { range, runs, checkpoint, pace: self.pace_of(now, range, waiting) })

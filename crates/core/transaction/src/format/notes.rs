@@ -44,9 +44,6 @@ impl Format for Note {
             Self::Marker(marker) => Kind::Marker(marker.to_proto()),
             Self::Marked(key, participants) => Kind::Marked(keyed(key, participants)),
             Self::Inquire(key, participants) => Kind::Inquire(keyed(key, participants)),
-            Self::Disowned(key) => Kind::Disowned(key.to_proto()),
-            Self::AskForCommit(key, participants) => Kind::AskForCommit(keyed(key, participants)),
-            Self::NoCommit(key) => Kind::NoCommit(key.to_proto()),
             Self::AskSealGoal(question) => Kind::AskSealGoal(question.to_proto()),
             Self::SealGoal(question, incarnation, index) => Kind::SealGoal(note::SealGoal {
                 question: Some(question.to_proto()),
@@ -74,9 +71,6 @@ impl Format for Note {
             Kind::Marker(it) => Self::Marker(live(it)?),
             Kind::Marked(it) => Self::Marked(required(it.key)?, live(it.participants)?),
             Kind::Inquire(it) => Self::Inquire(required(it.key)?, live(it.participants)?),
-            Kind::Disowned(it) => Self::Disowned(live(it)?),
-            Kind::AskForCommit(it) => Self::AskForCommit(required(it.key)?, live(it.participants)?),
-            Kind::NoCommit(it) => Self::NoCommit(live(it)?),
             Kind::AskSealGoal(it) => Self::AskSealGoal(live(it)?),
             Kind::SealGoal(it) => {
                 Self::SealGoal(required(it.question)?, live(it.incarnation)?, live(it.index)?)

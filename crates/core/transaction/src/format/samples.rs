@@ -93,13 +93,7 @@ fn changes_and_state_encode_as_their_samples_do() {
         if let Change::Begin(key, _) = change {
             let committed = Committed { offset: Offset(key.number.0 * 10), ..Committed::default() };
             let offsets = [(SCANS, committed)];
-            state.hold_offsets(
-                ("billing", key.instance),
-                &Charge::default(),
-                Default::default(),
-                &offsets,
-                &mut groups,
-            );
+            state.hold_offsets(("billing", key.instance), &Charge::default(), &offsets, &groups);
             state.parts.wrote(SCANS, key.instance.producer, Offset(900));
         }
     }
@@ -119,9 +113,6 @@ fn notes_encode_as_their_sample_does() {
         Note::Marker(marker(2)),
         Note::Marked(key(2), participants()),
         Note::Inquire(key(2), participants()),
-        Note::Disowned(key(2)),
-        Note::AskForCommit(key(2), participants()),
-        Note::NoCommit(key(2)),
         Note::AskSealGoal(question),
         Note::SealGoal(question, Incarnation(1), LogIndex(88)),
     ];

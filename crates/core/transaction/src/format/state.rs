@@ -7,9 +7,9 @@ use weir_group::{pack_offsets, unpack_offsets};
 use weir_proto::transaction as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{Decision, PartitionId, ProducerId, TransactionNumber};
+use weir_types::{Decision, PartitionId};
 
-use crate::fallback::{Offsets, RecentCommits};
+use crate::fallback::Offsets;
 use crate::id_state::{IdState, Transaction};
 use crate::{Fallbacks, MovedParts, Part, Transactions};
 
@@ -28,15 +28,16 @@ impl Format for Transactions {
             parts: parts.collect(),
             older_fallbacks: pack_fallbacks(older),
             newer_fallbacks: pack_fallbacks(newer),
-            older_ids: pack_commits(older_ids),
-            newer_ids: pack_commits(newer_ids),
+            older_ids: older_ids.iter().map(ToString::to_string).collect(),
+            newer_ids: newer_ids.iter().map(ToString::to_string).collect(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (older, newer) =
             (unpack_fallbacks(proto.older_fallbacks)?, unpack_fallbacks(proto.newer_fallbacks)?);
-        let [older_ids, newer_ids] = [proto.older_ids, proto.newer_ids].map(unpack_commits);
+        let [older_ids, newer_ids] =
+            [proto.older_ids, proto.newer_ids].map(|all| all.into_iter().map(Arc::from).collect());
         let mut state =
             Self { fallbacks: Fallbacks { older, newer, older_ids, newer_ids }, ..Self::default() };
         if !proto.ids.is_sorted_by(|a, b| a.id < b.id) {
@@ -133,13 +134,12 @@ impl Format for Part {
     type Proto = proto::Part;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { key, first, offsets, user, may_rewind } = self;
+        let Self { key, first, offsets, user } = self;
         proto::Part {
             key: Some(key.to_proto()),
             first_offset: first.to_proto(),
             offsets: (!offsets.is_empty()).then(|| pack_offsets(offsets.len(), offsets)),
             user: user.to_string(),
-            may_rewind: *may_rewind,
         }
     }
 
@@ -150,7 +150,6 @@ impl Format for Part {
             first: live(proto.first_offset)?,
             offsets: offsets.into_iter().collect(),
             user: proto.user.into(),
-            may_rewind: proto.may_rewind,
         })
     }
 }
@@ -182,29 +181,6 @@ fn unpack_fallbacks(all: Vec<proto::Fallback>) -> Decoded<Offsets> {
         let set = unpack_offsets(it.offsets)?.into_iter().map(|(id, it)| (id, Some(it)));
         let unset = live::<Vec<PartitionId>>(it.unset)?.into_iter().map(|id| (id, None));
         Ok((it.group.into(), set.chain(unset).collect()))
-    };
-    all.into_iter().map(unpack).collect()
-}
-
-fn pack_commits(all: &RecentCommits) -> Vec<proto::RecentCommits> {
-    let packed = all.iter().map(|(id, [earlier, later])| proto::RecentCommits {
-        id: id.to_string(),
-        earlier_producer_id: earlier.0.0,
-        earlier_number: earlier.1.0,
-        later_producer_id: later.0.0,
-        later_number: later.1.0,
-    });
-    packed.collect()
-}
-
-fn unpack_commits(all: Vec<proto::RecentCommits>) -> RecentCommits {
-    let unpack = |it: proto::RecentCommits| {
-        let both =
-            [(it.earlier_producer_id, it.earlier_number), (it.later_producer_id, it.later_number)];
-        (
-            it.id.into(),
-            both.map(|(producer, number)| (ProducerId(producer), TransactionNumber(number))),
-        )
     };
     all.into_iter().map(unpack).collect()
 }

@@ -38,10 +38,6 @@ impl Routes for Shard {
         Vec::new()
     }
 
-    fn losses(&self) -> u64 {
-        0
-    }
-
     fn sealed(&self, _: ShardId, _: Incarnation) -> Option<LogIndex> {
         None
     }

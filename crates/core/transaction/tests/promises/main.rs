@@ -1,5 +1,4 @@
 //! What the coordinator's ledger and a participant's gate promise, each by itself.
 
-mod disasters;
 mod gate;
 mod ids;

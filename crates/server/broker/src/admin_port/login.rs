@@ -1,6 +1,6 @@
 //! Who may use the admin port of a secured cluster, beyond its health and its metrics.
 //!
-//! A call may be plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
+//! The port is plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
 //! challenge, and call again with the challenge and their call signed. A browser cannot do that, so it
 //! may give a user's password instead, which is good only for looking.
 //!
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use axum::body::to_bytes;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
-use axum::http::{Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use base64::Engine;
@@ -21,10 +21,9 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use subtle::ConstantTimeEq;
 use weir_access::{ADMIN, Purpose, Secret};
 use weir_kafka::Security;
-use weir_kafka::audit::{self, Who};
 use weir_node::AccessRules;
 
-use super::{HEALTH, LARGEST_BODY, Transport};
+use super::{HEALTH, LARGEST_BODY};
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 
@@ -33,10 +32,8 @@ const TO_CHANGE: &str =
     "this call needs the cluster's secret; give --secret-file the brokers' file";
 const TO_LOOK: &str = "this cluster is secured; give --secret-file the brokers' file, or in a browser \
                        log in as a user who may describe the cluster";
-const NEEDS_TLS: &str = "this broker has admin_requires_tls; use https:// at the same port\n";
 
 pub(crate) struct Logins {
-    requires_tls: bool,
     secret: Secret,
     passwords: Arc<Security>,
     node: NodeHandle,
@@ -47,6 +44,35 @@ pub(crate) struct Logins {
     /// Many look at once, so their challenge is this and the number of the minute.
     to_look: String,
     started: Instant,
+}
+
+/// Sends the request, and if that is met with a challenge, sends it again signed. While the secret
+/// is being changed, a broker that refuses the new one is given the old.
+pub async fn send_signed(
+    request: reqwest::RequestBuilder,
+    secret: Option<&Secret>,
+) -> reqwest::Result<reqwest::Response> {
+    let (client, request) = request.build_split();
+    let mut request = request?;
+    let send = |request: &reqwest::Request| {
+        client.execute(request.try_clone().expect("its body is in memory"))
+    };
+    let mut response = send(&request).await?;
+    for secret in secret.into_iter().flat_map(Secret::and_old) {
+        let challenge = response.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
+        let Some(challenge) = challenge else { break };
+        let (url, body) = (request.url(), request.body().and_then(|body| body.as_bytes()));
+        let call = Call {
+            method: request.method(),
+            path: url.path(),
+            query: url.query(),
+            body: body.unwrap_or_default(),
+        };
+        let signature = HeaderValue::try_from(call.signed(secret, challenge)).expect("it is ASCII");
+        request.headers_mut().insert(AUTHORIZATION, signature);
+        response = send(&request).await?;
+    }
+    Ok(response)
 }
 
 /// Goes by the method and a list of what is open, so that a new route is guarded by default.
@@ -65,11 +91,6 @@ pub(super) async fn check(
         return StatusCode::PAYLOAD_TOO_LARGE.into_response();
     };
     let given = head.headers.get(AUTHORIZATION).map_or(&[][..], |header| header.as_bytes());
-    if logins.requires_tls && head.extensions.get() != Some(&Transport::Tls) {
-        // The operator should learn whose password has crossed the network.
-        logins.audit_failure(given, from, "the credentials were sent without TLS");
-        return (StatusCode::UPGRADE_REQUIRED, NEEDS_TLS).into_response();
-    }
     let call =
         Call { method: &head.method, path: head.uri.path(), query: head.uri.query(), body: &body };
     let admitted = match only_looks {
@@ -79,16 +100,6 @@ pub(super) async fn check(
     match admitted {
         Ok(()) => next.run(Request::from_parts(head, body.into())).await,
         Err(challenge) => {
-            let has_password = given.starts_with(b"Basic ");
-            let why = match (has_password, only_looks) {
-                (false, _) => "the signature is stale, or was not made with the cluster's secret",
-                (true, true) => "wrong password, or the user may not describe the cluster",
-                (true, false) => "a change needs the cluster's secret, and not a password",
-            };
-            logins.audit_failure(given, from, why);
-            if has_password {
-                tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;
-            }
             let basic = only_looks.then(|| "Basic realm=\"Weir\", charset=\"UTF-8\"".to_owned());
             let ways = [challenge].into_iter().chain(basic).map(|way| (WWW_AUTHENTICATE, way));
             let advice = if only_looks { TO_LOOK } else { TO_CHANGE };
@@ -97,16 +108,16 @@ pub(super) async fn check(
     }
 }
 
-pub(super) struct Call<'a> {
-    pub method: &'a Method,
-    pub path: &'a str,
-    pub query: Option<&'a str>,
-    pub body: &'a [u8],
+struct Call<'a> {
+    method: &'a Method,
+    path: &'a str,
+    query: Option<&'a str>,
+    body: &'a [u8],
 }
 
 impl Call<'_> {
     /// Its `Authorization` header, after it was refused with `challenge` in `WWW-Authenticate`.
-    pub fn signed(&self, secret: &Secret, challenge: &str) -> String {
+    fn signed(&self, secret: &Secret, challenge: &str) -> String {
         let lines =
             [challenge, self.method.as_str(), self.path, self.query.unwrap_or_default(), ""];
         let signature =
@@ -125,19 +136,9 @@ impl Logins {
         passwords: Arc<Security>,
         node: NodeHandle,
         counts: ConnectionCounts,
-        requires_tls: bool,
     ) -> Self {
         let (to_change, to_look) = (new_challenge().into(), new_challenge());
-        Self {
-            requires_tls,
-            secret,
-            passwords,
-            node,
-            counts,
-            to_change,
-            to_look,
-            started: Instant::now(),
-        }
+        Self { secret, passwords, node, counts, to_change, to_look, started: Instant::now() }
     }
 
     fn admit_a_change(&self, call: &Call, given: &[u8]) -> Result<(), String> {
@@ -163,7 +164,8 @@ impl Logins {
     }
 
     async fn has_a_password(&self, given: &[u8], from: SocketAddr) -> bool {
-        let basic = basic_credentials(given);
+        let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
+        let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         let Some((user, password)) = basic.split_once(':') else { return false };
         let view = self.node.view();
         // As on the Kafka port, nobody logs in by users and ACLs that are known to be old.
@@ -174,26 +176,10 @@ impl Logins {
         let is_right = self.passwords.lets_look(&catalog, user, password, from.ip()).await;
         if !is_right {
             self.counts.wrong_password();
+            tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;
         }
         is_right
     }
-
-    fn audit_failure(&self, given: &[u8], from: SocketAddr, why: &str) {
-        // A call with no credentials is how a client asks for the challenge.
-        if given.is_empty() {
-            return;
-        }
-        let (basic, view) = (basic_credentials(given), self.node.view());
-        let claimed = basic.split_once(':').map(|(user, _)| user);
-        let user = claimed.and_then(|user| audit::known_user(view.catalog.access(), user));
-        audit::failed_login(Who { user, from }, "admin", why);
-    }
-}
-
-/// `user:password`, or else nothing.
-fn basic_credentials(header: &[u8]) -> String {
-    let basic = header.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
-    basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default()
 }
 
 fn new_challenge() -> String {

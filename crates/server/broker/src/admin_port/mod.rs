@@ -2,31 +2,24 @@
 //!
 //! Invariant (I5): a connection carries one small request and ends soon, and there are only so many.
 
-mod audited;
-mod caller;
 mod hosts;
 mod login;
-mod tls;
 
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit};
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::from_fn_with_state;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-pub use self::caller::AdminCaller;
 pub(crate) use self::hosts::Hosts;
 pub(crate) use self::login::Logins;
-pub(crate) use self::tls::AdminTls;
+pub use self::login::send_signed;
 use crate::descriptors;
 
 const LARGEST_HEAD: usize = 16 << 10;
@@ -38,52 +31,26 @@ const ALL_WITHIN: Duration = Duration::from_secs(20);
 /// Probes have no password, and a load balancer's may name any host.
 const HEALTH: [&str; 2] = ["/healthz", "/readyz"];
 
-#[derive(Clone, Copy, PartialEq)]
-enum Transport {
-    Plain,
-    Tls,
-}
-
 /// `logins` is `None` on an open cluster. Not `axum::serve`, which has no limit on its connections.
 pub(crate) async fn serve(
     listener: TcpListener,
     routes: Router,
     hosts: Hosts,
     logins: Option<Logins>,
-    tls: AdminTls,
 ) {
-    let mut routes =
-        routes.layer(DefaultBodyLimit::max(LARGEST_BODY)).layer(from_fn(audited::record));
+    let mut routes = routes.layer(DefaultBodyLimit::max(LARGEST_BODY));
     if let Some(logins) = logins {
         routes = routes.layer(from_fn_with_state(logins.into(), login::check));
     }
     let routes = routes.layer(from_fn_with_state(hosts.into(), hosts::check));
-    let tls = Arc::new(tls);
-    let start =
-        |stream| tokio::spawn(timeout(ALL_WITHIN, accept(stream, tls.clone(), routes.clone())));
+    let start = |stream| tokio::spawn(timeout(ALL_WITHIN, answer(stream, routes.clone())));
     descriptors::accept_unauthenticated(listener, start).await;
 }
 
-async fn accept(stream: TcpStream, tls: Arc<AdminTls>, routes: Router) -> anyhow::Result<()> {
-    let (from, mut first) = (stream.peer_addr()?, [0]);
-    timeout(HEAD_WITHIN, stream.peek(&mut first)).await??;
-    if first != [tls::FIRST_BYTE] {
-        return answer(stream, from, Transport::Plain, routes).await;
-    }
-    stream.set_nodelay(true)?;
-    answer(timeout(HEAD_WITHIN, tls.accept(stream)).await??, from, Transport::Tls, routes).await
-}
-
-async fn answer(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    from: SocketAddr,
-    transport: Transport,
-    routes: Router,
-) -> anyhow::Result<()> {
-    let routes = TowerToHyperService::new(routes);
+async fn answer(stream: TcpStream, routes: Router) -> anyhow::Result<()> {
+    let (from, routes) = (stream.peer_addr()?, TowerToHyperService::new(routes));
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ConnectInfo(from));
-        request.extensions_mut().insert(transport);
         routes.call(request)
     });
     let mut http = http1::Builder::new();

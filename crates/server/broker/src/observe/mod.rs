@@ -52,10 +52,10 @@ pub use self::slowdown::Slowdown;
 use self::slowdown::Slowdowns;
 use self::survey::Survey;
 pub use self::survey::{Top, TopicUse};
-use crate::AdminCaller;
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 use crate::security::Expiries;
+use crate::send_signed;
 
 const SAMPLE_LASTS: Duration = Duration::from_millis(250);
 const LARGEST_READING: u64 = 64 << 20;
@@ -79,8 +79,6 @@ pub(crate) struct Parts {
     pub cold_bucket: Arc<S3Bucket>,
     pub bucket_name: String,
     pub cold: ColdReader,
-    pub compaction_bucket: Arc<S3Bucket>,
-    pub compaction: Arc<std::sync::Mutex<weir_archive::CompactionStats>>,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
     pub accounts: Accounts,
@@ -88,13 +86,12 @@ pub(crate) struct Parts {
     pub expiries: Expiries,
     /// For asking the other brokers.
     pub secret: Option<Secret>,
-    pub requires_tls: bool,
 }
 
 struct Observer {
     parts: Parts,
     started: Instant,
-    client: AdminCaller,
+    client: reqwest::Client,
     latest: Mutex<Option<(Instant, Arc<Reading>)>>,
     sealed: SealedCache,
     slowdowns: Slowdowns,
@@ -119,8 +116,7 @@ struct Named {
 type Shared = State<Arc<Observer>>;
 
 pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
-    let client = AdminCaller::new(parts.secret.clone(), Duration::from_secs(1))?
-        .with_only_tls(parts.requires_tls);
+    let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
     pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
     let slowdowns = Slowdowns::default();
     pool.spawn(slowdowns.clone().watch(parts.node.clone(), parts.accounts.clone()));
@@ -249,7 +245,7 @@ impl Observer {
         for (name, value) in query {
             url.query_pairs_mut().append_pair(name, value);
         }
-        let response = self.client.send(self.client.get(url)).await.ok()?;
+        let response = send_signed(self.client.get(url), self.parts.secret.as_ref()).await.ok()?;
         if response.content_length()? > LARGEST_READING {
             return None;
         }

@@ -45,7 +45,20 @@ pub(super) struct Encryption {
 
 impl Encryption {
     pub fn new(secret: &Secret) -> Self {
-        let (client, server) = tls_by_secret(secret, &[]);
+        let keys = Arc::new(OurKeys::of(secret));
+        let mut client = ClientConfig::builder_with_provider(cryptography())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(keys.clone())
+            .with_client_cert_resolver(keys.clone());
+        client.alpn_protocols = keys.names.iter().map(|name| name.as_ref().to_vec()).collect();
+        let mut server = ServerConfig::builder_with_provider(cryptography())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .with_client_cert_verifier(keys.clone())
+            .with_cert_resolver(keys);
+        server.send_tls13_tickets = 0;
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
 
@@ -65,25 +78,6 @@ impl Encryption {
     }
 }
 
-/// Each `label` gives another key.
-pub(crate) fn tls_by_secret(secret: &Secret, label: &[u8]) -> (ClientConfig, ServerConfig) {
-    let keys = Arc::new(OurKeys::of(secret, label));
-    let mut client = ClientConfig::builder_with_provider(cryptography())
-        .with_protocol_versions(&[&TLS13])
-        .expect("ring has TLS 1.3")
-        .dangerous()
-        .with_custom_certificate_verifier(keys.clone())
-        .with_client_cert_resolver(keys.clone());
-    client.alpn_protocols = keys.names.iter().map(|name| name.as_ref().to_vec()).collect();
-    let mut server = ServerConfig::builder_with_provider(cryptography())
-        .with_protocol_versions(&[&TLS13])
-        .expect("ring has TLS 1.3")
-        .with_client_cert_verifier(keys.clone())
-        .with_cert_resolver(keys);
-    server.send_tls13_tickets = 0;
-    (client, server)
-}
-
 /// One for each secret that this broker holds, the newest first.
 #[derive(Debug)]
 struct OurKeys {
@@ -93,9 +87,9 @@ struct OurKeys {
 }
 
 impl OurKeys {
-    fn of(secret: &Secret, label: &[u8]) -> Self {
+    fn of(secret: &Secret) -> Self {
         let derive = |secret: &Secret| {
-            let pkcs8 = [PKCS8_ED25519, &secret.sign(Purpose::PeerTls, label)].concat();
+            let pkcs8 = [PKCS8_ED25519, &secret.sign(Purpose::PeerTls, &[])].concat();
             let key = any_eddsa_type(&pkcs8.into()).expect("any 32 bytes are an Ed25519 seed");
             let public = key.public_key().expect("Ed25519 keys have one").to_vec();
             (Arc::new(CertifiedKey::new(vec![public.clone().into()], key)), public.into())

@@ -24,8 +24,6 @@ const READ_SIZES: std::ops::RangeInclusive<usize> = (4 << 10)..=(1 << 20);
 
 /// An empty frame that announces nothing, and only asks for a receipt.
 pub(super) const PING: [u8; 2 * HEADER] = [0; 2 * HEADER];
-/// Many of those.
-pub(super) static PADDING: [u8; 16 << 10] = [0; _];
 
 /// The frame of a message, in parts. None is empty, and no entry's data is copied.
 pub(super) fn of(message: &PeerMessage) -> Vec<Bytes> {
@@ -90,9 +88,6 @@ impl FrameReader {
         // An empty frame has the next one's length in place of a checksum, or only asks for a receipt.
         while size == 0 {
             announced = checksum as usize;
-            while announced == 0 && self.buffer.starts_with(&PADDING[..32 * HEADER]) {
-                self.buffer.advance(32 * HEADER);
-            }
             self.fill(stream, HEADER, true).await?;
             (size, checksum) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
         }
@@ -178,22 +173,6 @@ mod tests {
         let flipped = Bytes::from_iter(entries[2].data.iter().map(|byte| byte ^ 1));
         damaged[2] = Entry::new(entries[2].position, entries[2].kind, flipped);
         assert_eq!([&entries[..], &[], &damaged].map(arrives_with), [true, true, false]);
-    }
-
-    #[tokio::test]
-    async fn padding_hides_no_message_even_one_of_zeros() {
-        let body = [Bytes::from_static(&[0; 1 << 16])];
-        let message = [header_of(&body), body[0].clone()].concat();
-        for pings in 0..40 {
-            let (mut dialler, mut receiver) = tokio::io::duplex(1 << 20);
-            let padded = [&PADDING[..], &PING.repeat(pings), &message].concat();
-            dialler.write_all(&padded.repeat(2)).await.unwrap();
-            let mut frames = FrameReader::new();
-            for _ in 0..2 {
-                let frame = frames.next(&mut receiver).await.unwrap();
-                assert_eq!(frame.checked(&[]).unwrap(), body[0]);
-            }
-        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,7 +17,6 @@ use weir_node::{Event, Lane, PeerMessage};
 use weir_types::BrokerId;
 
 use super::{Peers, Socket, frame, receipts};
-use crate::congestion::Watched;
 use crate::mailbox::Mailbox;
 
 const QUEUE_BYTES: usize = 128 << 20;
@@ -47,24 +46,6 @@ impl Links {
         if link.unsent_bytes.load(Relaxed) < QUEUE_BYTES {
             link.push(frame::of(&message));
         }
-    }
-
-    /// Sends about so many bytes of empty frames on the lane for entries.
-    pub fn pad(&self, to: BrokerId, bytes: usize) {
-        if let Some(link) = self.data_lane(to) {
-            let padding = Bytes::from_static(&frame::PADDING);
-            link.push(vec![padding; bytes.div_ceil(frame::PADDING.len())]);
-        }
-    }
-
-    /// What that lane has yet to give to the kernel.
-    pub fn unwritten_bytes(&self, to: BrokerId) -> u64 {
-        self.data_lane(to).map_or(0, |it| it.unsent_bytes.load(Relaxed) as u64)
-    }
-
-    fn data_lane(&self, to: BrokerId) -> Option<Arc<Link>> {
-        let links = self.0.read().expect("a panic ends the process");
-        Some(links.get(&to)?[Lane::Data as usize].clone())
     }
 
     /// Starts to dial a peer, and goes on for good.
@@ -99,13 +80,11 @@ impl Link {
             }
             let address = peers.shared.known.borrow()[&to].addresses.to_dial(dials);
             if !peers.is_switched_off(to)
-                && let Ok((answered, mut stream)) = peers.dial(&address).await
+                && let Ok((answered, stream)) = peers.dial(&address).await
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let socket = super::tcp(&mut stream).descriptor().filter(|_| lane == Lane::Data);
-                let watched = socket.map(|it| peers.shared.node.congestion.watch(it));
-                let traffic = self.clone().carry(stream, watched);
+                let traffic = self.clone().carry(stream);
                 let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
@@ -119,9 +98,8 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, mut stream: Socket, _watched: Option<Watched>) -> io::Error {
-        // Borrowed, so that the watch ends before the socket's number is free.
-        let (reader, writer) = tokio::io::split(&mut stream);
+    async fn carry(self: Arc<Self>, stream: Socket) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
         let ping = || self.push(vec![Bytes::from_static(&frame::PING)]);

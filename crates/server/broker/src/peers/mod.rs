@@ -39,7 +39,6 @@ use weir_log::Lineage;
 use weir_node::{Body, Envelope, Event, PeerMessage, View};
 use weir_types::{BootId, BrokerId, CatalogVersion};
 
-pub(crate) use self::encryption::tls_by_secret;
 pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
 

@@ -1,6 +1,5 @@
 //! Everything that an operator can set, with its default.
 
-mod identities;
 mod listeners;
 mod memory;
 mod overrides;
@@ -24,8 +23,6 @@ use weir_types::{BootId, BrokerId, ClusterVersion};
 pub use overrides::Overrides;
 pub use reference::settings_reference;
 
-pub use self::identities::{ClientCertificates, Method, Oauth};
-pub(crate) use self::identities::{KeySource, secure_url};
 pub(crate) use self::listeners::KafkaListener;
 pub use self::listeners::{Listener, NamedListener};
 pub use self::security::{Auth, Tls};
@@ -49,11 +46,6 @@ pub struct Settings {
     /// Names by which the admin port is reached, besides IP addresses, the machine's own names and
     /// those that are advertised. A request for any other is refused.
     pub admin_hosts: Vec<Host>,
-    /// Refuses plain HTTP on the admin port, except for the probes and `/metrics`. Commands and brokers
-    /// then switch to TLS by themselves, and a browser needs `https://` and `tls.certificate`.
-    // Off, since scripts that use `http://`, and brokers of cluster version 4, would be refused. Turn it
-    // on where there are neither, so that no password is taken in the clear. See journal/admin-port-tls.md.
-    pub admin_requires_tls: bool,
     /// Where clients connect: `127.0.0.1:9092` unless set.
     pub kafka: Listener,
     /// More ports for clients, each with its own advertised address and security, such as one for vans
@@ -66,12 +58,8 @@ pub struct Settings {
     pub admin: Listener,
     /// Logins and ACLs: see [security](security.md).
     pub auth: Auth,
-    /// Encryption for Kafka's clients, and for browsers on the admin port.
+    /// Encryption for Kafka's clients.
     pub tls: Tls,
-    /// For listeners whose `methods` have `certificate`: see [security](security.md).
-    pub client_certificates: ClientCertificates,
-    /// For listeners whose `methods` have `oauth`: see [security](security.md).
-    pub oauth: Oauth,
     /// Where history is kept.
     pub bucket: BucketConfig,
     /// The log on this broker's disk.
@@ -109,10 +97,8 @@ pub struct LogSettings {
     pub mark_dir: Option<PathBuf>,
     /// How much of the log is read each second in search of damage. 0 turns that off.
     pub scrub_rate: ByteSize,
-    /// Whether a leader compresses the records that it writes and replicates. By default it does, except in a shard
-    /// that takes over 16 MB/s, lies within one rack, and whose disks, links and bucket keep up. Set it to `true` if you
-    /// pay for traffic between brokers that have no `rack`. The bucket's records are compressed regardless.
-    pub compress: Option<bool>,
+    /// A leader compresses the records that it writes and replicates. The bucket's are compressed regardless.
+    pub compress: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
@@ -191,11 +177,14 @@ pub struct Producers {
     /// shard could take writes counts. Keep it above the clients' `delivery.timeout.ms`.
     #[serde(with = "duration")]
     pub retry_window: Duration,
+    /// Offer transactions, which exactly-once applications need. Set it alike on every broker. It is off
+    /// until the gaps in `journal/transactions-at-the-wire.md` are closed. Turn it on if none concerns you.
+    pub transactions: bool,
 }
 
 impl Default for Producers {
     fn default() -> Self {
-        Self { retry_window: weir_node::RETRY_WINDOW }
+        Self { retry_window: weir_node::RETRY_WINDOW, transactions: false }
     }
 }
 
@@ -252,11 +241,9 @@ pub struct Tuning {
     /// first. By default half of the cores, at most 8.
     pub shard_threads: u8,
     /// A busy client thread waits this long between looks at its sockets, unless it has answers to send.
-    /// While a shard is busy, it looks once for each entry instead.
     #[serde(with = "duration")]
     pub client_nap: Duration,
-    /// A broker's busy shards propose their entries together, this often. The wait is half as
-    /// long again while their threads are busy.
+    /// A broker's busy shards propose their entries together, this often.
     #[serde(with = "duration")]
     pub entry_pace: Duration,
     /// How often each of a few dozen busy consumers is answered. Fewer are answered sooner, and one
@@ -283,7 +270,7 @@ impl Default for LogSettings {
             capacity: ByteSize::gb(64),
             mark_dir: None,
             scrub_rate: ByteSize::mib(1),
-            compress: None,
+            compress: true,
         }
     }
 }
@@ -397,7 +384,6 @@ impl Settings {
         self.check_durations()?;
         self.check_listeners()?;
         self.check_memory()?;
-        self.check_identities()?;
         self.check_security()?;
         self.info().map(drop)
     }

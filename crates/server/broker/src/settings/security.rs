@@ -11,7 +11,6 @@ use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
-use super::identities::{Method, user_names};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
@@ -23,11 +22,8 @@ pub struct Auth {
     pub old_secret_file: Option<PathBuf>,
     /// A file with the password of the super user `admin`, who makes the first of the others.
     pub admin_password_file: Option<PathBuf>,
-    /// More users who need no ACL when they log in with a password, each written `ops` or `User:ops`.
+    /// More users who need no ACL, each written `ops` or `User:ops`.
     pub super_users: Vec<String>,
-    /// How clients log in, on `kafka` and on every listener that has no `methods` of its own: any of
-    /// `password`, `certificate` and `oauth`. By default only with a password.
-    pub methods: Vec<Method>,
     /// Has no effect: with a secret, all traffic between brokers is encrypted.
     pub encrypt_peers: bool,
 }
@@ -42,8 +38,8 @@ pub struct Tls {
 }
 
 impl Auth {
-    pub(crate) fn super_users(&self) -> Result<Vec<String>> {
-        user_names("auth.super_users", &self.super_users)
+    pub(crate) fn super_users(&self) -> Vec<String> {
+        self.super_users.iter().map(|it| weir_input::user_name(it.trim()).trim().into()).collect()
     }
 }
 
@@ -54,10 +50,15 @@ impl Settings {
             tls.certificate.is_some() == tls.key.is_some(),
             "set both tls.certificate and tls.key"
         );
-        let has_super_user = auth.admin_password_file.is_some()
-            || !auth.super_users()?.is_empty()
-            || !self.client_certificates.super_users.is_empty()
-            || !self.oauth.super_users.is_empty();
+        for name in auth.super_users() {
+            ensure!(
+                !["", "*"].contains(&&*name)
+                    && !name.contains(';')
+                    && !name.to_lowercase().contains("user:"),
+                r#"set auth.super_users to a list of names, such as ["ops", "User:ci"]; {name:?} is not one name"#
+            );
+        }
+        let has_super_user = auth.admin_password_file.is_some() || !auth.super_users.is_empty();
         if auth.secret_file.is_some() {
             ensure!(
                 has_super_user,
@@ -69,7 +70,6 @@ impl Settings {
             !has_super_user && !auth.encrypt_peers && auth.old_secret_file.is_none(),
             "the other auth settings need auth.secret_file"
         );
-        ensure!(!self.admin_requires_tls, "admin_requires_tls needs auth.secret_file");
         let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
         let for_clients = self.kafka_listeners().into_iter().map(|listener| listener.address);
         for address in for_clients.chain([self.peer_address(), self.admin_address()]) {

@@ -1,8 +1,6 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
-mod compaction;
-mod racks;
 pub(crate) mod summary;
 mod survivors;
 pub(crate) mod troubles;
@@ -15,7 +13,6 @@ use weir_types::{
 };
 
 pub use changes::MoveStatus;
-pub use compaction::CompactionStatus;
 pub use survivors::{CopyStatus, Survivors};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,9 +39,6 @@ pub struct Status {
     pub catalog_incarnation: Incarnation,
     pub brokers: Vec<BrokerStatus>,
     pub shards: Vec<ShardStatus>,
-    /// Only where some topic is compacted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub compaction: Option<CompactionStatus>,
     pub moves: Vec<MoveStatus>,
     /// What is being drained or moved, in plain words.
     pub changes: Vec<String>,
@@ -53,9 +47,6 @@ pub struct Status {
     /// The same for people: what many shards or brokers share is said once.
     #[serde(default)]
     pub summary: Vec<String>,
-    /// The racks whose loss would stop a log, in plain words.
-    #[serde(default)]
-    pub rack_risks: Vec<String>,
     /// What to do about each log that cannot elect a leader. `troubles` has the same in words.
     pub advice: Vec<Advice>,
 }
@@ -169,12 +160,10 @@ impl Status {
             catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),
             shards: shards.collect(),
-            compaction: None,
             moves: changes::moves(view),
             changes: changes::in_words(view),
             troubles: Vec::new(),
             summary: Vec::new(),
-            rack_risks: racks::risks(catalog),
             advice: view.advice(),
         };
         status.troubles = status.troubles(view);

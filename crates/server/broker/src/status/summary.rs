@@ -108,7 +108,7 @@ fn name(text: &str, noun: &str, mark: &str, ids: &BTreeSet<u64>) -> String {
     }
 }
 
-pub(super) fn list(ids: &[u64]) -> String {
+fn list(ids: &[u64]) -> String {
     let runs = ids.chunk_by(|a, b| a + 1 == *b).flat_map(|run| match run {
         [first, _, .., last] => vec![format!("{first} to {last}")],
         few => few.iter().map(u64::to_string).collect(),

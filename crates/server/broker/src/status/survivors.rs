@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_node::{Stakes, View};
-use weir_types::{BrokerId, LogId, LogIndex, ShardId};
+use weir_types::{BrokerId, LogId, LogIndex};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survivors {
@@ -23,8 +23,6 @@ pub struct Survivors {
     /// The admin ports that the catalog's survivors announce, for a broker that has no catalog.
     #[serde(default)]
     pub admins: BTreeMap<BrokerId, String>,
-    /// The shard that must have a leader, or be revived, before this one can be revived.
-    pub awaits: Option<ShardId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,10 +48,6 @@ impl Survivors {
         let announcers = brokers.clone().filter(|_| log == LogId::Catalog);
         Self {
             stakes: Some(view.stakes(log)),
-            awaits: match log {
-                LogId::Catalog => None,
-                LogId::Shard(id, _) => view.catalog.awaited_target(id),
-            },
             admins: announcers.filter_map(|(&id, it)| Some((id, it.admin.clone()?))).collect(),
             copies: view.brokers.keys().filter_map(copy).collect(),
             best: view.best_survivor(log),

@@ -89,10 +89,6 @@ impl Account {
         self.quotas.read().expect("nothing panics while it is locked")[kind as usize].clone()
     }
 
-    pub(super) fn quotas(&self) -> impl Iterator<Item = Arc<Quota>> {
-        QuotaKind::ALL.into_iter().filter_map(|kind| self.quota(kind))
-    }
-
     pub(super) fn set_quotas(&self, quotas: Quotas) {
         let kinds = quotas.iter().zip(0..).map(|(it, bit)| u8::from(it.is_some()) << bit).sum();
         let mut own = self.quotas.write().expect("nothing panics while it is locked");

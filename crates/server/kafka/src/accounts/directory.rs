@@ -1,6 +1,6 @@
 //! Finds a client's account, and the quotas that it shares with others.
 //!
-//! Invariant (I5): there are at most [`MOST_ACCOUNTS`], and for each user, one more and those that quotas name.
+//! Invariant (I5): there are at most [`MOST_ACCOUNTS`], and one more for each user.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -10,8 +10,8 @@ use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 use super::quota::Quota;
 use super::{Account, Name, Standing};
 
-/// Client ids that come after so many are counted together, unless a quota names them.
-pub(super) const MOST_ACCOUNTS: usize = 100_000;
+/// Client ids that come after so many are counted together.
+const MOST_ACCOUNTS: usize = 100_000;
 const OTHER_CLIENTS: &str = "(others)";
 /// Whom quotas take a client for that has not logged in, as in Kafka.
 const ANONYMOUS: &str = "ANONYMOUS";
@@ -31,10 +31,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn open(&mut self, mut name: Name) -> Arc<Account> {
-        if self.accounts.len() >= MOST_ACCOUNTS
-            && !self.accounts.contains_key(&name)
-            && !self.limits.names_client(name.user.as_deref().unwrap_or(ANONYMOUS), &name.client_id)
-        {
+        if self.accounts.len() >= MOST_ACCOUNTS && !self.accounts.contains_key(&name) {
             name.client_id = OTHER_CLIENTS.into();
         }
         if let Some(account) = self.accounts.get(&name) {
@@ -48,12 +45,9 @@ impl Directory {
         account
     }
 
-    /// Closes it unless somebody besides the caller has it, or a debt would be forgotten with it.
+    /// Closes it unless somebody besides the caller has it.
     pub fn close(&mut self, account: &Arc<Account>) -> bool {
-        let may_go = |quota: Arc<Quota>| Arc::strong_count(&quota) > 2 || quota.is_settled();
-        Arc::strong_count(account) == 2
-            && account.quotas().all(may_go)
-            && self.accounts.remove(&account.name).is_some()
+        Arc::strong_count(account) == 2 && self.accounts.remove(&account.name).is_some()
     }
 
     /// A quota that the account had already keeps its debt.

@@ -13,13 +13,13 @@ mod throttle;
 mod usage;
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_catalog::{ClientQuotas, QuotaKey};
+use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 
 pub use account::Name;
 pub(crate) use account::{Account, Direction, Standing};
@@ -30,15 +30,12 @@ pub use usage::Usage;
 /// In one report. The rest go in a later one.
 const MOST_REPORTED: usize = 2000;
 const MOST_OWED: usize = 100_000;
-/// Beyond so many, an account is closed once it has no connection and no debt. So made-up ids fill nothing.
+/// Beyond so many, an account is closed with its last connection. So clients that make up ids fill nothing.
 const MOST_KEPT_IDLE: usize = 10_000;
 /// Rates are means over about this long.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A light user is protected for so long after its last request, and an account is kept as long.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
-
-/// In weight a second. Light users who together have no more than this fit on one thread with room to spare.
-const FITS_ON_A_THREAD: f64 = 5e6;
 
 /// One for all the threads of a broker.
 #[derive(Clone, Debug, Default)]
@@ -51,8 +48,6 @@ struct Shared {
     /// No client thread locks it.
     books: Mutex<Books>,
     threads: AtomicUsize,
-    /// By direction: somebody is heavy, and all the light fit on one thread.
-    light_go_apart: [AtomicBool; 2],
 }
 
 #[derive(Debug, Default)]
@@ -94,13 +89,10 @@ impl Accounts {
         let passed = settled_at.replace(now).map_or(Self::SETTLE_EVERY, |then| now - then);
         let kept = (-passed.div_duration_f64(MEMORY)).exp();
         let is_crowded = entries.len() > MOST_KEPT_IDLE;
-        let mut report = Vec::new();
         entries.retain_mut(|entry| {
             entry.settle(now, kept, passed);
             let is_idle = (is_crowded || now - entry.used_at >= IDLE_AFTER)
                 && Arc::strong_count(&entry.account) == 2;
-            let due = entry.account.quotas().filter_map(|quota| quota.take_report(is_idle));
-            report.extend(due.take(MOST_REPORTED - report.len()));
             let is_closed = is_idle && self.directory().close(&entry.account);
             if let Some(user) = entry.account.name.user.as_ref().filter(|_| is_closed) {
                 let total = closed.entry(user.clone()).or_default();
@@ -108,17 +100,15 @@ impl Accounts {
             }
             !is_closed
         });
-        let (heavy, light_go_apart) = heavy_users(entries);
-        for (flag, go_apart) in self.0.light_go_apart.iter().zip(light_go_apart) {
-            flag.store(go_apart, Relaxed);
-        }
-        let heavy = Arc::new(heavy);
+        let heavy = Arc::new(heavy_users(entries));
         let earlier = std::mem::replace(&mut self.directory().heavy, heavy.clone());
         if earlier != heavy {
             self.enter_the_new(entries, now);
             entries.iter().for_each(|entry| entry.account.set_standing(&heavy));
         }
-        report
+        let quotas =
+            entries.iter().flat_map(|it| QuotaKind::ALL.map(|kind| it.account.quota(kind)));
+        quotas.filter_map(|quota| quota?.take_report()).take(MOST_REPORTED).collect()
     }
 
     pub fn hear(&self, report: &[(QuotaKey, f64)]) {
@@ -147,13 +137,6 @@ impl Accounts {
 
     pub(crate) fn open(&self, name: Name) -> Arc<Account> {
         self.directory().open(name)
-    }
-
-    /// Whether this account is better served by a thread that has no heavy user.
-    #[inline]
-    pub(crate) fn goes_apart(&self, account: &Account, direction: Direction) -> bool {
-        self.0.light_go_apart[direction as usize].load(Relaxed)
-            && account.standing(direction) == Standing::Light
     }
 
     /// For a thread to count under.
@@ -189,9 +172,8 @@ impl Entry {
     }
 }
 
-/// Also returns `light_go_apart`.
-fn heavy_users(entries: &[Entry]) -> (HeavyUsers, [bool; 2]) {
-    let (mut heavy, mut light_go_apart) = (HeavyUsers::new(), [false; 2]);
+fn heavy_users(entries: &[Entry]) -> HeavyUsers {
+    let mut heavy = HeavyUsers::new();
     for direction in [Direction::Writing, Direction::Reading] {
         let mut rates = HashMap::<&str, f64>::new();
         for entry in entries.iter().filter(|it| it.active_at[direction as usize].is_some()) {
@@ -199,76 +181,14 @@ fn heavy_users(entries: &[Entry]) -> (HeavyUsers, [bool; 2]) {
         }
         let level = level::of(rates.values().copied());
         let has_light = rates.values().any(|&rate| rate <= level);
-        let light: f64 = rates.values().filter(|&&rate| rate <= level).sum();
         for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
-            light_go_apart[direction as usize] = has_light && light <= FITS_ON_A_THREAD;
             heavy.entry(name.into()).or_default()[direction as usize] =
                 if has_light { Standing::HeavyBesideLight } else { Standing::Heavy };
         }
     }
-    (heavy, light_go_apart)
+    heavy
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it is locked")
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_catalog::{Catalog, Command, EntityName, Founding, QuotaEntity, QuotaKind};
-    use weir_types::{ClusterId, ClusterVersion};
-
-    use super::*;
-
-    const KIND: QuotaKind = QuotaKind::ProducerByteRate;
-
-    /// The client id `van` may send 1,000 bytes a second. The `others` stay connected.
-    fn among(others: usize) -> (Accounts, Arc<ClientQuotas>, Vec<Arc<Account>>) {
-        let (cluster, version) = (ClusterId(1), ClusterVersion::NEWEST);
-        let founding = Founding { cluster, brokers: 1, shards: 1, replicas: 1, version };
-        let (accounts, mut catalog) = (Accounts::default(), Catalog::found(founding));
-        let entity = QuotaEntity { user: None, client_id: Some(EntityName::Named("van".into())) };
-        let changes = [(KIND, Some(1000.0))].into();
-        catalog.apply(Command::AlterQuotas { entity, changes }).unwrap();
-        let others = (0..others).map(|id| open(&accounts, &id.to_string())).collect();
-        accounts.settle(catalog.client_quotas());
-        (accounts, catalog.client_quotas().clone(), others)
-    }
-
-    fn open(accounts: &Accounts, client_id: &str) -> Arc<Account> {
-        accounts.open(Name { user: None, client_id: client_id.into() })
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn light_users_go_apart_only_beside_a_heavy_one_and_while_they_fit_on_a_thread() {
-        for (heavy_mb, light_mb, goes_apart) in [(0, 0, false), (500, 1, true), (500, 20, false)] {
-            let (accounts, limits, users) = among(2);
-            for _ in 0..5 {
-                for (user, mb) in users.iter().zip([heavy_mb, light_mb]) {
-                    user.count(0, Usage { bytes_in: mb << 20, batches: 1, ..Usage::default() });
-                }
-                tokio::time::advance(Duration::from_secs(1)).await;
-                accounts.settle(&limits);
-            }
-            assert_eq!(accounts.goes_apart(&users[1], Direction::Writing), goes_apart);
-            assert!(!accounts.goes_apart(&users[1], Direction::Reading));
-            assert!(!accounts.goes_apart(&users[0], Direction::Writing));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_client_that_hangs_up_keeps_its_debt_however_many_accounts_there_are() {
-        for others in [0, MOST_KEPT_IDLE, directory::MOST_ACCOUNTS] {
-            let (accounts, limits, _others) = among(others);
-            open(&accounts, "van").charge(KIND, || 100_000.0);
-            assert_eq!(accounts.settle(&limits).len(), 1, "it is reported among {others}");
-            tokio::time::advance(IDLE_AFTER).await;
-            accounts.settle(&limits);
-            assert_eq!(open(&accounts, "van").quota(KIND).unwrap().delay().as_secs(), 40);
-
-            tokio::time::advance(IDLE_AFTER).await;
-            accounts.settle(&limits);
-            assert_eq!(lock(&accounts.0.books).entries.len(), others, "it is closed once paid");
-        }
-    }
 }

@@ -81,17 +81,9 @@ impl Quota {
         self.balance().charged += amount;
     }
 
-    /// Whether it can be forgotten, since all is paid and reported.
-    pub(super) fn is_settled(&self) -> bool {
-        let balance = self.balance();
-        balance.paid >= balance.charged && balance.unreported == 0.0
-    }
-
-    /// Any amount is worth a report that `may_be_last`.
-    pub(super) fn take_report(&self, may_be_last: bool) -> Option<(QuotaKey, f64)> {
+    pub(super) fn take_report(&self) -> Option<(QuotaKey, f64)> {
         let balance = &mut *self.balance();
-        let least = if may_be_last { 0.0 } else { balance.rate * WORTH_REPORTING };
-        let is_due = balance.unreported > least;
+        let is_due = balance.unreported > balance.rate * WORTH_REPORTING;
         is_due.then(|| (self.key.clone(), std::mem::take(&mut balance.unreported)))
     }
 

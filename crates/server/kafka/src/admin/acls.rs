@@ -87,7 +87,7 @@ pub fn authorized<B: Backend>(call: &Call<B>, is_asked: bool, on: Resource) -> i
         Resource::Topic(_) => {
             &[Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs]
         }
-        Resource::Group(_) => &[Read, Delete, Describe, DescribeConfigs, AlterConfigs],
+        Resource::Group(_) => &[Read, Delete, Describe],
         Resource::TransactionalId(_) => &[Write, Describe],
         Resource::Cluster => {
             &[Create, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite]

@@ -1,4 +1,4 @@
-//! Describing and altering settings. A topic's and a group's can be altered; a broker's are in its own file.
+//! Describing and altering settings. A topic's can be altered; a broker's are in its own file.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +23,7 @@ use weir_types::ClusterVersion;
 
 use super::broker_settings::{self, BrokerSetting};
 use super::submit::submit;
-use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, group_settings};
+use super::{Failure, USUAL_WAIT, authorize, code_and_message, each};
 use crate::Backend;
 use crate::call::{Call, ITEM_BYTES, distinct, text};
 use crate::codes::{self, Code};
@@ -39,7 +39,6 @@ const GROUP: i8 = 32;
 const SET_ON_TOPIC: i8 = 1;
 const BROKERS_FILE: i8 = 4;
 const DEFAULT: i8 = 5;
-const SET_ON_GROUP: i8 = 8;
 
 /// What IncrementalAlterConfigs can do to a setting.
 const SET: i8 = 0;
@@ -83,11 +82,7 @@ fn describe_one<B: Backend>(
     match resource.resource_type {
         TOPIC => {
             let settings = existing(&view, name)?.settings.describe(view.catalog.cluster_version());
-            Ok(settings.map(|setting| alterable(setting, SET_ON_TOPIC, documented)).collect())
-        }
-        GROUP => {
-            let setting = group_settings::describe(&view.catalog, name);
-            Ok(Vec::from_iter(setting.map(|it| alterable(it, SET_ON_GROUP, documented))))
+            Ok(settings.map(|setting| of_topic(setting, documented)).collect())
         }
         // The defaults that are set across all brokers while they run, of which Weir has none.
         BROKER if name.is_empty() => Ok(Vec::new()),
@@ -98,7 +93,7 @@ fn describe_one<B: Backend>(
             Ok(configured.chain(fixed.map(|setting| of_broker(setting, DEFAULT))).collect())
         }
         // These have no settings that a client could change.
-        BROKER_LOGGER | CLIENT_METRICS => Ok(Vec::new()),
+        BROKER_LOGGER | CLIENT_METRICS | GROUP => Ok(Vec::new()),
         _ => Err(Failure::new(Code::InvalidRequest, "a broker describes only topics and itself")),
     }
 }
@@ -124,33 +119,30 @@ pub async fn list_resources<B: Backend>(
         return response.with_error_code(Code::UnsupportedVersion.code());
     }
     let view = call.view();
-    let names = view.catalog.topics().map(|it| &*it.name).chain(view.catalog.rewindable_groups());
-    call.account.reserve(names.map(|name| ITEM_BYTES + name.len()).sum()).await;
-    let groups = view.catalog.rewindable_groups().map(|name| (GROUP, name.to_owned()));
+    call.account.reserve(view.catalog.topics().map(|it| ITEM_BYTES + it.name.len()).sum()).await;
     let topics = view.catalog.topics().map(|topic| (TOPIC, topic.name.clone()));
     let brokers = view.brokers.keys().map(|id| (BROKER, id.to_string()));
     let is_asked = |kind: &i8| call.version() > 0 && (kinds.is_empty() || kinds.contains(kind));
-    let [wants_topics, wants_brokers, wants_groups] = [&TOPIC, &BROKER, &GROUP].map(is_asked);
+    let (wants_topics, wants_brokers) = (is_asked(&TOPIC), is_asked(&BROKER));
     let asked = topics.filter(|_| wants_topics).chain(brokers.filter(|_| wants_brokers));
-    let asked = asked.chain(groups.filter(|_| wants_groups));
     let resources = asked.map(|(kind, name)| {
         ConfigResource::default().with_resource_type(kind).with_resource_name(text(name))
     });
     response.with_config_resources(resources.collect())
 }
 
-fn alterable(setting: Setting, set_on: i8, documented: bool) -> DescribeConfigsResourceResult {
+fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult {
     let synonym = |value: &str, source| {
         DescribeConfigsSynonym::default()
             .with_name(setting.name.into())
             .with_value(Some(text(value)))
             .with_source(source)
     };
-    let given = (!setting.is_default).then(|| synonym(setting.value, set_on));
+    let given = (!setting.is_default).then(|| synonym(setting.value, SET_ON_TOPIC));
     DescribeConfigsResourceResult::default()
         .with_name(setting.name.into())
         .with_value(Some(text(setting.value)))
-        .with_config_source(if setting.is_default { DEFAULT } else { set_on })
+        .with_config_source(source(&setting))
         .with_config_type(config_type(setting.kind))
         .with_synonyms(given.into_iter().chain([synonym(setting.default, DEFAULT)]).collect())
         .with_documentation(documented.then(|| text(documentation(setting))))
@@ -198,7 +190,6 @@ pub async fn alter<B: Backend>(
             let value = match config.config_operation {
                 SET => Some(given()?),
                 DELETE => None,
-                APPEND | SUBTRACT if resource.resource_type == GROUP => return Err(no_list(name)),
                 operation @ (APPEND | SUBTRACT) => {
                     let list = present_list(call, &resource.resource_name, name)?;
                     Some(changed_list(&list, &given()?, operation == APPEND))
@@ -222,11 +213,9 @@ fn present_list<B: Backend>(call: &Call<B>, topic: &str, name: &str) -> Result<S
     let view = call.view();
     let mut settings = existing(&view, topic)?.settings.describe(ClusterVersion::NEWEST);
     let list = settings.find(|it| it.name == name && it.kind == SettingKind::List);
-    list.map(|it| it.value.to_owned()).ok_or_else(|| no_list(name))
-}
-
-fn no_list(name: &str) -> Failure {
-    Failure::new(Code::InvalidConfig, format!("{name} is no list; set or delete it"))
+    let no_list =
+        || Failure::new(Code::InvalidConfig, format!("{name} is no list; set or delete it"));
+    list.map(|it| it.value.to_owned()).ok_or_else(no_list)
 }
 
 fn changed_list(list: &str, given: &str, is_added: bool) -> String {
@@ -288,10 +277,6 @@ impl Alteration {
         name: &str,
         changes: impl Iterator<Item = Result<(String, Option<String>), Failure>> + Clone,
     ) -> Result<(), Failure> {
-        if kind == GROUP {
-            let how = (self.replace, self.validate_only, self.deadline);
-            return group_settings::alter(call, name, changes, how).await;
-        }
         // An APPEND is worked out from the present list, which may be another at each attempt.
         let decide = || self.command(call, kind, name, changes.clone());
         submit(call, self.deadline, decide).await.map(drop)
@@ -306,8 +291,7 @@ impl Alteration {
     ) -> Result<Command, Failure> {
         authorize(call, Operation::AlterConfigs, guarded_by(kind, name))?;
         if kind != TOPIC {
-            let message =
-                "only topics and groups can be altered; a broker takes its settings when it starts";
+            let message = "only topics can be altered; a broker takes its settings when it starts";
             return Err(Failure::new(Code::InvalidRequest, message));
         }
         check_name(name)?;

@@ -6,7 +6,6 @@ pub mod acls;
 mod broker_settings;
 pub mod cluster;
 pub mod configs;
-mod group_settings;
 pub mod quorum;
 pub mod quotas;
 pub mod records;

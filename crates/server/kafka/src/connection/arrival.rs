@@ -14,12 +14,11 @@ use weir_access::Principal;
 
 use super::Connection;
 use super::inbox::Inbox;
-use crate::accounts::Direction;
 use crate::api::Api;
 use crate::client::Client;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
-use crate::{Backend, Closed, ConnectionId, Kernel, Listener, TokenSession, Wire};
+use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
@@ -28,15 +27,6 @@ pub struct Arrival<S> {
     inbox: Inbox,
     /// `None` until a request has shown it.
     role: Option<Role>,
-    goes_apart: bool,
-}
-
-/// What kind of thread a connection should be on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ThreadWish {
-    pub role: Role,
-    /// Its user is light beside a heavy one, so it should have a thread that is otherwise unused.
-    pub goes_apart: bool,
 }
 
 /// What a connection has come for. Its first produce or consumer's request settles that for good.
@@ -101,7 +91,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         profile: ClientProfile,
     ) -> Self {
         let client = Box::new(Client::new(connection, peer, listener, pass, profile));
-        Self { stream, client, inbox: Inbox::default(), role: None, goes_apart: false }
+        Self { stream, client, inbox: Inbox::default(), role: None }
     }
 
     pub fn id(&self) -> ConnectionId {
@@ -127,17 +117,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         self.client.pass.as_ref().map(|pass| pass.identity().clone())
     }
 
-    pub fn session(&self) -> Option<TokenSession> {
-        self.client.pass.as_ref()?.session.clone()
-    }
-
     /// One that has yet to show it counts as a producer.
     pub fn role(&self) -> Role {
         self.role.unwrap_or(Role::Producer)
-    }
-
-    pub fn wish(&self) -> ThreadWish {
-        ThreadWish { role: self.role(), goes_apart: self.goes_apart }
     }
 
     /// Serves it until it hangs up (`None`) or has to be cut off. Before each request it asks whether it
@@ -145,25 +127,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
     pub async fn serve<B: Backend>(
         self,
         wire: Rc<Wire<B>>,
-        belongs_here: &dyn Fn(ThreadWish) -> bool,
+        belongs_here: &dyn Fn(Role) -> bool,
     ) -> Result<Option<Self>, Closed> {
-        let Self { stream, client, inbox, role, .. } = self;
+        let Self { stream, client, inbox, role } = self;
         let mut connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
         if !connection.run().await? {
             return Ok(None);
         }
         let (stream, inbox, role) = connection.leave();
-        let goes_apart = goes_apart(&wire, &client, role);
-        Ok(Some(Self { stream, client, inbox, role, goes_apart }))
+        Ok(Some(Self { stream, client, inbox, role }))
     }
-}
-
-#[inline]
-pub(super) fn goes_apart<B>(wire: &Wire<B>, client: &Client, role: Option<Role>) -> bool {
-    let direction = match role {
-        Some(Role::Producer) => Direction::Writing,
-        Some(Role::Consumer) => Direction::Reading,
-        None => return false,
-    };
-    client.last_account().is_some_and(|it| wire.config.accounts.goes_apart(&it, direction))
 }

@@ -25,11 +25,11 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
 use weir_types::prefetch_whole;
 
-pub use arrival::{Arrival, Role, ThreadWish};
+pub use arrival::{Arrival, Role};
 pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
@@ -42,7 +42,6 @@ use crate::dating::Surroundings;
 use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
-use crate::quirks::silent_leaders::SilentLeaders;
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::routing::route;
@@ -52,7 +51,6 @@ use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
 use response_queue::ResponseQueue;
 
-const CLIENT_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 const TCP_ENDS_WITHIN: Duration = Duration::from_millis(100);
 
 /// One reads it and one begins it. Those need no look at the clock.
@@ -81,9 +79,8 @@ struct Connection<'a, B: Backend, S> {
     /// It keeps each request with when that was read.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
-    belongs_here: &'a dyn Fn(ThreadWish) -> bool,
+    belongs_here: &'a dyn Fn(Role) -> bool,
     stranded: Stranded,
-    silent_leaders: SilentLeaders,
     unsent_offsets: UnsentOffsets,
     old_rules: OldRules,
     /// Requests are timed by this, which spares them a look at the clock.
@@ -110,7 +107,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         stream: S,
         inbox: Inbox,
         role: Option<Role>,
-        belongs_here: &'a dyn Fn(ThreadWish) -> bool,
+        belongs_here: &'a dyn Fn(Role) -> bool,
     ) -> Self {
         client.dating.arrive_at_a_thread();
         let user = client.user();
@@ -129,7 +126,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             response_queue: ResponseQueue::default(),
             belongs_here,
             stranded: Stranded::default(),
-            silent_leaders: SilentLeaders::default(),
             unsent_offsets: UnsentOffsets::default(),
             old_rules: OldRules::default(),
             turn_began: Instant::now(),
@@ -168,9 +164,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             })
             .await;
             self.note_how_it_ends(&pause).await;
-            if matches!(pause, Err(Closed::LeaderWentSilent)) {
-                Box::pin(self.end_without_a_reset()).await;
-            }
             match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
@@ -180,16 +173,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Pause::HungUp => return Ok(false),
             }
         }
-    }
-
-    /// To close a socket with requests unread resets it. The client could then lose acknowledgements that
-    /// it has yet to read, and would store those batches again.
-    async fn end_without_a_reset(&mut self) {
-        let discard = async {
-            self.stream.shutdown().await?;
-            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await
-        };
-        let _ = tokio::time::timeout(CLIENT_CLOSES_WITHIN, discard).await;
     }
 
     /// What another thread needs.
@@ -239,7 +222,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
-        self.turn_began = Instant::now();
         if let Some(pass) = &self.client.pass {
             let may_go_on = self.old_rules.poll(cx, &self.wire.backend, pass)?;
             if may_go_on.is_pending() {
@@ -247,13 +229,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 return Poll::Pending;
             }
         }
-        if self.silent_leaders.poll(cx) {
-            // A fetch may wait for seconds, and loses nothing without its answer.
-            if self.machine.has_only_fetches() {
-                return Poll::Ready(Err(Closed::LeaderWentSilent));
-            }
-            self.machine.close_when_answered();
-        }
+        self.turn_began = Instant::now();
         let (began, turn) = (self.turn_began, self.wire.config.turn);
         let turn_is_over = || began.elapsed() >= turn;
         for round in 0.. {
@@ -264,10 +240,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
-                Some(Ending::Close) if self.stranded.has_asked_in_vain() => {
-                    return Poll::Ready(Err(Closed::CutOff));
-                }
-                Some(Ending::Close) => return Poll::Ready(Err(Closed::LeaderWentSilent)),
+                Some(Ending::Close) => return Poll::Ready(Err(Closed::CutOff)),
                 Some(Ending::Move) => {
                     self.note_unread();
                     return Poll::Ready(Ok(Pause::IsToMove));
@@ -349,14 +322,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.throttled =
                 self.client.account().throttle(self.wire.thread, frame.api, frame.bytes.len());
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
-            let mut checking =
-                Checking::decode(frame, &self.wire.spare_lists).map_err(malformed)?;
-            let is_last =
-                self.silent_leaders.refuses_a_produce(self.turn_began) && checking.send_elsewhere();
-            self.check(checking, turn_is_over);
-            if is_last {
-                self.machine.close_when_answered();
-            }
+            self.check(
+                Checking::decode(frame, &self.wire.spare_lists).map_err(malformed)?,
+                turn_is_over,
+            );
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
@@ -443,10 +412,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 break;
             }
             self.wire.meters.tally().answered(api, self.turn_began - *read_at);
-            let profile = self.client.profile.get();
-            self.silent_leaders.note_answered(&self.wire.backend, api, profile, self.turn_began);
             if matches!(api, Api::Metadata | Api::FindCoordinator) {
-                self.stranded.was_told_who_leads(should_leave(self.wire, profile));
+                self.stranded
+                    .was_told_who_leads(should_leave(self.wire, self.client.profile.get()));
                 if self.stranded.has_asked_in_vain() {
                     self.machine.close_when_answered();
                 }
@@ -519,9 +487,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         // Another thread would not know of the pause through which a change may have lain here.
         // Produces and consumers' requests are the load, so those move all the same.
         let must_stay = api.role().is_none() && self.wire.backend.has_just_paused();
-        let goes_apart =
-            arrival::goes_apart(self.wire, self.client, self.machine.role().or(api.role()));
-        let belongs_here = |role| (self.belongs_here)(ThreadWish { role, goes_apart });
-        self.machine.stays_for(api, |role| belongs_here(role) || must_stay)
+        self.machine.stays_for(api, |role| (self.belongs_here)(role) || must_stay)
     }
 }

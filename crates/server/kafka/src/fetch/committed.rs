@@ -35,17 +35,14 @@ pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part])
 
 async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
     cut(served, served.stable);
-    // A compacted prefix has no such batch. The lookup fails if a prefix has replaced this one meanwhile,
-    // since the batches after it may then come from there, without its marker.
-    let first = served.records.iter().flat_map(|it| batches(it)).find(|it| it.is_transactional());
-    let Some(from) = first.map(|it| it.base_offset().max(served.asked.offset)) else {
+    if !served.records.iter().flat_map(|it| batches(it)).any(|it| it.is_transactional()) {
         return Some(());
-    };
+    }
     // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
     let (stable, sealed_end) = served.went_cold_at?;
     let sealed_end = end_in_the_bucket(&call.view().catalog, served.asked.partition, sealed_end);
     cut(served, stable.min(sealed_end));
-    let (user, offsets) = (call.client.sharer(), from..end_of(&served.records)?);
+    let (user, offsets) = (call.client.sharer(), served.asked.offset..end_of(&served.records)?);
     let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
     served.aborted.extend(timeout(LONGEST_LOOKUP, lookup).await.ok()??);
     Some(())

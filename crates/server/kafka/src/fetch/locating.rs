@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 use weir_access::Operation;
 use weir_node::View;
-use weir_types::{Offset, PartitionId};
+use weir_types::Offset;
 
 use crate::Backend;
 use crate::call::Call;
@@ -23,24 +23,13 @@ pub(super) fn locate<B: Backend>(call: &Call<B>, view: &View, positions: &mut [P
         let found = known.and_then(|known| {
             let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
             let offset = Offset(wanted.offset.try_into().map_err(|_| Code::OffsetOutOfRange)?);
-            let past_gaps = past_gaps(view, partition, offset);
-            *is_settled =
-                past_gaps == offset && view.catalog.holes(partition).all(|hole| hole.end <= offset);
-            Ok((partition, past_gaps))
+            *is_settled = view.catalog.holes(partition).all(|hole| hole.end <= offset);
+            Ok((
+                partition,
+                if *is_settled { offset } else { view.catalog.past_holes(partition, offset) },
+            ))
         });
         *located = found.map_err(|code| unless_in_doubt(view, code));
-    }
-}
-
-/// The offsets after a compacted prefix's last record are passed over like a hole. A read there would get only
-/// an empty batch, at which KafkaJS asks again at once, and kafka-go goes back to offset 1.
-fn past_gaps(view: &View, partition: PartitionId, offset: Offset) -> Offset {
-    let offset = view.catalog.past_holes(partition, offset);
-    match view.catalog.history().prefix(partition).and_then(|it| Some(it.empty_from?..it.end)) {
-        Some(empty) if empty.contains(&offset) && Some(offset) >= view.catalog.start(partition) => {
-            view.catalog.past_holes(partition, empty.end)
-        }
-        _ => offset,
     }
 }
 

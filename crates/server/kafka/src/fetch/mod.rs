@@ -24,12 +24,9 @@ pub use racks::{BytesByRack, ReaderRack};
 
 use self::unready::IfUnready;
 use crate::call::Call;
-use crate::fetcher::{Part, Positions, Quiet, Served, Session};
+use crate::fetcher::{Part, Positions, Served, Session};
 use crate::response::Response;
 use crate::{Backend, Closed};
-
-/// kafka-go goes back to offset 1 if it gets only an empty batch before its wait is over, which it rounds down to a millisecond.
-const EMPTY_BATCH_DELAY: Duration = Duration::from_millis(3);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
@@ -59,38 +56,33 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Ok(continues) => continues,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
-    let (mut named, mut none_quiet);
+    let mut named;
     let positions = match session.as_mut().filter(|_| continues) {
-        Some(session) => session.positions(&view, |some| locating::locate(call, &view, some)),
+        Some(session) => {
+            let positions = session.positions(&view);
+            locating::locate(call, &view, positions.all);
+            positions
+        }
         None => {
             named = request.positions();
             locating::locate(call, &view, &mut named);
             locating::drop_repeats(&mut named);
-            none_quiet = Quiet::default();
-            none_quiet.reset(&mut named);
-            Positions { all: &mut named, first: 0, quiet: &mut none_quiet }
+            Positions { all: &mut named, first: 0 }
         }
     };
-    drop(request);
+    drop((request, view));
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
         && !stays_at_the_leader
     {
         Box::pin(racks::send_to_followers(call, positions.all, rack)).await;
-        let sent = positions.all.iter_mut().enumerate().filter(|(_, it)| it.redirect.is_some());
-        sent.for_each(|(place, position)| positions.quiet.activate(place, position));
     }
-    positions.quiet.subscribe(&view, positions.all);
-    drop(view);
     let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
     let (pace, in_crowd) =
         crowd.join(call.client.account().key, positions.all.len(), is_busy.get());
     limits.pace = pace;
     let mut parts = gather::gather(call, positions, limits).await;
     drop(in_crowd);
-    for cold in parts.iter_mut().flat_map(|it| &mut it.outcome).filter(|it| it.cold_bytes > 0) {
-        cold.reach(call.view().catalog.history().compacted_end(cold.asked.partition));
-    }
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts)).await;
     }
@@ -103,9 +95,6 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
-    if taken == 0 && record_bytes(&parts) > 0 {
-        Box::pin(tokio::time::sleep(EMPTY_BATCH_DELAY)).await;
-    }
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());
     call.client.account().count(call.wire.thread, usage);

@@ -63,7 +63,7 @@ impl Part {
         let Ok(served) = &mut self.outcome else { return };
         let hole_end = served.asked.offset;
         let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
-        if is_in_a_hole && served.readable_end == hole_end && self.preferred.is_none() {
+        if is_in_a_hole && served.end == hole_end && self.preferred.is_none() {
             served.records = [empty_batch_before(hole_end)].into();
         }
     }
@@ -118,14 +118,6 @@ impl Served {
             if matches!(fetched.records, Records::Cold) {
                 self.went_cold_at.get_or_insert((isolation.stable, isolation.sealed_end));
             }
-        }
-    }
-
-    /// Compaction may have overtaken the shard's answer. A reader that stopped at the end which that gave
-    /// would lack the keys that were written again after it.
-    pub fn reach(&mut self, compacted_end: Offset) {
-        for end in [&mut self.end, &mut self.stable, &mut self.readable_end] {
-            *end = compacted_end.max(*end);
         }
     }
 

@@ -4,8 +4,7 @@
 //! A session lives and dies with its connection, so there is no cache to evict from. A client that
 //! reconnects is told that its session is gone, and opens another.
 //!
-//! Invariant: no position stays settled through a change of the topics, the ACLs or a shard's term. One with records
-//! to read stays settled through no change of the catalog, since compaction may have left a gap there.
+//! Invariant: no position stays settled through a change of the catalog, or of a shard's term.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
@@ -13,11 +12,10 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHasher;
-use weir_catalog::ReadStamp;
 use weir_node::View;
-use weir_types::{CatalogVersion, prefetch_start};
+use weir_types::{CatalogVersion, Incarnation};
 
-use super::{FetchRequest, Part, Position, Positions, Quiet, Served};
+use super::{FetchRequest, Part, Position, Positions, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 use crate::names::digest;
@@ -47,10 +45,7 @@ pub struct Session {
     has_topic_ids: bool,
     /// Sorted by key.
     followed: Vec<Position>,
-    quiet: Quiet,
     located_by: Option<Basis>,
-    /// The active positions go by this too.
-    located_at: CatalogVersion,
     /// Which of them is first in line.
     first: usize,
     bytes: usize,
@@ -61,7 +56,7 @@ pub struct Session {
 /// All in a view that decides where a position is, and whether its client may read there.
 #[derive(PartialEq)]
 struct Basis {
-    catalog: ReadStamp,
+    catalog: (Incarnation, CatalogVersion),
     /// A hash of them.
     terms: u64,
 }
@@ -106,9 +101,7 @@ impl Sessions {
             next_epoch: 0,
             has_topic_ids,
             followed: Vec::new(),
-            quiet: Quiet::default(),
             located_by: None,
-            located_at: CatalogVersion(0),
             first: 0,
             bytes: 0,
             user,
@@ -129,17 +122,13 @@ impl Session {
     /// `None` if the session would no longer fit.
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
-        prefetch_start(&self.followed, 64 * PARTITION_BYTES);
         let mut added = Vec::new();
         for of_topic in request.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
             let (topic, mut key) = (of_topic[0].0, None);
             let digest = digest(topic);
             for &(_, wanted) in of_topic {
                 match self.find(digest, wanted.index, topic) {
-                    Some(place) => {
-                        self.quiet.activate(place, &mut self.followed[place]);
-                        self.followed[place].move_to(wanted);
-                    }
+                    Some(place) => self.followed[place].move_to(wanted),
                     None => {
                         let key = key.get_or_insert_with(|| request.key(topic));
                         added.push(Position::new(key.clone(), wanted));
@@ -158,7 +147,6 @@ impl Session {
         self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
         self.followed.dedup_by(|a, b| a.key() == b.key());
         self.followed.shrink_to_fit();
-        self.quiet.reset(&mut self.followed);
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
         (self.followed.len() <= MAX_ELEMENTS && self.resize(bytes)).then_some(self)
@@ -189,23 +177,15 @@ impl Session {
         self.followed.binary_search_by(order).ok()
     }
 
-    /// Every partition that it follows. `locate` is shown those that may not hold in this view.
-    pub fn positions(&mut self, view: &View, locate: impl Fn(&mut [Position])) -> Positions<'_> {
-        let (basis, version) = (Some(Basis::of(view)), view.catalog.version());
-        let is_current = std::mem::replace(&mut self.located_at, version) == version;
+    /// Every partition that it follows. Those that are still settled hold in this view.
+    pub fn positions(&mut self, view: &View) -> Positions<'_> {
+        let basis = Some(Basis::of(view));
         if self.located_by != basis {
             self.followed.iter_mut().for_each(|it| it.is_settled = false);
             self.located_by = basis;
-            self.quiet.relocate(view, &mut self.followed, locate);
-        } else {
-            for run in self.quiet.active().chunk_by(|a, b| a + 1 == *b) {
-                let run = &mut self.followed[run[0]..][..run.len()];
-                run.iter_mut().for_each(|it| it.is_settled &= is_current);
-                locate(run);
-            }
         }
         self.first %= self.followed.len().max(1);
-        Positions { all: &mut self.followed, first: self.first, quiet: &mut self.quiet }
+        Positions { all: &mut self.followed, first: self.first }
     }
 
     /// Leaves the parts that tell the client something, and decides who goes first next time.
@@ -222,21 +202,15 @@ impl Session {
 
         parts.retain(|part| {
             let Some(place) = place_of(self, part) else { return true };
-            let position = &mut self.followed[place];
             if part.is_left_out {
-                self.quiet.activate(place, position);
                 return false;
             }
             let bounds = part.outcome.as_ref().ok().map(|it| [it.start, it.stable, it.end]);
-            let told = std::mem::replace(&mut position.told, bounds);
-            let is_news = bounds.is_none()
+            let told = std::mem::replace(&mut self.followed[place].told, bounds);
+            bounds.is_none()
                 || told != bounds
                 || !part.records().is_empty()
-                || part.preferred.is_some();
-            if is_news {
-                self.quiet.activate(place, position);
-            }
-            is_news
+                || part.preferred.is_some()
         });
     }
 }
@@ -255,7 +229,10 @@ impl Basis {
     fn of(view: &View) -> Self {
         let mut terms = FxHasher::default();
         view.logs.iter().for_each(|(log, report)| (log, report.term).hash(&mut terms));
-        Self { catalog: view.catalog.read_stamp(), terms: terms.finish() }
+        Self {
+            catalog: (view.catalog.incarnation(), view.catalog.version()),
+            terms: terms.finish(),
+        }
     }
 }
 

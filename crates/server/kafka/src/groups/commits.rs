@@ -15,11 +15,11 @@ use kafka_protocol::messages::{
     ApiKey, OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
 use weir_access::Operation;
-use weir_group::{ChangeCount, Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
+use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_types::{Offset, PartitionId};
 
 use super::membership::{caller, same_client};
-use super::{REWIND_TAG, TOPIC_IDS_FROM, ask_each, code_for_member};
+use super::{TOPIC_IDS_FROM, ask_each, code_for_member};
 use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
@@ -54,16 +54,7 @@ async fn commit_each<B: Backend>(
     let caller = (generation >= 0)
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
     let (is_member, user) = (caller.is_some(), call.client.login().to_owned());
-    let rewind = request.unknown_tagged_fields.get(&REWIND_TAG);
-    let rewinds_from =
-        rewind.and_then(|it| Some(ChangeCount(u64::from_be_bytes(it[..].try_into().ok()?))));
-    let head = Commit {
-        group: request.group_id.to_string(),
-        user,
-        caller,
-        rewinds_from,
-        ..Commit::default()
-    };
+    let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
     call.client.member.presence.speak();
@@ -76,15 +67,6 @@ async fn commit_each<B: Backend>(
     if is_member && call.client.member.readmission.refuses_commits() {
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
-    }
-    // A rewind is one step, so none of it goes ahead unless all of it can.
-    if rewind.is_some() {
-        let is_invalid = is_member || rewinds_from.is_none() || parts.len() > 1;
-        let invalid = is_invalid.then_some(Code::InvalidRequest.code());
-        if let Some(code) = invalid.or(codes.iter().copied().find(|&code| code != 0)) {
-            codes.fill(code);
-            parts.clear();
-        }
     }
     let note_rewind = |partition, code| {
         if let Some((user, (client, presence))) = &client {

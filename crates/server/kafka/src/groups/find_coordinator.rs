@@ -22,9 +22,7 @@ pub async fn find<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let response = find_each(call, call.decode().await?).await;
     let (client, code) = (call.client, response.coordinators.first().map(|it| it.error_code));
     let code = code.unwrap_or(response.error_code);
-    if client.member.vain_lookups.are_too_many(code)
-        && call.view().catalog.cluster_version().has_transactions()
-    {
+    if client.listener.has_transactions && client.member.vain_lookups.are_too_many(code) {
         return Err(Closed::CoordinatorMoved);
     }
     call.encode(&response, call.version())
@@ -55,8 +53,8 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
             Err((forbidden, "no ACL lets this user describe the group"))
         }
-        TRANSACTION if !view.catalog.cluster_version().has_transactions() => {
-            Err((codes::transaction_coordinator(call.version()), codes::NO_TRANSACTIONS_YET))
+        TRANSACTION if let Some(why) = call.client.listener.refuses_transactions(view) => {
+            Err((codes::transaction_coordinator(call.version()), why))
         }
         TRANSACTION
             if let Err(forbidden) =

@@ -29,10 +29,6 @@ use crate::quirks::forgotten_ids;
 
 /// From this version, OffsetCommit and OffsetFetch name topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;
-/// Weir's own field. In a request to describe groups, it asks for each one's last change, its ignored
-/// commits and whether it allows rewinds, as three 64-bit numbers. In an OffsetCommit it gives that last
-/// change back, and makes the commit a rewind.
-const REWIND_TAG: i32 = 121;
 /// How many of the groups that one request names are put to their coordinators at a time.
 const GROUPS_AT_ONCE: usize = 64;
 /// A few bytes of request can name a group that takes megabytes to describe.
@@ -128,16 +124,12 @@ async fn delete<B: Backend>(
 fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), Code> {
     use GroupRequest::*;
     let operation = match request {
-        // A rewind does what a deletion and a commit would, so it takes the rights to both.
-        Commit(it) if it.rewinds_from.is_some() => {
-            call.may(Operation::Read, Resource::Group(&it.group))?;
-            Operation::Delete
-        }
         Join(_) | Sync(_) | Heartbeat(_) | ConsumerHeartbeat(_) | Leave(_) | Commit(_) => {
             Operation::Read
         }
         FetchOffsets { .. }
         | FetchOffsetsAfter { .. }
+        | Unstable { .. }
         | Describe { .. }
         | List { .. }
         | ListDeleted { .. }

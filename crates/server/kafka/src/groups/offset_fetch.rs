@@ -29,10 +29,6 @@ use crate::{Backend, Closed};
 /// Partitions by topic. `None` asks for all that have an offset.
 type Asked = Option<Vec<(TopicKey, Vec<i32>)>>;
 
-/// The partitions in which a transaction has an offset pending. `None` while that is still to be asked.
-/// It goes with the first read, or a transaction could end in between, and leave its older offset unmarked.
-type Unstable = Option<BTreeSet<PartitionId>>;
-
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
     call.client.member.readmission.end_if_assigned();
@@ -59,7 +55,9 @@ async fn fetch_groups<B: Backend>(
     request: OffsetFetchRequest,
 ) -> OffsetFetchResponse {
     let size = ResponseSize::default();
-    let only_stable = request.require_stable;
+    // Whether or not this broker offers transactions, another may.
+    let only_stable =
+        request.require_stable && call.view().catalog.cluster_version().has_transactions();
     if call.version() < 8 {
         let asked = request.topics.map(|all| {
             all.into_iter()
@@ -98,12 +96,16 @@ async fn fetch_group<B: Backend>(
     size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
     let asked = asked.map(each_once);
-    let mut unstable = (!only_stable).then(BTreeSet::new);
-    let (code, unstable, (offsets, view)) =
-        match read(call, group, caller, &asked, &mut unstable, size).await {
-            Ok(read) => (0, unstable.expect("the coordinator has answered"), read),
-            Err(code) => (code.code(), BTreeSet::new(), (BTreeMap::new(), call.view())),
-        };
+    let found = async {
+        // First, or a transaction could end in between, and leave its older offset unmarked.
+        let unstable =
+            if only_stable { ask_for_unstable(call, group).await? } else { BTreeSet::new() };
+        Ok::<_, Code>((unstable, read(call, group, caller, &asked, size).await?))
+    };
+    let (code, unstable, (offsets, view)) = match found.await {
+        Ok((unstable, read)) => (0, unstable, read),
+        Err(code) => (code.code(), BTreeSet::new(), (BTreeMap::new(), call.view())),
+    };
     let all = || BTreeSet::from_iter(offsets.keys().chain(&unstable).copied());
     let asked = asked.unwrap_or_else(|| by_topic(call, &view, Vec::from_iter(all())));
     let topics = asked.into_iter().map(|(key, indexes)| {
@@ -156,7 +158,6 @@ async fn read<B: Backend>(
     group: &str,
     caller: Option<Caller>,
     asked: &Asked,
-    unstable: &mut Unstable,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
     let brokers = call.view().catalog.brokers().len();
@@ -170,8 +171,7 @@ async fn read<B: Backend>(
     partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
     loop {
         size.check()?;
-        let offsets =
-            ask_for_offsets(call, group, caller.clone(), partitions.clone(), unstable).await?;
+        let offsets = ask_for_offsets(call, group, caller.clone(), partitions.clone()).await?;
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
@@ -190,29 +190,30 @@ async fn ask_for_offsets<B: Backend>(
     group: &str,
     caller: Option<Caller>,
     partitions: Option<Vec<PartitionId>>,
-    unstable: &mut Unstable,
 ) -> Result<Vec<(PartitionId, Option<Committed>)>, Code> {
     let (mut offsets, reads_all) = (Vec::new(), partitions.is_none());
-    let first = |only_stable| {
-        let (group, partitions, caller) = (group.to_owned(), partitions.clone(), caller.clone());
-        GroupRequest::FetchOffsets { group, partitions, caller, only_stable }
-    };
-    let mut request = first(unstable.is_none());
+    let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions, caller };
     loop {
         let page = match ask(call, request).await? {
             GroupReply::Offsets(page) => page,
-            GroupReply::Unstable(pending) => {
-                (*unstable, request) = (Some(pending.into_iter().collect()), first(false));
-                continue;
-            }
             other => mismatched(other),
         };
-        unstable.get_or_insert_default();
         make_room(call, bytes_of(page.iter().flat_map(|(_, committed)| committed)))?;
         let last_of_a_full_page = page.get(limits::PARTITIONS_AT_ONCE - 1).map(|(id, _)| *id);
         offsets.extend(page);
         let Some(after) = last_of_a_full_page.filter(|_| reads_all) else { return Ok(offsets) };
         request = GroupRequest::FetchOffsetsAfter { group: group.to_owned(), after };
+    }
+}
+
+/// The partitions in which a transaction has an offset pending. Asking for all depends on no name.
+async fn ask_for_unstable<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+) -> Result<BTreeSet<PartitionId>, Code> {
+    match ask(call, GroupRequest::Unstable { group: group.to_owned(), partitions: None }).await? {
+        GroupReply::Unstable(partitions) => Ok(partitions.into_iter().collect()),
+        other => mismatched(other),
     }
 }
 

@@ -170,18 +170,6 @@ impl Checking {
         self.request.frame.bytes.len() + self.request.lists.parts.len() * PART_OVERHEAD
     }
 
-    /// Refuses every batch, so that the client asks who leads. False if it would never hear of that.
-    #[cold]
-    pub fn send_elsewhere(&mut self) -> bool {
-        if self.request.acks == 0 {
-            return false;
-        }
-        let parts = &mut self.request.lists.parts;
-        parts.iter_mut().for_each(|part| part.validity = Err(Unfit::LeaderWentSilent));
-        self.checked = parts.len();
-        true
-    }
-
     /// It must wait, and so gives the thread's buffer back.
     pub fn keep(&mut self) {
         let frame = &mut self.request.frame;
@@ -274,8 +262,6 @@ impl Checking {
             }
         };
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
-        // For the router.
-        prefetch_whole(&topic.shards[partition.index as usize]);
 
         let rules =
             BatchRules { in_transaction: transactional.is_some(), ..topic.settings.batch_rules() };

@@ -8,7 +8,6 @@
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
-//! | `silent_leaders` | librdkafka, franz-go, kafka-python, aiokafka | wait out its timeout at a leader that is frozen or off |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
@@ -22,7 +21,6 @@ pub mod hang_ups;
 pub mod kafkajs;
 pub mod pipelining;
 pub mod profile;
-pub mod silent_leaders;
 pub mod stranded;
 pub mod unheard_coordinators;
 pub mod unsent_offsets;

@@ -5,8 +5,6 @@
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, InitProducerIdRequest};
 use weir_types::Pipelining;
 
-use crate::api::Api;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClientProfile(Library);
 
@@ -95,11 +93,6 @@ impl ClientProfile {
         self.is_librdkafka()
     }
 
-    /// Its admin call for a group's offsets does. So a former coordinator answers that as a follower.
-    pub fn crashes_if_its_coordinator_has_moved(self) -> bool {
-        self.is_librdkafka()
-    }
-
     /// It asks again meanwhile. An old librdkafka would pass that code on to its application.
     pub fn keeps_a_coordinator_that_is_loading(self) -> bool {
         self.0 == Library::Librdkafka
@@ -110,26 +103,9 @@ impl ClientProfile {
         self.0 == Library::Librdkafka
     }
 
-    /// By another broker, on a connection that it uses for such requests: see `silent_leaders`.
-    #[inline]
-    pub fn can_be_led_from_a_silent_leader(self, api: Api) -> bool {
-        match api {
-            Api::Produce => matches!(self.0, Library::Librdkafka | Library::FranzGo),
-            Api::Fetch => {
-                self.is_librdkafka() || matches!(self.0, Library::KafkaPython | Library::GreetsInV0)
-            }
-            _ => false,
-        }
-    }
-
     /// To the broker that it tries next, after a hang-up.
     pub fn ends_if_it_cannot_connect(self) -> bool {
         self.0 == Library::KafkaPython
-    }
-
-    /// kcat does.
-    pub fn may_end_without_a_connection(self) -> bool {
-        self.is_librdkafka()
     }
 
     /// By itself, if it gets no answer.

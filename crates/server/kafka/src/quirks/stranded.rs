@@ -44,14 +44,8 @@ impl Stranded {
 
 /// Whether this broker is cut off, and its client may fare better with the others.
 pub fn should_leave<B: Backend>(wire: &Wire<B>, profile: ClientProfile) -> bool {
-    let at_least = if profile.ends_if_it_cannot_connect() {
-        Probed::Running
-    } else if profile.may_end_without_a_connection() {
-        Probed::Unreachable
-    } else {
-        // The others may only have lost the bucket, and a hang-up costs this client nothing.
-        Probed::SeemsOff
-    };
+    let at_least =
+        if profile.ends_if_it_cannot_connect() { Probed::Running } else { Probed::Unreachable };
     let view = wire.backend.view();
     view.is_cut_off(wire.config.me)
         && view

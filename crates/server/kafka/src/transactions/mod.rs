@@ -1,7 +1,7 @@
 //! Transactions. Each request goes to the shard that coordinates its transactional id, with names turned
 //! into ids; nothing about a transaction is decided here.
 //!
-//! Invariant: no request reaches a shard unless the cluster's version has transactions, and its user may use the id.
+//! Invariant: no request reaches a shard unless the broker offers transactions, and its user may use the id.
 
 pub mod describe;
 pub mod offsets;
@@ -25,7 +25,7 @@ pub fn authorize<B>(
     operation: Operation,
     id: &str,
 ) -> Result<(), Code> {
-    if !view.catalog.cluster_version().has_transactions() {
+    if client.listener.refuses_transactions(view).is_some() {
         return Err(codes::NO_TRANSACTIONS);
     }
     wire.authorize(client, view, operation, Resource::TransactionalId(id))?;

@@ -18,8 +18,9 @@ use weir_kafka::{Listener, Probed, Wire, WireConfig};
 use weir_node::{Found, Refusal, Reply, Request};
 use weir_types::{BrokerId, Offset, Term};
 
-use crate::client::{Client, name};
-use crate::fake::{FOUND, Fake};
+use crate::client::{Client, name, produce};
+use crate::fake::{FOUND, Fake, batch};
+use crate::produce::partitions;
 
 pub fn topic(called: &str) -> CreatableTopic {
     CreatableTopic::default()
@@ -99,6 +100,20 @@ async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
         assert!(said.error_message.unwrap().contains(words));
     }
     assert_eq!(client.call(&set("retention.ms", "soon"), 1).await.responses[0].error_code, 40);
+
+    let found = client.call(&FindCoordinatorRequest::default().with_key_type(1), 3).await;
+    assert!(found.error_code != 0 && found.error_message.unwrap().contains("transactions"));
+    let id = Some(name("payments"));
+    assert_eq!(
+        client
+            .call(&InitProducerIdRequest::default().with_transactional_id(id.clone()), 4)
+            .await
+            .error_code,
+        53
+    );
+    let produced =
+        client.call(&produce(&[("scans", 0, batch(1))]).with_transactional_id(id), 9).await;
+    assert!(partitions(&produced)[0].error_message.as_ref().unwrap().contains("transactions"));
     assert!(fake.asked.borrow().is_empty());
 }
 

@@ -68,14 +68,9 @@ async fn interrupt(fake: &Fake, client: &mut Client, min_bytes: usize) -> Option
     let _waiting_again = serve(fake).await;
     let response = timeout(SECOND, client.receive::<FetchResponse>()).await.ok()?;
     assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
-    Some(records_of(&response))
-}
-
-/// Empty if the partition is left out.
-fn records_of(response: &FetchResponse) -> Bytes {
-    match &said(response)[..] {
-        [] => Bytes::new(),
-        [(0, 0, 90, records)] if !records.is_empty() => records.clone(),
+    match &said(&response)[..] {
+        [] => Some(Bytes::new()),
+        [(0, 0, 90, records)] if !records.is_empty() => Some(records.clone()),
         _ => panic!("{response:?}"),
     }
 }
@@ -114,18 +109,13 @@ async fn two_consumers_get_their_records_on_a_connection_that_keeps_asking_for_a
     }
 }
 
-async fn librdkafka(fake: &Fake) -> Client {
-    let mut client = Client::of(fake);
-    client
-        .call(&ApiVersionsRequest::default().with_client_software_name("librdkafka".into()), 3)
-        .await;
-    client
-}
-
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn librdkafka_that_keeps_asking_gets_a_few_records_only_when_its_first_wait_is_over() {
     let fake = Fake::by_hand();
-    let mut client = librdkafka(&fake).await;
+    let mut client = Client::of(&fake);
+    client
+        .call(&ApiVersionsRequest::default().with_client_software_name("librdkafka".into()), 3)
+        .await;
     assert_eq!(interrupt(&fake, &mut client, few().len()).await, Some(few()));
     // The second time shows that the next records wait as long.
     for min_bytes in [50_000, few().len() + 1] {
@@ -135,57 +125,4 @@ async fn librdkafka_that_keeps_asking_gets_a_few_records_only_when_its_first_wai
         }
         assert_eq!(interrupt(&fake, &mut client, min_bytes).await, Some(few()));
     }
-}
-
-/// The node would have held such a fetch, although reading on does not.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn too_few_records_are_left_out_though_there_is_no_room_for_as_many_again() {
-    let fake = Fake::by_hand();
-    let mut client = librdkafka(&fake).await;
-    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(1 << 20), 12).await;
-    let _waiting = fake.next().await;
-    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    fake.answer(Reply::Fetched(vec![tail(&[batch_at(89, 600 << 10)])])).await;
-    assert!(said(&client.receive().await).is_empty());
-}
-
-/// As [`interrupt`], for sealed records that take this long to read.
-async fn interrupt_cold(fake: &Fake, client: &mut Client, delay: Duration) -> Bytes {
-    fake.cold_read.replace((delay, Some(vec![few()])));
-    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
-    fake.answer(Reply::Fetched(vec![cold()])).await;
-    let _waiting = serve(fake).await;
-    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    let _waiting_again = serve(fake).await;
-    let response = timeout(SECOND, client.receive()).await.expect("it still waits");
-    client.receive::<FindCoordinatorResponse>().await;
-    records_of(&response)
-}
-
-/// In a busy cache, records that were left out are gone by the next fetch.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn records_that_were_left_out_stay_due_while_they_are_read_from_the_bucket_again() {
-    let fake = Fake::by_hand();
-    let mut client = librdkafka(&fake).await;
-    for pause in [7 * SECOND, 14 * SECOND] {
-        for delay in [Duration::ZERO, 5 * SECOND] {
-            assert_eq!(interrupt_cold(&fake, &mut client, delay).await, Bytes::new());
-        }
-        sleep(pause).await;
-    }
-    assert_eq!(interrupt_cold(&fake, &mut client, 5 * SECOND).await, Bytes::new());
-    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, few());
-    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, Bytes::new());
-}
-
-/// The client may have been given other partitions meanwhile, and must not spin on those.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_fetch_with_nothing_to_give_waits_though_records_are_overdue() {
-    let fake = Fake::by_hand();
-    let mut client = librdkafka(&fake).await;
-    assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
-    sleep(21 * SECOND).await;
-    client.send(&fetch(&[(1, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
-    let (Request::Fetch(asked), _waiting) = fake.next().await else { panic!("not a fetch") };
-    assert!(asked.min_bytes > 0 && asked.max_wait > 19 * SECOND);
 }

@@ -16,7 +16,6 @@ use weir_catalog::{Address, BrokerInfo, Catalog, Command, Founding, Outcome, Rej
 use weir_group::*;
 use weir_kafka::{Backend, ConnectionId, Probed};
 use weir_node::*;
-use weir_transaction::{TransactionReply, TransactionRequest, TransactionState};
 use weir_types::*;
 
 /// Every shard is led by broker 0, in this term, until a test says otherwise.
@@ -104,7 +103,6 @@ impl Fake {
                 lineage: None,
                 too_old_for: None,
                 awaits_clean_stop: false,
-                is_host: false,
                 logs,
                 brokers,
                 lingering: Default::default(),
@@ -198,20 +196,6 @@ impl Fake {
                 }
                 Reply::Catalog(Ok(outcome))
             }
-            Request::Transaction(_, TransactionRequest::List { .. }) => {
-                let (user, instance, timeout, began, participants) = Default::default();
-                let (id, state) = ("payments".into(), TransactionState::Empty);
-                let only = weir_transaction::Description {
-                    id,
-                    user,
-                    instance,
-                    state,
-                    timeout,
-                    began,
-                    participants,
-                };
-                Reply::Transaction(Ok(TransactionReply::Listed(vec![only])))
-            }
             Request::Transaction(..) => Reply::Transaction(Err(Refusal::NotLeader)),
             Request::ProducerId => Reply::ProducerId(Ok(ProducerId(5))),
         }
@@ -251,6 +235,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         GroupRequest::FetchOffsets { partitions, .. } => GroupReply::Offsets(
             partitions.into_iter().flatten().map(|id| (id, Some(committed.clone()))).collect(),
         ),
+        GroupRequest::Unstable { .. } => GroupReply::Unstable(Vec::new()),
         GroupRequest::FetchOffsetsAfter { .. } => GroupReply::Offsets(Vec::new()),
         GroupRequest::Describe { .. } => {
             let members = vec![DescribedMember { instance, ..Default::default() }];

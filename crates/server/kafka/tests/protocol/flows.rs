@@ -119,18 +119,6 @@ async fn a_connection_that_turns_light_does_not_overtake_its_own_heavy_batches()
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn the_wait_behind_stuck_producers_does_not_grow_with_their_number() {
-    let broker = Broker::new();
-    let mut van = broker.client("van");
-    let mut heavy = ["backfill"; 20].map(|id| broker.client(id));
-    broker.serve(&mut [(&mut van, 1, 100), (&mut heavy[0], 10, LARGE)]).await;
-    for client in &mut heavy {
-        send(client, LARGE).await;
-    }
-    assert!(broker.flows().iter().map(|it| it.gives_way()).eq([true; 20]));
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
 async fn clients_that_make_up_ids_leave_few_accounts_behind() {
     let broker = Broker::new();
     let wire = Wire::new(broker.fake.clone(), broker.config.clone());

@@ -18,7 +18,6 @@ mod moving;
 mod offsets;
 mod pauses;
 mod produce;
-mod quiet_sessions;
 mod quotas;
 mod racks;
 mod reused_sequences;

@@ -47,14 +47,10 @@ impl Cluster {
 
     /// For each client id.
     async fn set_quota(&self, rate: Option<f64>) {
-        self.set_only(EntityName::Default, QuotaKind::ProducerByteRate, rate).await;
-    }
-
-    async fn set_only(&self, client_id: EntityName, kind: QuotaKind, rate: Option<f64>) {
         let mut catalog =
             weir_catalog::Catalog::clone(&weir_kafka::Backend::view(&self.fake).catalog);
-        let entity = QuotaEntity { user: None, client_id: Some(client_id) };
-        let changes = [(kind, rate)].into();
+        let entity = QuotaEntity { user: None, client_id: Some(EntityName::Default) };
+        let changes = [(QuotaKind::ProducerByteRate, rate)].into();
         catalog.apply(Command::AlterQuotas { entity, changes }).unwrap();
         self.limits.set(catalog.client_quotas().clone());
         sleep(Accounts::SETTLE_EVERY * 2).await;
@@ -139,27 +135,4 @@ async fn a_request_that_waits_for_a_quota_goes_as_soon_as_that_is_raised_or_remo
         let ((code, _), ()) = tokio::join!(send(&mut client, 100), change);
         assert_eq!((code, began.elapsed().as_secs()), (0, 5));
     }
-}
-
-/// A thread's work is timed by the real clock, and the waits by the paused one.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_quota_on_the_threads_time_delays_its_client_in_proportion_to_its_work_and_nobody_else() {
-    const PERCENT: f64 = 5.0;
-    const REQUESTS: u32 = 3000;
-    let cluster = Cluster::with_quota(RATE).await;
-    let poller = EntityName::Named("poller".into());
-    cluster.set_only(poller, QuotaKind::RequestPercentage, Some(PERCENT)).await;
-    let time_requests = async |id| {
-        let (began, really_began) = (Instant::now(), std::time::Instant::now());
-        let mut client = Client::on(&cluster.brokers[0]).named(id);
-        for _ in 0..REQUESTS {
-            assert_eq!(send(&mut client, 100).await.0, 0);
-        }
-        (began.elapsed(), really_began.elapsed())
-    };
-    let (waited, worked_at_most) = time_requests("poller").await;
-    let paid_for = waited.mul_f64(PERCENT / 100.0);
-    let worked_at_least = Duration::from_nanos(300) * REQUESTS;
-    assert!((worked_at_least..worked_at_most).contains(&paid_for), "{paid_for:?}");
-    assert_eq!(time_requests("van").await.0, Duration::ZERO);
 }

@@ -51,7 +51,7 @@ fn plain() -> SaslHandshakeRequest {
     SaslHandshakeRequest::default().with_mechanism("PLAIN".into())
 }
 
-pub async fn logged_in(fake: &Fake, user: &str) -> Client {
+async fn logged_in(fake: &Fake, user: &str) -> Client {
     log_in(unauthenticated(fake, true), fake, user).await
 }
 
@@ -98,15 +98,10 @@ pub async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
 /// Kafka's table of what each request takes.
 fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
     use ApiKey as Api;
-    use ResourceKind::{Cluster, Group, Topic, TransactionalId};
+    use ResourceKind::{Cluster, Group, Topic};
     match api {
         Api::Produce | Api::InitProducerId => vec![(Topic, Write)],
-        Api::Fetch | Api::DescribeProducers => vec![(Topic, Read)],
-        Api::AddPartitionsToTxn => vec![(TransactionalId, Write), (Topic, Write)],
-        Api::AddOffsetsToTxn => vec![(TransactionalId, Write), (Group, Read)],
-        Api::TxnOffsetCommit => vec![(TransactionalId, Write), (Group, Read), (Topic, Read)],
-        Api::EndTxn => vec![(TransactionalId, Write)],
-        Api::DescribeTransactions | Api::ListTransactions => vec![(TransactionalId, Describe)],
+        Api::Fetch => vec![(Topic, Read)],
         Api::Metadata | Api::ListOffsets | Api::OffsetForLeaderEpoch => vec![(Topic, Describe)],
         Api::CreateTopics => vec![(Topic, Create)],
         Api::CreatePartitions => vec![(Topic, Alter)],
@@ -160,12 +155,8 @@ async fn no_request_is_served_before_a_login() {
 async fn no_request_without_an_acl_reaches_the_node() {
     let fake = Fake::by_hand();
     let mut client = logged_in(&fake, "van").await;
-    // Groups and transactions have to be listed before they can be left out.
-    for (api, frame) in every_request()
-        .await
-        .iter()
-        .filter(|r| ![ApiKey::ListGroups, ApiKey::ListTransactions].contains(&r.0))
-    {
+    // Groups have to be listed before they can be left out.
+    for (api, frame) in every_request().await.iter().filter(|r| r.0 != ApiKey::ListGroups) {
         response(&mut client, frame).await;
         assert!(fake.asked.borrow().is_empty(), "{api:?}");
     }

@@ -22,6 +22,11 @@ use crate::security::{add, gate, log_in};
 
 const PRODUCER: ProducerEpoch = ProducerEpoch { producer: weir_types::ProducerId(7), epoch: 3 };
 
+fn client(fake: &Fake) -> Client {
+    let listener = Listener { has_transactions: true, ..Listener::default() };
+    Client::through(listener, &Wire::new(fake.clone(), WireConfig::default()))
+}
+
 /// One record, as it is stored at `offset`.
 fn record(epoch: i16, offset: u64) -> Bytes {
     let sequence = Sequence { producer: PRODUCER.producer, epoch, first: 0 };
@@ -40,24 +45,24 @@ fn init() -> InitProducerIdRequest {
     request.with_transaction_timeout_ms(1000)
 }
 
-pub fn add_partitions(indexes: &[i32]) -> AddPartitionsToTxnRequest {
+fn add_partitions(indexes: &[i32]) -> AddPartitionsToTxnRequest {
     let topic = AddPartitionsToTxnTopic::default().with_name(name("scans"));
     AddPartitionsToTxnRequest::default()
         .with_v3_and_below_transactional_id(name("payments"))
         .with_v3_and_below_topics(vec![topic.with_partitions(indexes.to_vec())])
 }
 
-pub fn added(response: &AddPartitionsToTxnResponse) -> Vec<i16> {
+fn added(response: &AddPartitionsToTxnResponse) -> Vec<i16> {
     let partitions = &response.results_by_topic_v3_and_below[0].results_by_partition;
     partitions.iter().map(|it| it.partition_error_code).collect()
 }
 
-pub fn end(epoch: i16) -> EndTxnRequest {
+fn end(epoch: i16) -> EndTxnRequest {
     let request = EndTxnRequest::default().with_transactional_id(name("payments"));
     request.with_producer_id(7.into()).with_producer_epoch(epoch).with_committed(true)
 }
 
-pub fn commit() -> TxnOffsetCommitRequest {
+fn commit() -> TxnOffsetCommitRequest {
     let partitions = vec![TxnOffsetCommitRequestPartition::default().with_committed_offset(60)];
     let topic = TxnOffsetCommitRequestTopic::default().with_name(name("scans"));
     TxnOffsetCommitRequest::default()
@@ -89,18 +94,25 @@ fn read(response: &FetchResponse) -> (i64, Vec<u64>, Vec<i64>) {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn kip_890_is_advertised() {
-    let response = Client::of(&Fake::new()).call(&ApiVersionsRequest::default(), 3).await;
-    let features = response.finalized_features.iter();
-    let levels = Vec::from_iter(features.map(|it| (it.name.as_str(), it.max_version_level)));
-    assert_eq!(levels, [("transaction.version", 2)]);
+async fn transactions_and_kip_890_are_advertised_only_by_a_broker_that_offers_them() {
+    let fake = Fake::new();
+    for (mut client, is_offered) in [(client(&fake), true), (Client::of(&fake), false)] {
+        let response = client.call(&ApiVersionsRequest::default(), 3).await;
+        assert_eq!(
+            response.api_keys.iter().any(|it| it.api_key == ApiKey::EndTxn as i16),
+            is_offered
+        );
+        let features = response.finalized_features.iter();
+        let levels = Vec::from_iter(features.map(|it| (it.name.as_str(), it.max_version_level)));
+        assert_eq!(levels == [("transaction.version", 2)], is_offered);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn no_transaction_reaches_a_shard_before_the_upgrade_is_finished() {
     let fake = Fake::of_version(ClusterVersion::OLDEST);
     fake.by_hand.set(true);
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     let found = client.call(&FindCoordinatorRequest::default().with_key_type(1), 3).await;
     assert!(found.error_message.unwrap().contains("weir upgrade finish"));
     assert_eq!(client.call(&init(), 5).await.error_code, 53);
@@ -108,15 +120,13 @@ async fn no_transaction_reaches_a_shard_before_the_upgrade_is_finished() {
     assert_eq!(client.call(&commit(), 5).await.topics[0].partitions[0].error_code, 53);
     let produced = client.call(&write(&[("scans", 0, record(3, 0))]), 12).await;
     assert_eq!(produced.responses[0].partition_responses[0].error_code, 87);
-    let message = produced.responses[0].partition_responses[0].error_message.as_ref();
-    assert!(message.unwrap().contains("transactions"));
     assert!(fake.asked.borrow().is_empty());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_produce_names_its_transactor_and_takes_only_that_ones_batches() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     let batches = [record(3, 0), record(4, 0), batch(1)];
     let parts = Vec::from_iter((0..).zip(batches).map(|(index, it)| ("scans", index, it)));
     for (version, protocol) in
@@ -138,7 +148,7 @@ async fn a_produce_names_its_transactor_and_takes_only_that_ones_batches() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_fenced_producer_is_told_so_in_a_code_that_its_version_knows() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     for version in 0..=5 {
         client.send(&end(3), version).await;
         fake.answer(refused(TransactionRefusal::Fenced)).await;
@@ -150,7 +160,7 @@ async fn a_fenced_producer_is_told_so_in_a_code_that_its_version_knows() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_producer_that_runs_out_of_epochs_gets_a_new_id_with_its_commit() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     client.send(&end(limits::LAST_EPOCH), 5).await;
     let next = ProducerEpoch { producer: weir_types::ProducerId(8), epoch: 0 };
     fake.answer(Reply::ProducerId(Ok(next.producer))).await;
@@ -166,14 +176,14 @@ async fn a_producer_that_runs_out_of_epochs_gets_a_new_id_with_its_commit() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn no_partition_is_added_to_a_transaction_beside_an_unknown_one() {
     let fake = Fake::by_hand();
-    assert_eq!(added(&Client::of(&fake).call(&add_partitions(&[0, 9]), 3).await), [55, 3]);
+    assert_eq!(added(&client(&fake).call(&add_partitions(&[0, 9]), 3).await), [55, 3]);
     assert!(fake.asked.borrow().is_empty());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_transactions_offset_that_goes_backward_is_refused_with_a_code_that_only_aborts() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     for version in 0..=5 {
         client.send(&commit(), version).await;
         fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;
@@ -185,7 +195,7 @@ async fn a_transactions_offset_that_goes_backward_is_refused_with_a_code_that_on
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn an_offset_that_a_transaction_has_pending_is_unstable_even_if_it_is_the_groups_first() {
     let fake = Fake::by_hand();
-    let (mut client, partition) = (Client::of(&fake), fake.partition("scans", 0));
+    let (mut client, partition) = (client(&fake), fake.partition("scans", 0));
     let committed = Committed { offset: Offset(42), ..Committed::default() };
     for (request, stored) in [
         (offset_fetch("scans"), vec![(partition, Some(committed))]),
@@ -194,7 +204,7 @@ async fn an_offset_that_a_transaction_has_pending_is_unstable_even_if_it_is_the_
         client.send(&request.with_require_stable(true), 7).await;
         let first = fake.answer(Reply::Group(Ok(GroupReply::Unstable(vec![partition])))).await;
         let Request::Group(_, first) = first else { panic!() };
-        assert!(matches!(first.request, GroupRequest::FetchOffsets { only_stable: true, .. }));
+        assert!(matches!(first.request, GroupRequest::Unstable { .. }));
         fake.answer(Reply::Group(Ok(GroupReply::Offsets(stored)))).await;
         let said = &client.receive::<OffsetFetchResponse>().await.topics[0].partitions[0];
         assert_eq!((said.error_code, said.committed_offset), (88, -1));
@@ -202,20 +212,9 @@ async fn an_offset_that_a_transaction_has_pending_is_unstable_even_if_it_is_the_
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_fetch_of_stable_offsets_asks_its_shard_once_if_none_is_pending() {
-    let fake = Fake::by_hand();
-    let (mut client, partition) = (Client::of(&fake), fake.partition("scans", 0));
-    client.send(&offset_fetch("scans").with_require_stable(true), 7).await;
-    let committed = Committed { offset: Offset(42), ..Committed::default() };
-    fake.answer(Reply::Group(Ok(GroupReply::Offsets(vec![(partition, Some(committed))])))).await;
-    let response: OffsetFetchResponse = client.receive().await;
-    assert_eq!(response.topics[0].partitions[0].committed_offset, 42);
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_committed_reader_hears_of_aborts_and_of_a_stable_offset_that_moves_alone() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     let request = fetch(&[(0, 60)]).with_isolation_level(1);
     for version in 4..=17 {
         client.send(&request, version).await;
@@ -238,7 +237,7 @@ async fn a_committed_reader_hears_of_aborts_and_of_a_stable_offset_that_moves_al
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_committed_read_of_the_bucket_stops_where_the_aborts_are_known_and_names_them_all() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     let stored = Vec::from_iter((47..52).map(|offset| record(3, offset)));
     fake.cold_read.borrow_mut().1 = Some(vec![stored.concat().into()]);
     let request = fetch(&[(0, 47)]).with_isolation_level(1);
@@ -261,7 +260,7 @@ async fn a_committed_read_of_the_bucket_stops_where_the_aborts_are_known_and_nam
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_sealed_record_whose_transaction_ends_during_the_fetch_is_left_for_the_next() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     fake.cold_read.borrow_mut().1 = Some(vec![[record(3, 47), record(4, 48)].concat().into()]);
     *fake.cold_aborts.borrow_mut() = Some(Vec::new());
     client.send(&fetch(&[(0, 47)]).with_isolation_level(1).with_min_bytes(3000), 12).await;
@@ -274,7 +273,7 @@ async fn a_sealed_record_whose_transaction_ends_during_the_fetch_is_left_for_the
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn the_latest_offset_of_a_committed_reader_is_the_last_stable_one() {
     let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     for (isolation, latest) in [(0, 90), (1, 70)] {
         client.send(&list_offsets(-1).with_isolation_level(isolation), 7).await;
         fake.answer(Reply::Found(vec![Ok(Found { open_from: Some(Offset(70)), ..FOUND })])).await;
@@ -288,7 +287,7 @@ async fn every_request_of_a_transaction_needs_an_acl_on_its_id() {
     let fake = Fake::new();
     let security = Some(Arc::new(Security::new(gate(), Handle::current())));
     let wire = Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() });
-    let listener = Listener { has_tls: true, ..Listener::default() };
+    let listener = Listener { has_tls: true, has_transactions: true, ..Listener::default() };
     let mut client = log_in(Client::through(listener, &wire), &fake, "van").await;
     for kind in [ResourceKind::Topic, ResourceKind::Group] {
         add(&fake, Permission::Allow, (kind, Operation::All));
@@ -321,7 +320,7 @@ async fn every_request_of_a_transaction_needs_an_acl_on_its_id() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn librdkafka_is_hung_up_on_before_it_gives_up_looking_for_a_groups_coordinator() {
     let fake = Fake::new();
-    let mut client = Client::of(&fake);
+    let mut client = client(&fake);
     let greeting = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
     client.call(&greeting.with_client_software_version("2.16.0".into()), 3).await;
     let find = FindCoordinatorRequest::default().with_key(name("billing"));
@@ -342,7 +341,7 @@ async fn only_librdkafka_is_hung_up_on_and_only_if_no_end_follows_the_offsets_it
     for (library, ends) in
         [("apache-kafka-java", false), ("librdkafka", true), ("librdkafka", false)]
     {
-        let mut client = Client::of(&fake);
+        let mut client = client(&fake);
         let greeting = ApiVersionsRequest::default().with_client_software_name(library.into());
         client.call(&greeting.with_client_software_version("2.16.0".into()), 3).await;
         client.call(&announce, 0).await;

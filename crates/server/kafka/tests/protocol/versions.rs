@@ -26,7 +26,6 @@ impl Tour {
         tour.admin().await;
         tour.consoles().await;
         tour.quotas().await;
-        tour.transactions().await;
         tour.refusals().await;
         tour
     }
@@ -48,12 +47,12 @@ impl Tour {
         use offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
 
         self.visit(0..=3, ApiVersionsRequest::default(), |r| r.error_code == 0).await;
-        self.visit(0..=13, metadata(&["scans", "other"]), |r| {
+        self.visit(0..=12, metadata(&["scans", "other"]), |r| {
             r.topics[0].partitions[3].leader_id == 0
         })
         .await;
         self.visit(0..=0, metadata(&[]), |r| r.topics.len() == 1).await;
-        self.visit(1..=13, metadata(&[]), |r| r.topics.is_empty() && r.brokers.len() == 3).await;
+        self.visit(1..=12, metadata(&[]), |r| r.topics.is_empty() && r.brokers.len() == 3).await;
         self.visit(3..=13, produce(&[("scans", 0, batch(5))]), |r| {
             r.responses[0].partition_responses[0].error_code == 0
         })
@@ -64,7 +63,7 @@ impl Tour {
         .await;
         self.visit(7..=17, fetch(&[(0, 90)]).with_session_epoch(0), |r| r.session_id != 0).await;
         self.visit(1..=11, list_offsets(-1), |r| r.topics[0].partitions[0].offset == 90).await;
-        self.visit(0..=5, InitProducerIdRequest::default().with_transactional_id(None), |r| {
+        self.visit(0..=4, InitProducerIdRequest::default().with_transactional_id(None), |r| {
             r.producer_id == 5
         })
         .await;
@@ -88,7 +87,7 @@ impl Tour {
         })
         .await;
         let keys = vec![name("billing"), name("audit")];
-        self.visit(4..=5, FindCoordinatorRequest::default().with_coordinator_keys(keys), |r| {
+        self.visit([4], FindCoordinatorRequest::default().with_coordinator_keys(keys), |r| {
             r.coordinators[1].port == 9092
         })
         .await;
@@ -155,33 +154,6 @@ impl Tour {
             |r| r.results[0].error_code == 0,
         )
         .await;
-    }
-
-    /// The fake's shards coordinate none, so each of these must get as far as to hear that.
-    async fn transactions(&mut self) {
-        use crate::transactions::{add_partitions, added, commit, end};
-        const NOT_COORDINATOR: i16 = 16;
-
-        self.visit(0..=3, add_partitions(&[0]), |r| added(&r) == [NOT_COORDINATOR]).await;
-        let offsets = AddOffsetsToTxnRequest::default().with_transactional_id(name("payments"));
-        self.visit(0..=4, offsets.with_group_id(name("billing")), |r| {
-            r.error_code == NOT_COORDINATOR
-        })
-        .await;
-        self.visit(0..=5, commit(), |r| r.topics[0].partitions[0].error_code == 0).await;
-        self.visit(0..=5, end(3), |r| r.error_code == NOT_COORDINATOR).await;
-        let describe =
-            DescribeTransactionsRequest::default().with_transactional_ids(vec![name("payments")]);
-        self.visit([0], describe, |r| r.transaction_states[0].error_code == NOT_COORDINATOR).await;
-        self.visit(0..=1, ListTransactionsRequest::default(), |r| {
-            r.transaction_states[0].transactional_id.as_str() == "payments"
-        })
-        .await;
-        let topic = describe_producers_request::TopicRequest::default()
-            .with_name(name("scans"))
-            .with_partition_indexes(vec![0]);
-        let producers = DescribeProducersRequest::default().with_topics(vec![topic]);
-        self.visit([0], producers, |r| r.topics[0].partitions[0].error_code == 6).await;
     }
 
     async fn quotas(&mut self) {

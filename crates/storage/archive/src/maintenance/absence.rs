@@ -5,15 +5,15 @@
 
 use std::fmt;
 
-use weir_bucket::{Bucket, Starts, list_stored, needed_in, retry};
+use weir_bucket::{Bucket, is_needed};
 use weir_catalog::{ArchiveError, Command};
-use weir_index::{Extent, History, ObjectKey, ReadFailure, StoredKeys};
+use weir_index::{ObjectKey, ReadFailure};
 
 use super::{LocalBroker, Maintenance, Trouble};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Absence {
-    /// Its records have been released, or are in its remnants, so nothing is wrong.
+    /// Its records have been released, so nothing is wrong.
     Deleted,
     /// This one is needed: the object itself, or an index object on the way to it.
     Missing(ObjectKey),
@@ -25,23 +25,12 @@ impl Absence {
     /// Call it after the read has failed.
     pub async fn of(mut key: ObjectKey, bucket: &dyn Bucket, broker: &dyn LocalBroker) -> Self {
         loop {
-            // Before the catalog is asked, which then knows of all that was erased from these.
-            let Ok(stored) = retry(|| list_stored(bucket, key)).await else {
-                return Self::Unexplained(key);
-            };
             let is_answered = broker.propose(Command::BARRIER).await.is_some();
             let catalog = broker.catalog();
             // The cluster that has taken the bucket over deletes by a catalog of its own.
             let is_current = is_answered && catalog.fenced_by().is_none();
-            if let Some(name) = key.prefix_name() {
-                return match catalog.may_need_prefix(name) {
-                    false => Self::Deleted,
-                    true if is_current => Self::Missing(key),
-                    true => Self::Unexplained(key),
-                };
-            }
-            let starts = |partition| catalog.uncompacted_start(partition);
-            match is_lacking(bucket, catalog.history(), &starts, &key, &stored).await {
+            let starts = |partition| catalog.start(partition);
+            match is_needed(bucket, catalog.history(), &starts, &key).await {
                 // Log starts never fall, so even an old catalog proves this.
                 Ok(false) if key.range.to <= catalog.recorded_end(key.range.shard) => {
                     return Self::Deleted;
@@ -53,18 +42,6 @@ impl Absence {
             }
         }
     }
-}
-
-/// Whether anything of the object is needed, and not in a remnant.
-async fn is_lacking(
-    bucket: &dyn Bucket,
-    history: &History,
-    starts: Starts<'_>,
-    key: &ObjectKey,
-    stored: &StoredKeys,
-) -> Result<bool, ReadFailure> {
-    let needed = needed_in(bucket, history, starts, key).await?;
-    Ok(!needed.iter().flat_map(Extent::parts).all(|part| stored.has_in_a_remnant(part)))
 }
 
 impl fmt::Display for Absence {

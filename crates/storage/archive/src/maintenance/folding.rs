@@ -49,8 +49,7 @@ impl Folder<'_> {
         loop {
             let (catalog, attempt) = (broker.catalog(), Attempt(self.attempts.next_u64()));
             let (history, generation) = (catalog.history(), catalog.generation());
-            let (fanout, version) = (config.fanout, catalog.cluster_version());
-            let due = fold(*bucket, history, shard, fanout, version, generation, attempt).await?;
+            let due = fold(*bucket, history, shard, config.fanout, generation, attempt).await?;
             let Some(due) = due else { return Ok(()) };
             if !matches!(broker.propose(Command::Fold(due)).await, Some(Ok(_))) {
                 self.was_refused = true;

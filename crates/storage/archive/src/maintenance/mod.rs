@@ -10,11 +10,9 @@
 mod absence;
 mod archiving;
 mod deletion;
-mod erasing;
 mod folding;
 mod horizon;
 mod local_broker;
-mod old_prefixes;
 mod orphans;
 mod retention;
 mod snapshots;
@@ -42,8 +40,6 @@ pub struct MaintenanceConfig {
     pub chore_interval: Duration,
     /// How long an object stays after the archive has ceased to need it.
     pub backup_window: Duration,
-    /// How far apart the times of a range's records usually lie. Those that do expire together.
-    pub range_spans: Duration,
     /// The wait between two listings of the whole bucket for orphans.
     pub orphan_interval: Duration,
     /// The wait after each step of that listing, which is about 16,000 keys.
@@ -64,7 +60,6 @@ impl Default for MaintenanceConfig {
         Self {
             chore_interval: Duration::from_secs(10),
             backup_window: Duration::from_secs(2 * 3600),
-            range_spans: Duration::from_secs(120),
             orphan_interval: Duration::from_secs(60),
             orphan_page_pause: Duration::from_secs(1),
             deletes_per_second: 1000,
@@ -130,10 +125,8 @@ impl Maintenance<'_> {
             horizon::run(self),
             snapshots::run(self),
             retention::run(self),
-            erasing::run(self),
             deletion::run(self),
             orphans::run(self),
-            old_prefixes::run(self),
         );
     }
 
@@ -147,8 +140,23 @@ impl Maintenance<'_> {
         }
     }
 
+    /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
+    /// restored cluster would prove too (I8).
     async fn archived_catalog(&self) -> Arc<Catalog> {
-        self.broker.archived_catalog().await
+        let mut wanted = self.broker.catalog();
+        let mut current = wanted.clone();
+        while wanted
+            .newest_unarchived()
+            .is_some_and(|newest| newest > current.archive_end().through)
+        {
+            self.broker.changed(current.version()).await;
+            current = self.broker.catalog();
+            // A revival raises `through` without archiving what the old log alone had.
+            if current.incarnation() != wanted.incarnation() {
+                wanted = current.clone();
+            }
+        }
+        wanted
     }
 
     /// Raises or clears a task's alarm, and waits until its next turn.

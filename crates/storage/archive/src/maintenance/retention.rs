@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 use weir_bucket::{Front, Keep, Uncached, find_front};
 use weir_catalog::{Catalog, Command, Retention};
 use weir_index::ReadFailure;
@@ -53,7 +54,7 @@ struct Due {
 
 /// Where a partition should start, and what that was worked out from.
 struct Look {
-    at: Timestamp,
+    at: Instant,
     retention: Retention,
     sealed_end: Offset,
     front: Front,
@@ -76,7 +77,8 @@ impl Trimmer<'_> {
         self.held_up(&catalog).map_or(Ok(()), |trouble| Err(trouble.into()))
     }
 
-    /// Retention removes only from the front, so it cannot pass a record from the future.
+    /// Retention removes only from the front, so it cannot pass a record from the future. That also
+    /// keeps the records of every partition that shares an object with those behind it.
     fn held_up(&self, catalog: &Catalog) -> Option<String> {
         // By a clock that is behind every record is from the future, and the advice is to delete it.
         let wall = self.maintenance.broker.latest_wall()?;
@@ -113,7 +115,7 @@ impl Trimmer<'_> {
         let look = |Due { partition, retention, start, sealed_end }| async move {
             let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
             let front = find_front(catalog.history(), index, partition, start, keep).await?;
-            Ok((partition, Look { at: wall, retention, sealed_end, front }))
+            Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
         };
         let due = self.due(catalog, wall);
         let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
@@ -213,24 +215,15 @@ impl Look {
     /// Whether another look could give a later start.
     fn is_stale(&self, sealed_end: Offset, wall: Timestamp) -> bool {
         let has_grown = self.sealed_end != sealed_end;
-        let by_time = |age: Duration| {
-            let trim = last_trim(age, wall);
-            let has_rested = trim != last_trim(age, self.at);
-            match self.front.oldest {
-                Some(oldest) => oldest < trim - age && has_rested,
-                None if self.front.unread_bytes().is_some() => has_rested,
-                None => true,
-            }
+        let by_time = |age: Duration| match self.front.oldest {
+            Some(oldest) => oldest < wall - age && self.has_rested(age),
+            None if self.front.unread_bytes().is_some() => self.has_rested(age),
+            None => true,
         };
         (self.retention.bytes.is_some() && has_grown) || self.retention.age.is_some_and(by_time)
     }
-}
 
-pub(super) fn trim_interval(age: Duration) -> Duration {
-    age / TRIMS_PER_RETENTION
-}
-
-/// All partitions with one retention are trimmed at the same times, so the objects that they share go whole.
-fn last_trim(age: Duration, now: Timestamp) -> Timestamp {
-    Timestamp(now.0 - now.0.rem_euclid(trim_interval(age).as_millis().max(1) as i64))
+    fn has_rested(&self, age: Duration) -> bool {
+        self.at.elapsed() >= age / TRIMS_PER_RETENTION
+    }
 }

@@ -11,9 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use weir_archive::{
-    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain, restore,
-};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintain, restore};
 use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection};
 use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName, Seal};
@@ -41,16 +39,7 @@ pub struct Cluster {
     last_era: Arc<Mutex<Era>>,
     /// Each of one record.
     pub batches_per_run: u64,
-    /// Records have one of so many keys, and every eighth is a tombstone.
-    pub key_count: Option<u64>,
     pub records_are_late_by: Duration,
-    pub clock_is_off_by_ms: i64,
-    pub runs_are_apart_by: Duration,
-    /// Otherwise each topic has its own objects, as before cluster version 5.
-    pub topics_share_objects: bool,
-    /// It has no records in the ranges that are sealed meanwhile.
-    pub quiet_partition: Option<PartitionId>,
-    pub rewritten_bytes: Arc<Mutex<u64>>,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -117,13 +106,7 @@ impl Cluster {
             began: Instant::now(),
             last_era: Arc::default(),
             batches_per_run: 1,
-            key_count: None,
             records_are_late_by: Duration::ZERO,
-            clock_is_off_by_ms: 0,
-            runs_are_apart_by: Duration::ZERO,
-            topics_share_objects: false,
-            quiet_partition: None,
-            rewritten_bytes: Arc::default(),
             doubt: 0.0,
             stale_view: None,
         };
@@ -154,18 +137,6 @@ impl Cluster {
         let config = MaintenanceConfig { seed: self.draw(), ..self.config.clone() };
         let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
         RunningMaintenance(tokio::spawn(maintain(bucket, broker, config)))
-    }
-
-    /// Each takes all the work for its own.
-    pub fn compactor(&self) -> RunningMaintenance {
-        let config = CompactionConfig {
-            interval: Duration::from_secs(3),
-            object_bytes: 1 << 10,
-            seed: self.random.lock().unwrap().random(),
-            ..CompactionConfig::default()
-        };
-        let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
-        RunningMaintenance(tokio::spawn(compact(bucket, broker, config, Arc::default())))
     }
 
     /// As a broker does that hears of a revival.
@@ -228,22 +199,12 @@ impl Cluster {
         let (catalog, time) = (self.now(), self.wall().unwrap() - self.records_are_late_by);
         let assignment = catalog.assignment(shard);
         let mut runs = Vec::new();
-        for partition in
-            assignment.partitions.iter().filter(|it| Some(it.id) != self.quiet_partition)
-        {
+        for partition in &assignment.partitions {
             let base = catalog.history().sealed_end(partition.id).max(partition.floor);
-            let time = time - self.runs_are_apart_by * runs.len() as u32;
             let chunk = |base: Offset| {
                 let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
-                let key = self.key_count.map(|count| (self.draw() % count).to_be_bytes());
-                let value = (key.is_none() || !self.draw().is_multiple_of(8)).then_some(&value[..]);
-                let batch = BatchBuilder::default().keyed_record(
-                    time,
-                    key.as_ref().map(|it| &it[..]),
-                    value,
-                    &[],
-                );
-                let mut bytes = batch.build().bytes().to_vec();
+                let mut bytes =
+                    BatchBuilder::default().record(time, &value).build().bytes().to_vec();
                 stamp(&mut bytes, base, LeaderEpoch(1));
                 Chunk {
                     bytes: bytes.into(),
@@ -269,11 +230,11 @@ impl Cluster {
             from,
             to: from + 10,
         };
-        let layout =
-            if self.topics_share_objects { Layout::shared(runs) } else { Layout::new(runs, None) };
         loop {
             let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
-            if let Ok(seal) = upload(&self.bucket, range, attempt, layout.clone(), state).await {
+            if let Ok(seal) =
+                upload(&self.bucket, range, attempt, Layout::new(runs.clone(), None), state).await
+            {
                 return seal;
             }
         }
@@ -323,13 +284,7 @@ impl LocalBroker for Cluster {
     }
 
     fn wall(&self) -> Option<Timestamp> {
-        Some(Timestamp(
-            1_800_000_000_000 + self.clock_is_off_by_ms + self.began.elapsed().as_millis() as i64,
-        ))
-    }
-
-    fn count_rewritten(&self, bytes: u64) {
-        *self.rewritten_bytes.lock().unwrap() += bytes;
+        Some(Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64))
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
@@ -339,19 +294,5 @@ impl LocalBroker for Cluster {
             Some(trouble) => alarms.insert(task, trouble),
             None => alarms.remove(task),
         };
-    }
-}
-
-impl CompactingBroker for Cluster {
-    fn id(&self) -> BrokerId {
-        BrokerId(0)
-    }
-
-    fn compactors(&self) -> Vec<BrokerId> {
-        vec![self.id()]
-    }
-
-    fn has_the_bucket(&self) -> bool {
-        true
     }
 }

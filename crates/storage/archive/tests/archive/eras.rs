@@ -414,22 +414,6 @@ async fn every_number_rises_though_the_copy_has_no_trace_of_two_restores_and_a_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_number_rises_though_the_first_restore_gave_up_segments() {
-    let (mut old, scans) = sealed(2).await;
-    old.config.segments_per_snapshot = 1000;
-    let (put_back, mut segments) = (copy(&old), Vec::new());
-    for _ in 0..5 {
-        segments.push(apply_and_archive(&old, Command::ReserveProducerIds).await);
-    }
-    segments[..4].iter().for_each(|key| lose(&old, key, 0));
-    let first = resumed(restored(&old).await).await;
-    put_back(&old);
-    let second = resumed(restored(&old).await).await;
-    let [used, next] = [first, second].map(|it| next_numbers(&it, scans));
-    assert!(used.iter().zip(&next).all(|(used, next)| next > used), "{used:?}, {next:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_era_that_the_copy_shows_to_be_used_is_refused_and_nothing_is_written() {
     let new = restored(&restored(&sealed(2).await.0).await).await;
     let (arrived, keys) = (Arrived::find(&new.bucket, NO_WINDOW).await.unwrap(), new.keys(""));

@@ -11,19 +11,19 @@ mod findings;
 mod inventory;
 mod scope;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_index::{Extent, History, ObjectRef, RangeName, ReadFailure};
+use weir_index::{Extent, History, ObjectRef, RangeName};
 use weir_types::{Offset, PartitionId};
 
 pub use self::checked::{Checked, Counts};
 pub use self::findings::{Findings, Problem};
 pub use self::scope::Scope;
 
-use self::data::{Remains, check_data, check_remnants};
+use self::data::check_data;
 use self::inventory::Inventory;
 use crate::pages::read_index;
 use crate::sweep::is_released;
@@ -75,15 +75,6 @@ struct Piece {
     objects: Vec<(ObjectRef, Vec<Extent>)>,
 }
 
-/// They come first, since a running cluster may soon replace them.
-fn compacted_pieces(history: &History) -> impl Iterator<Item = Piece> {
-    let mut objects = BTreeMap::new();
-    for (object, extents) in history.prefixes().flat_map(|prefix| prefix.table.by_object()) {
-        objects.entry(object.key).or_insert((object, Vec::new())).1.extend(extents);
-    }
-    objects.into_iter().map(|(key, object)| Piece { range: key.range, objects: vec![object] })
-}
-
 impl Audit {
     /// `parallel` is how many data objects may be downloaded at once.
     pub fn new(scope: Scope, earlier: Checked, parallel: usize) -> Self {
@@ -117,7 +108,6 @@ impl Audit {
         }
         // The oldest first, to be ahead of retention.
         pieces.sort_by_key(|piece| (piece.range.from, piece.range.shard));
-        pieces.splice(..0, compacted_pieces(history));
         let extents = pieces.iter().flat_map(|it| &it.objects).flat_map(|(_, extents)| extents);
         let wanted = extents.filter(|it| self.is_live(starts, it) && self.scope.has_time_of(it));
         let expected_bytes = wanted.map(|extent| extent.bytes).fold(0, u64::saturating_add);
@@ -174,7 +164,6 @@ impl Audit {
         Piece { range, objects }: Piece,
         mut found: Checked,
     ) -> bool {
-        let is_compacted = objects.iter().any(|(it, _)| it.key.prefix_name().is_some());
         let (mut is_sound, mut to_read) = (true, Vec::new());
         for (object, wanted) in self.wanted(objects, starts, &mut found) {
             if self.is_cut_short() {
@@ -191,38 +180,20 @@ impl Audit {
             } else if self.scope.reads(object.key) {
                 to_read.push((object, wanted));
             } else {
-                match inventory.find(bucket, &object).await.map_err(Problem::from) {
-                    Err(Problem::Unreadable(ReadFailure::Missing(_))) => {
-                        to_read.push((object, wanted))
-                    }
-                    listed => {
-                        is_sound &=
-                            self.tally(&mut found, &object, &wanted, false, listed).is_some()
-                    }
-                }
+                let listed = inventory.find(bucket, &object).await.map_err(Problem::from);
+                is_sound &= self.tally(&mut found, &object, &wanted, false, listed).is_some();
             }
         }
         let reads = to_read.into_iter().map(|(object, wanted)| self.read(bucket, object, wanted));
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(self.parallel);
-        while let Some((object, wanted, outcome, remains)) = reads.next().await {
-            let was_read = self.scope.reads(object.key);
-            let compacted_records = self.tally(&mut found, &object, &wanted, was_read, outcome);
-            found.counts.bytes -= remains.erased_bytes;
-            found.counts.bytes_read -= if was_read { remains.erased_bytes } else { 0 };
-            if !remains.lacking.is_empty() {
-                let missing = ReadFailure::Missing(object.key).into();
-                self.state().unsound.note(&object, &remains.lacking, missing);
-                is_sound = false;
-            }
-            found.counts.records += compacted_records.unwrap_or(0);
-            is_sound &= compacted_records.is_some();
+        while let Some((object, wanted, outcome)) = reads.next().await {
+            is_sound &= self.tally(&mut found, &object, &wanted, true, outcome).is_some();
             if self.is_cut_short() {
                 return false;
             }
         }
         let state = &mut *self.state();
-        // A prefix is no part of a shard's log, and a later audit may find another in its place.
-        if is_sound && !is_compacted {
+        if is_sound {
             state.sound.merge(&found);
             state.sound.cover(range);
         } else {
@@ -231,25 +202,15 @@ impl Audit {
         is_sound
     }
 
-    /// An object that the scope does not read comes here only if its original was not listed.
     async fn read(
         &self,
         bucket: &dyn Bucket,
         object: ObjectRef,
-        mut wanted: Vec<Extent>,
-    ) -> (ObjectRef, Vec<Extent>, Result<u64, Problem>, Remains) {
+        wanted: Vec<Extent>,
+    ) -> (ObjectRef, Vec<Extent>, Result<(), Problem>) {
         let _turn = self.downloads.acquire().await.expect("it is never closed");
-        let reads = self.scope.reads(object.key);
-        if reads
-            && let outcome = check_data(bucket, &object, &wanted).await
-            && outcome != Err(ReadFailure::Missing(object.key).into())
-        {
-            return (object, wanted, outcome, Remains::default());
-        }
-        match check_remnants(bucket, &object, &mut wanted, reads).await {
-            Ok(remains) => (object, wanted, Ok(0), remains),
-            Err(problem) => (object, wanted, Err(problem), Remains::default()),
-        }
+        let outcome = check_data(bucket, &object, &wanted).await;
+        (object, wanted, outcome)
     }
 
     /// The objects that need a look. Offsets that are outside the span of time are taken on trust.
@@ -259,12 +220,11 @@ impl Audit {
         starts: Starts,
         found: &mut Checked,
     ) -> Vec<(ObjectRef, Vec<Extent>)> {
-        objects
-            .retain(|(it, _)| it.key.prefix_name().is_some() || !self.earlier.covers(it.key.range));
+        objects.retain(|(object, _)| !self.earlier.covers(object.key.range));
         objects.retain_mut(|(_, extents)| {
             extents.retain(|extent| self.is_live(starts, extent));
             for trusted in extents.extract_if(.., |extent| !self.scope.may_lead_into_span(extent)) {
-                found.see_extent(&trusted);
+                found.see(trusted.partition, trusted.base.0..trusted.end.0);
             }
             !extents.is_empty()
         });
@@ -272,8 +232,7 @@ impl Audit {
     }
 
     fn is_live(&self, starts: Starts, extent: &Extent) -> bool {
-        self.scope.has_topic(extent.partition.topic)
-            && (extent.is_compacted() || !is_released(starts, extent))
+        self.scope.has_topic(extent.partition.topic) && !is_released(starts, extent)
     }
 
     fn tally<T>(
@@ -293,11 +252,9 @@ impl Audit {
         }
         for extent in wanted.iter().filter(|extent| !extent.is_pointer()) {
             found.counts.extents += 1;
-            if !extent.is_compacted() {
-                found.counts.records += extent.end.0 - extent.base.0;
-            }
+            found.counts.records += extent.end.0 - extent.base.0;
             found.counts.batch_bytes += extent.bytes;
-            found.see_extent(extent);
+            found.see(extent.partition, extent.base.0..extent.end.0);
         }
         Some(sound)
     }

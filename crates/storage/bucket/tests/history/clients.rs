@@ -128,11 +128,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
     let chunk = |topic| chunk(partition(topic), Offset(0), 0);
     let run = |topic: u32| FinishedRun {
         partition: partition(topic),
-        retention_class: weir_index::RetentionClass {
-            time: None,
-            bytes: Some(topic.into()),
-            is_compacted: false,
-        },
+        retention_class: weir_index::RetentionClass { time: None, bytes: Some(topic.into()) },
         chunks: vec![chunk(topic)],
         aborted: Vec::new(),
     };

@@ -94,7 +94,6 @@ impl World {
             retention_class: weir_index::RetentionClass {
                 time: None,
                 bytes: Some((topic % 2).into()),
-                is_compacted: false,
             },
             chunks: vec![chunk(partition(topic), self.end(partition(topic)), time)],
             aborted: Vec::new(),
@@ -120,9 +119,7 @@ impl World {
 
     pub async fn next_fold(&mut self, shard: ShardId) -> Option<Fold> {
         let attempt = self.attempt();
-        fold(&self.bucket, &self.history, shard, 2, ClusterVersion::NEWEST, NOW, attempt)
-            .await
-            .ok()?
+        fold(&self.bucket, &self.history, shard, 2, NOW, attempt).await.ok()?
     }
 
     /// Seals `ranges` ranges of these topics, the n-th at time n, and folds them two by two.

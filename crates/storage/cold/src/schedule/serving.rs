@@ -23,12 +23,6 @@ pub(crate) struct Read {
     pub max_bytes: usize,
 }
 
-impl Read {
-    pub fn revision(&self) -> u64 {
-        self.history.revision(self.partition)
-    }
-}
-
 pub(crate) enum Served {
     Now(Vec<Bytes>),
     /// Ask again after the news. Holding the presence says that somebody still waits.
@@ -48,11 +42,7 @@ impl Schedule {
     ) -> Result<Served, ColdError> {
         self.with_consumer(read.consumer, |this, consumer| {
             let mut cursor = match consumer.take((read.partition, read.offset)) {
-                Some(cursor) if cursor.revision >= read.revision() => cursor,
-                Some(outdated) => {
-                    outdated.close(&mut this.cache);
-                    this.open(now, read, consumer)?
-                }
+                Some(cursor) => cursor,
                 None => this.open(now, read, consumer)?,
             };
             cursor.last_asked = now;
@@ -105,7 +95,7 @@ impl Schedule {
             self.make_room(key, consumer).ok_or(ColdError::Crowded)?;
         }
         let turn = self.next_turn();
-        Ok(Cursor::new(&mut self.cache, key, read.revision(), read_ahead, turn, now))
+        Ok(Cursor::new(&mut self.cache, key, read_ahead, turn, now))
     }
 
     /// Closes a cursor of the consumer that has most, or else an idle one of this consumer's own. So
@@ -153,9 +143,7 @@ impl Schedule {
         // Another read of the same offset must now open a cursor of its own.
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
-        let (bytes, are_small) =
-            (batches.iter().map(|b| b.len() as u64).sum(), cursor.is_over_small_extents());
-        cursor.read_ahead.note(now, read.offset, bytes, are_small);
+        cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
         self.plan(read, cursor, pages);
         Ok(Some(batches))
     }

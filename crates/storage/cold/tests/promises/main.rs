@@ -3,7 +3,6 @@
 mod aborts;
 mod answers;
 mod packed;
-mod remnants;
 mod replays;
 mod sealed;
 mod searches;

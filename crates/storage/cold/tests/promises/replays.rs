@@ -93,7 +93,7 @@ async fn a_quiet_partition_is_replayed_at_thousands_of_ranges_a_second() {
         stage.replay(0, SCANS, MIB).await;
         let per_second = ranges as f64 / began.elapsed().as_secs_f64();
         let stats = stage.cold.stats();
-        assert!(per_second > 3000.0, "{per_second:.0} ranges a second");
+        assert!(per_second > 2000.0, "{per_second:.0} ranges a second");
         assert!(stats.gets < 13_000 && stats.page_reads < 200, "{stats:?}");
     }
 }

@@ -3,7 +3,7 @@
 #![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real disk")]
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -217,10 +217,6 @@ impl Disk for FileDisk {
         BLOCK
     }
 
-    fn first_aligned(&self, bytes: &[u8]) -> usize {
-        bytes.as_ptr().align_offset(BLOCK)
-    }
-
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.folder.path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
@@ -290,7 +286,7 @@ impl Disk for FileDisk {
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
         let mut mark = Vec::new();
         if let Some(mut file) = self.mark_file(broker) {
-            file.rewind()?;
+            io::Seek::rewind(&mut file)?;
             file.take(LARGEST_MARK).read_to_end(&mut mark)?;
         }
         Ok(mark)
@@ -365,21 +361,6 @@ impl DiskFile for File {
 
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, at)?;
-        if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
-    }
-
-    /// The standard library has no `pwritev`. Nothing else uses the file's position once the log is open.
-    fn write_pieces_at(&self, at: u64, mut pieces: &mut [IoSlice]) -> io::Result<()> {
-        let mut file = self;
-        file.seek(SeekFrom::Start(at))?;
-        while !pieces.is_empty() {
-            match file.write_vectored(pieces) {
-                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => IoSlice::advance_slices(&mut pieces, written),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
         if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
     }
 

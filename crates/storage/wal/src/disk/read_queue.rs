@@ -151,11 +151,6 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
         self.file.write_at(at, bytes).inspect(|()| self.queue.note_write(began))
     }
 
-    fn write_pieces_at(&self, at: u64, pieces: &mut [io::IoSlice]) -> io::Result<()> {
-        let began = Instant::now();
-        self.file.write_pieces_at(at, pieces).inspect(|()| self.queue.note_write(began))
-    }
-
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }

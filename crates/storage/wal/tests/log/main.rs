@@ -6,7 +6,6 @@ mod damage;
 mod deleted_files;
 mod files;
 mod formats;
-mod large_entries;
 mod model;
 mod reading;
 mod replica;

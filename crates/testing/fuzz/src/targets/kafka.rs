@@ -47,7 +47,7 @@ impl Target for Kafka {
         let frame = [&(input.len() as u32).to_be_bytes()[..], &input].concat();
         let (mut ours, theirs) = duplex(1 << 20);
         let (wire, peer) = (self.wire.clone(), ([10, 0, 0, 9], 1).into());
-        let listener = weir_kafka::Listener::default();
+        let listener = weir_kafka::Listener { has_transactions: true, ..Default::default() };
         let server = wire.serve_alone(theirs, ConnectionId(0), peer, listener);
         let client = async {
             ours.write_all(&frame).await.ok()?;

@@ -4,7 +4,6 @@ mod answer;
 mod archive;
 mod batch;
 mod catalog;
-mod identity;
 mod kafka;
 mod log;
 mod login;
@@ -12,14 +11,12 @@ mod object;
 mod peer;
 mod requests;
 mod shard;
-mod sparse;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 13] = [
+pub const TARGETS: [(&str, Start); 11] = [
     ("kafka", kafka::start),
     ("login", login::start),
-    ("identity", identity::start),
     ("batch", batch::start),
     ("peer", peer::start),
     ("log", log::start),
@@ -29,5 +26,4 @@ pub const TARGETS: [(&str, Start); 13] = [
     ("archive", archive::start),
     ("catalog", catalog::start),
     ("shard", shard::start),
-    ("sparse", sparse::start),
 ];

@@ -49,13 +49,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
             group: group(),
             charge: Default::default(),
             from_member: true,
-            lower: Default::default(),
             offsets,
-        }),
-        change(GroupChange::Rewind {
-            group: group(),
-            as_of: weir_group::ChangeCount(1),
-            offsets: vec![(SCANS, Default::default())],
         }),
         change(GroupChange::GroupMetadata {
             group: group(),
@@ -94,8 +88,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
         Vec::new(),
     ];
     let (opening, ending) = transaction();
-    let cut = 5 + opening.len();
-    entries.splice(5..5, opening);
+    let cut = 4 + opening.len();
+    entries.splice(4..4, opening);
     entries.extend(ending);
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     assert!(entries[..=cut].iter().all(|entry| apply(&mut shard, entry.clone())));
@@ -138,7 +132,6 @@ fn transaction() -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
         group: "g".into(),
         charge: Default::default(),
         instance,
-        lower: weir_group::LowerCommits::Taken,
         offsets,
     };
     let sequence = Sequence { producer: instance.producer, epoch: 0, first: 0 };

@@ -13,10 +13,9 @@ use super::{any_broker, next_turn, patiently, some_partitions};
 use crate::oracle::Era;
 use crate::world::{Cluster, Process, World};
 
-pub const FIRST_TOPIC: &str = "kept";
+const FIRST_TOPIC: &str = "kept";
 /// Only `kafka::transactions` writes and reads it, and it has an oracle of its own.
 pub const TRANSACTIONAL_TOPIC: &str = "payments";
-pub const COMPACTED_TOPIC: &str = "whereabouts";
 const MOST_TOPICS: usize = 4;
 
 /// The other topics come and go.
@@ -26,7 +25,7 @@ pub fn is_kept(topic: &Topic) -> bool {
 
 /// The topics that any client may use.
 pub fn common_topics(catalog: &Catalog) -> impl Iterator<Item = &Topic> {
-    catalog.topics().filter(|topic| ![TRANSACTIONAL_TOPIC, COMPACTED_TOPIC].contains(&&*topic.name))
+    catalog.topics().filter(|topic| topic.name != TRANSACTIONAL_TOPIC)
 }
 
 pub async fn run(world: Rc<World>) {

@@ -21,8 +21,6 @@ pub struct Reader {
     world: Rc<World>,
     id: ConsumerId,
     places: BTreeMap<PartitionId, Place>,
-    /// Where each partition ended when the reader first looked.
-    first_ends: BTreeMap<PartitionId, Offset>,
     follows_the_tail: bool,
     may_follow: bool,
 }
@@ -146,17 +144,11 @@ impl Reader {
         let places = partitions.into_iter().map(|id| (id, Place::Unknown)).collect();
         let connection = world.dice.within(0..1000);
         let id = ConsumerId { connection, user: UserId::of(&(connection % 3).to_string()) };
-        let (world, first_ends) = (world.clone(), BTreeMap::new());
-        Self { world, id, places, first_ends, follows_the_tail: false, may_follow: false }
+        Self { world: world.clone(), id, places, follows_the_tail: false, may_follow: false }
     }
 
-    /// While producers are at work, that is all that there was when it began. Nearly half of its fetches ask
-    /// for one byte, so on a slow network they outrun it.
     pub fn has_read_everything(&self) -> bool {
-        self.places.iter().all(|(id, place)| {
-            let &Place::At { offset, is_at_the_end } = place else { return false };
-            is_at_the_end || (!self.world.is_closing.get() && offset >= self.first_ends[id])
-        })
+        self.places.values().all(|place| matches!(place, Place::At { is_at_the_end: true, .. }))
     }
 
     /// Makes one request, and says whether it got anywhere.
@@ -176,7 +168,6 @@ impl Reader {
         {
             assert!(offset < start, "I9: {offset} is out of range, and {id} has {start}..{end}");
         }
-        self.first_ends.entry(id).or_insert(end);
         let offset = if self.follows_the_tail { end } else { start };
         self.places.insert(id, Place::At { offset, is_at_the_end: false });
         Some(())
@@ -204,7 +195,6 @@ impl Reader {
             }
         }
         let fetch = Fetch {
-            subscriptions: Vec::new(),
             committed_only: false,
             partitions,
             min_bytes: dice.pick(&[0, 1, 1, 3000]),

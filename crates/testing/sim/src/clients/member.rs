@@ -214,12 +214,7 @@ async fn commit_offset(
 
 pub(super) async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupReply> {
     let (era, floors) = (world.oracle.borrow().era(), world.oracle.borrow().offsets.floors(group));
-    let fetch = GroupRequest::FetchOffsets {
-        group: group.into(),
-        partitions: None,
-        caller: None,
-        only_stable: false,
-    };
+    let fetch = GroupRequest::FetchOffsets { group: group.into(), partitions: None, caller: None };
     let (world, reply) = (world.clone(), send(world, &*coordinator(world, group)?, group, fetch)?);
     patiently(async move {
         let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());

@@ -11,9 +11,7 @@ pub mod kafka;
 pub mod member;
 pub mod operator;
 pub mod producer;
-mod rewind;
 mod stock_producer;
-pub mod subscriber;
 pub mod undelete;
 mod uplink;
 
@@ -25,7 +23,6 @@ use tokio::time::timeout;
 use weir_catalog::Catalog;
 use weir_types::{PartitionId, ShardId};
 
-pub use self::kafka::transactions::sleep_through_an_abort;
 use self::stock_producer::Link;
 use crate::plan::WITH_MEMBERS;
 use crate::world::{Cluster, Process, World};
@@ -47,9 +44,6 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     if world.plan.undeletes {
         spawn_local(undelete::run(world.clone()));
     }
-    if world.plan.rewinds {
-        spawn_local(rewind::run(world.clone()));
-    }
     if world.plan.reads_from_followers {
         spawn_local(consumer::run_at_any_replica(world.clone()));
     }
@@ -69,7 +63,6 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         .chain([outsider])
         .chain(consumers)
         .chain(kafka)
-        .chain(world.plan.compacts.then(|| kafka::tables::start(world)))
         .chain(world.plan.has_transactions.then(|| kafka::transactions::start(world)))
         .collect()
 }

@@ -125,7 +125,6 @@ async fn committed(world: &Rc<World>, group: &str, id: PartitionId) -> Option<Op
         group: group.into(),
         partitions: Some(vec![id]),
         caller: None,
-        only_stable: false,
     };
     let reply = patiently(send(world, &broker, group, fetch)?).await?;
     let GroupReply::Offsets(found) = reply else { return None };

@@ -118,12 +118,8 @@ impl Client {
             },
             other => panic!("a commit got {other:?}"),
         };
-        let fetch = GroupRequest::FetchOffsets {
-            group: GROUP.into(),
-            partitions: None,
-            caller: None,
-            only_stable: false,
-        };
+        let fetch =
+            GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller: None };
         let reply = self.ask_group(fetch).await;
         let GroupReply::Offsets(found) = reply else { panic!("a fetch got {reply:?}") };
         let found = found.into_iter().find_map(|(_, it)| it).expect("the group has an offset");

@@ -20,19 +20,13 @@ pub struct Counts {
     pub undeleted_topics: u64,
     /// Offsets that were found again after their topic or their group was brought back.
     pub undeleted_offsets: u64,
-    pub rewinds: u64,
-    pub lower_commits_taken: u64,
     pub disasters: u64,
     pub upgrades: u64,
     pub backups: u64,
-    pub remnants: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
     pub vouches: u64,
     pub partitions_moved: u64,
-    /// Hand-overs that a revived catalog lacked: those that the target gave back, and those lost with it.
-    pub hand_overs_given_back: u64,
-    pub hand_overs_lost: u64,
     pub brokers_replaced: u64,
     pub illnesses_endured: u64,
     pub limps_outlasted: u64,
@@ -50,8 +44,6 @@ pub struct Counts {
     /// Those of them that a broker answered which knew of another leader.
     pub follower_reads: u64,
     pub readers_sent_to_leaders: u64,
-    /// How often a follower answered a subscriber, and had no news of one of its partitions.
-    pub quiet_at_followers: u64,
     pub cold_reads: u64,
     pub searches: u64,
     pub commits: u64,
@@ -60,9 +52,6 @@ pub struct Counts {
     /// Partitions that a consumer group gave to a member.
     pub partitions_granted: u64,
     pub groups_on_added_shards: u64,
-    pub tables_rebuilt: u64,
-    /// Those of them whose partition was compacted while it was being read.
-    pub tables_compacted_midway: u64,
     pub kafka: KafkaCounts,
     pub transactions: TransactionCounts,
 }
@@ -124,17 +113,12 @@ impl AddAssign for Counts {
         self.recreated_topics += more.recreated_topics;
         self.undeleted_topics += more.undeleted_topics;
         self.undeleted_offsets += more.undeleted_offsets;
-        self.rewinds += more.rewinds;
-        self.lower_commits_taken += more.lower_commits_taken;
         self.disasters += more.disasters;
         self.backups += more.backups;
-        self.remnants += more.remnants;
         self.upgrades += more.upgrades;
         self.revivals += more.revivals;
         self.vouches += more.vouches;
         self.partitions_moved += more.partitions_moved;
-        self.hand_overs_given_back += more.hand_overs_given_back;
-        self.hand_overs_lost += more.hand_overs_lost;
         self.brokers_replaced += more.brokers_replaced;
         self.illnesses_endured += more.illnesses_endured;
         self.limps_outlasted += more.limps_outlasted;
@@ -147,7 +131,6 @@ impl AddAssign for Counts {
         self.seeds_from_deltas += more.seeds_from_deltas;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
-        self.quiet_at_followers += more.quiet_at_followers;
         self.readers_sent_to_leaders += more.readers_sent_to_leaders;
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;
@@ -156,8 +139,6 @@ impl AddAssign for Counts {
         self.offsets_expired += more.offsets_expired;
         self.partitions_granted += more.partitions_granted;
         self.groups_on_added_shards += more.groups_on_added_shards;
-        self.tables_rebuilt += more.tables_rebuilt;
-        self.tables_compacted_midway += more.tables_compacted_midway;
         self.kafka += more.kafka;
         self.transactions += more.transactions;
     }

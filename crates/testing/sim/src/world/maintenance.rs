@@ -1,4 +1,4 @@
-//! Runs the catalog's maintenance for as long as a process leads the catalog, and its share of compaction.
+//! Runs the catalog's maintenance for as long as a process leads the catalog.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -6,12 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use weir_archive::{
-    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain,
-};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
 use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
-use weir_types::{BrokerId, CatalogVersion, Timestamp};
+use weir_types::{CatalogVersion, Timestamp};
 
 use super::node_client::NodeClient;
 use super::{Machine, World};
@@ -23,7 +21,6 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
         let config = MaintenanceConfig {
             chore_interval: world.dice.millis(200..=1000),
             orphan_interval: world.dice.millis(500..=2000),
-            range_spans: Duration::from_millis(500),
             orphan_page_pause: Duration::from_millis(20),
             segments_per_snapshot: world.dice.within(2..=30),
             fanout: world.plan.fanout,
@@ -31,11 +28,8 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
             backup_window: world.plan.backup_window.unwrap_or_default(),
             ..MaintenanceConfig::default()
         };
-        let broker = Arc::new(ThisBroker {
-            id: machine.id,
-            node_client: node_client.clone(),
-            raised: Mutex::default(),
-        });
+        let broker =
+            Arc::new(ThisBroker { node_client: node_client.clone(), raised: Mutex::default() });
         tokio::select! {
             biased;
             () = node_client.wait_for(|view| !leads(view)) => {}
@@ -47,24 +41,7 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
     }
 }
 
-pub fn run_compactor(
-    world: &World,
-    machine: &Machine,
-    node_client: Arc<NodeClient>,
-) -> impl Future<Output = ()> + use<> {
-    let config = CompactionConfig {
-        interval: world.dice.millis(100..=1000),
-        memory_bytes: world.dice.pick(&[8 << 10, 64 << 20]),
-        shared_bytes: world.dice.pick(&[0, 2000, 256 << 10]),
-        seed: std::array::from_fn(|_| world.dice.number() as u8),
-        ..CompactionConfig::default()
-    };
-    let broker = ThisBroker { id: machine.id, node_client, raised: Mutex::default() };
-    compact(machine.bucket(world), Arc::new(broker), config, Arc::default())
-}
-
 struct ThisBroker {
-    id: BrokerId,
     node_client: Arc<NodeClient>,
     raised: Mutex<BTreeSet<&'static str>>,
 }
@@ -97,21 +74,5 @@ impl LocalBroker for ThisBroker {
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
         self.raised.lock().unwrap().insert(task);
         self.node_client.tell(Event::Alarm(task, trouble));
-    }
-}
-
-impl CompactingBroker for ThisBroker {
-    fn id(&self) -> BrokerId {
-        self.id
-    }
-
-    /// One broker takes every job for its own, so that compactors race all the time.
-    fn compactors(&self) -> Vec<BrokerId> {
-        let view = self.node_client.view();
-        view.compactors().filter(|&it| it == self.id || self.id != BrokerId(1)).collect()
-    }
-
-    fn has_the_bucket(&self) -> bool {
-        self.node_client.view().may_compact()
     }
 }

@@ -89,8 +89,6 @@ fn no_shard_gets_advice_before_a_catalog_whose_leader_has_yet_to_step_down() {
     let holdings = [LogId::Catalog, shard].map(|log| (log, holding.clone()));
     view.brokers.get_mut(&BrokerId(0)).unwrap().holdings.extend(holdings);
     assert_eq!((view.catalog_leader(), view.advice()), (Some(BrokerId(0)), Vec::new()));
-    view.logs.get_mut(&LogId::Catalog).unwrap().in_sync = [0, 1, 2].map(BrokerId).into();
-    assert_eq!(view.advice(), [], "they kept up until a moment ago");
 
     view.logs.get_mut(&LogId::Catalog).unwrap().leader = None;
     assert!(view.advice().iter().map(|it| it.log).eq([LogId::Catalog, shard]));

@@ -4,12 +4,10 @@
 //! failed too. A cluster seldom gets there, so it would not notice if the rule were gone.
 
 mod disks;
-mod elections;
 mod raft;
 mod rejoining;
 mod repairing;
 mod snapshots;
-mod spare;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,7 +8,6 @@ mod exposition;
 mod users;
 
 use std::cmp::Reverse;
-use std::sync::atomic::Ordering::Relaxed;
 
 use weir_bucket::{BucketCounts, BucketLatencies};
 use weir_catalog::Catalog;
@@ -45,12 +44,9 @@ pub(super) fn render(
     clients::topics(&mut out, &view.catalog, &totals.clients);
     logs(&mut out, parts, &status, own);
     bucket(&mut out, totals);
-    out.family("weir_bucket_rewritten_bytes_total", "Copied, in order to erase their neighbours.")
-        .is(parts.node.rewritten_bytes.load(Relaxed));
     let leads = view.catalog_leader() == Some(parts.node.me);
     history(&mut out, &view.catalog, leads.then(|| sealed.get(&view.catalog)).as_deref());
     cold_reads(&mut out, parts);
-    compaction(&mut out, parts);
     groups(&mut out, &view, own, others);
     if parts.secret.is_none() {
         users::write(&mut out, &own.busiest);
@@ -72,8 +68,6 @@ fn health(out: &mut Exposition, view: &View, status: &Status, parts: &Parts) {
         .is(u8::from(status.writable || !status.has_catalog()));
     let down = status.brokers.iter().filter(|broker| !broker.up).count();
     out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
-    out.family("weir_racks_with_a_majority", "Racks, of several, whose loss would stop a log.")
-        .is(status.rack_risks.len());
     out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
         .is(view.brokers.get(&status.me).map_or(0, |report| report.troubles.len()));
     let help =
@@ -227,25 +221,6 @@ fn history(out: &mut Exposition, catalog: &Catalog, sealed: Option<&Sealed>) {
         "Its batches in the bucket, before Weir compresses them.",
     )
     .by("topic", sizes);
-}
-
-fn compaction(out: &mut Exposition, parts: &Parts) {
-    let it = *parts.compaction.lock().expect("a panic ends the process");
-    out.family("weir_compaction_dirty_bytes", "Batches that are old enough to be compacted.")
-        .is(it.dirty_bytes);
-    out.family("weir_compaction_due_partitions", "Partitions that wait for this broker.")
-        .is(it.due_partitions);
-    out.family("weir_compaction_behind_seconds", "The longest that one of those has waited.")
-        .is(it.behind.as_secs());
-    out.family("weir_compaction_rounds_total", "Prefixes that were rewritten.").is(it.rounds);
-    out.family("weir_compaction_failures_total", "Rounds that were given up.").is(it.failures);
-    out.family("weir_compaction_removed_records_total", "Records that were left out.")
-        .is(it.removed_records);
-    out.family("weir_compaction_read_bytes_total", "Of extents, as stored.").is(it.read_bytes);
-    out.family("weir_compaction_written_bytes_total", "Of new objects.").is(it.written_bytes);
-    let requests = parts.compaction_bucket.counts();
-    out.family("weir_compaction_requests_total", "To the bucket.")
-        .by("kind", [("get", requests.gets), ("put", requests.puts)]);
 }
 
 fn cold_reads(out: &mut Exposition, parts: &Parts) {

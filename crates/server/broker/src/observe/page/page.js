@@ -27,7 +27,7 @@ function say(mood, headline, detail, notes = []) {
 function drawVerdict({ status, totals, slowdowns }) {
   const unheard = status.brokers.filter((it) => it.up && !totals.some(({ broker }) => broker === it.id));
   const names = unheard.map((it) => `broker ${it.id} at ${it.admin}`).join(", ");
-  const notes = [...status.summary, ...status.changes, ...status.rack_risks, ...slowdowns.map((it) => it.words), ...(names ? [`figures are missing here, since there was no answer from ${names}`] : [])];
+  const notes = [...status.summary, ...status.changes, ...slowdowns.map((it) => it.words), ...(names ? [`figures are missing here, since there was no answer from ${names}`] : [])];
   const thin = status.shards.filter((log) => log.in_sync.length < log.replicas.length).length;
   const replicas = thin ? `${plural(thin, "shard")} ${thin === 1 ? "is" : "are"} short of a replica.` : "";
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_types::{BrokerId, ShardId};
 
 const MOST_ROWS: usize = 100;
-/// Each is looked for in every name, of which there may be over a million.
+/// Each is looked for in every name, of which there may be 200,000.
 const MOST_WORDS: usize = 8;
 
 /// A question's query string. Each takes the fields that apply to it.

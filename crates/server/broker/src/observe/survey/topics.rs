@@ -44,8 +44,6 @@ pub(super) struct PartitionRow {
     index: u32,
     shard: ShardId,
     start: Offset,
-    /// Its records below this have been compacted.
-    compacted_end: Offset,
     sealed_end: Offset,
     /// `None` if its leader has not answered.
     end: Option<Offset>,
@@ -130,7 +128,6 @@ impl Survey {
             index: id.index,
             shard,
             start: self.view.catalog.start(id).unwrap_or_default(),
-            compacted_end: self.view.catalog.history().compacted_end(id),
             sealed_end,
             end: self.ends.heard(id),
             records: self.ends.after(id, Offset(0)),

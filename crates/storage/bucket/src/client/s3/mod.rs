@@ -29,9 +29,7 @@ use self::http::{Connection, Http};
 use self::request::{Request, checksum};
 use super::answer::{Answer, Ending, Receipt, WHOLE};
 use super::silence::{SHORTEST_SILENCE, SentAt, no_answer, unless_silent};
-use super::{
-    Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer, Uplink,
-};
+use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
 
 /// After many deletions S3 gives short or empty pages that are not the last. More than this is a loop.
 const MOST_SHORT_PAGES: usize = 1000;
@@ -42,7 +40,6 @@ pub struct S3Bucket {
     hedges: Hedges,
     counts: Mutex<BucketCounts>,
     latencies: Mutex<BucketLatencies>,
-    uplink: Uplink,
 }
 
 /// Of the requests that have ended, well or not. A PUT that Weir paces is timed from its last byte.
@@ -60,13 +57,8 @@ type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
-        let (hedges, counts, latencies, uplink) = Default::default();
-        Ok(Self { http: Http::new(config)?, hedges, counts, latencies, uplink })
-    }
-
-    /// Its PUTs that have a pace also give way on that link, even once they are hurried.
-    pub fn behind(self, uplink: &Uplink) -> Self {
-        Self { uplink: uplink.clone(), ..self }
+        let (hedges, counts, latencies) = Default::default();
+        Ok(Self { http: Http::new(config)?, hedges, counts, latencies })
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -101,9 +93,7 @@ impl S3Bucket {
         let send = |connection, pace: Option<Pacer>, sent_at: SentAt| async move {
             self.count().puts += 1;
             let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
-            let uplink = if pace.is_some() { self.uplink.clone() } else { Uplink::default() };
             let pieces = pace.unwrap_or_else(at_once).dole_out(parts.to_vec());
-            let pieces = pieces.then(move |piece| uplink.clone().pass(piece));
             let pieces = pieces.inspect(move |_| sent_at.renew()).map(Ok::<_, Infallible>);
             let put = async {
                 let head = self.http.send(connection, request, Body::wrap_stream(pieces)).await?;

@@ -5,7 +5,6 @@ mod committer;
 mod connection;
 mod consumer;
 mod producer;
-pub mod tables;
 pub mod transactions;
 
 use std::rc::Rc;

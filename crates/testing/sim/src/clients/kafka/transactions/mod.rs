@@ -4,18 +4,16 @@ mod producer;
 mod reader;
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::sleep;
-use weir_types::{Offset, PartitionId, ShardId, TransactionProtocol};
+use weir_types::{PartitionId, TransactionProtocol};
 
 use self::producer::{Application, Instance};
 use self::reader::Reader;
 use crate::clients::admin::{TRANSACTIONAL_TOPIC, create};
 use crate::clients::next_turn;
-use crate::world::{Process, World};
+use crate::world::World;
 
 const APPLICATIONS: [Application; 3] = [
     Application { name: "refunds", protocol: TransactionProtocol::Classic },
@@ -58,35 +56,6 @@ pub async fn audit(world: &Rc<World>) {
         world.eventually("a transaction is committed", commit).await;
     }
     read_everything().await;
-}
-
-/// A leader has a transaction's record, sleeps through its abort, catches up from a snapshot and leads again.
-/// The cluster must have one shard, and no other transactions.
-pub async fn sleep_through_an_abort(world: &Rc<World>) {
-    let partition =
-        world.eventually("the topic exists", async || find_or_create(world).await).await[0];
-    let start = async || Instance::start(world, APPLICATIONS[1]).await;
-    let mut producer = world.eventually("a producer starts", start).await;
-    let leads = |it: &Rc<Process>| {
-        it.node_client.view().leader(ShardId(0)).is_some_and(|leader| leader.broker == it.id)
-    };
-    let sleeper =
-        world.eventually("a broker leads", async || world.cluster().serving().find(leads)).await;
-    // For a reader in its own rack, a leader keeps its last entries in memory.
-    reader::read_at(world, &sleeper, partition, Offset(0)).await;
-
-    let fall_asleep = async {
-        sleeper.pause();
-        sleep(Duration::from_secs(5)).await;
-    };
-    // If it has timed out by then, it is aborted all the same.
-    producer.abort_one(partition, fall_asleep).await;
-    assert_eq!(world.oracle.borrow().transactions.reached(partition), Offset(1));
-    sleep(Duration::from_secs(10) + 4 * world.plan.seal.interval).await;
-    sleeper.resume();
-    sleep(Duration::from_secs(1)).await;
-    world.eventually("the sleeper leads again", async || leads(&sleeper).then_some(())).await;
-    reader::read_at(world, &sleeper, partition, Offset(0)).await;
 }
 
 async fn keep_the_topic(world: Rc<World>) {

@@ -119,14 +119,6 @@ impl Instance {
         self.end(id, Decision::Commit).await
     }
 
-    /// Writes one record, and aborts it once `meanwhile` is over.
-    pub async fn abort_one(&mut self, to: PartitionId, meanwhile: impl Future) -> Option<()> {
-        let id = self.begin();
-        self.write(id, vec![to]).await?;
-        meanwhile.await;
-        self.end(id, Decision::Abort).await
-    }
-
     /// `None` if the process ends.
     async fn transact(&mut self) -> Option<()> {
         let (world, id, from) = (self.client.world.clone(), self.begin(), self.position);

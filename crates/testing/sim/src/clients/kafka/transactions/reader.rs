@@ -12,7 +12,7 @@ use super::super::{Client, Leader};
 use super::partitions;
 use crate::clients::{next_turn, patiently, replica_of};
 use crate::oracle::CommittedRead;
-use crate::world::{Process, World};
+use crate::world::World;
 
 pub struct Reader {
     client: Client,
@@ -42,22 +42,11 @@ pub async fn run_at_any_replica(world: Rc<World>) {
 }
 
 async fn read_at_any_replica(world: &Rc<World>) -> Option<()> {
-    let partition = world.dice.pick(&partitions(world)?);
+    let (partition, era) = (world.dice.pick(&partitions(world)?), world.oracle.borrow().era());
     let replica = replica_of(world, &world.cluster(), partition)?;
-    let stable = world.oracle.borrow().transactions.stable(partition);
-    let offset = Offset(stable.0.saturating_sub(world.dice.within(0..8)));
-    let offset = replica.node_client.view().catalog.past_holes(partition, offset);
-    read_at(world, &replica, partition, offset).await
-}
-
-pub async fn read_at(
-    world: &World,
-    replica: &Process,
-    partition: PartitionId,
-    offset: Offset,
-) -> Option<()> {
-    let era = world.oracle.borrow().era();
     let stable_before = world.oracle.borrow().transactions.stable(partition);
+    let offset = Offset(stable_before.0.saturating_sub(world.dice.within(0..8)));
+    let offset = replica.node_client.view().catalog.past_holes(partition, offset);
     let fetch = Fetch {
         partitions: vec![weir_node::FetchPartition { partition, offset, max_bytes: 1 << 20 }],
         min_bytes: 1,

@@ -1,48 +1,0 @@
-# A repair that waits for a short disk
-
-**How it showed.** Seed 91000827 of `--reshaping --lopsided --wild big,full,latency` was stuck before every log was whole. A shard was moving to a broker with a disk of 420 KB
-for four shards. Sealing never gained on the clients, 270 KB were unsealed, and the learner got no vote in a minute. Other brokers had disks eight times as large.
-
-It was first taken for a fault of the simulated operator, who was taught to grow such a disk. That made the run pass and left the cause, so it was reverted, and the seed fails again.
-
-A repair meets the same. One of a shard's three brokers dies, and of two spares the first has a disk of two fifths of `log.capacity`. In 11 of 16 seeds the shard
-still had two replicas 60 s later, with a `repair.after` of 2 s, and the other spare held none. With room on both, all 16 pass.
-
-**Cause.** A learner is rightly not promoted until it has room for the whole log, and its disk does not slow the producers. But `best_spare` goes by racks and counts of replicas,
-and knows nothing of disks. `must_leave` takes a choice back only if that broker is gone or draining. So the wait lasted as long as the backlog.
-
-By reading, such a copy also counts as under way. Leads and partitions are not balanced meanwhile, and four such copies hold up the repairs of other shards.
-
-**Fix, in part.** A broker's heartbeat already says when its disk is short, so no format changes. If a shard lacks a voter that is to stay, and its newcomer still says so
-and has no vote ten seconds after it first did, the planner takes another spare (`planner/short_disks.rs`). One that is known to vote is never passed over.
-A newcomer that gets its vote just as it is passed over keeps it until the next has one, since a log removes no voter before all that it wants can vote. It can have five voters meanwhile.
-
-A broker stops saying so once it has dropped the log. So every broker remembers who has said it, until the shard has the voters that it wants. Each spare is tried once,
-and if none fits, the last keeps the replica. Only a leader of the catalog that was restarted meanwhile may try them once more.
-
-**Cost.** A newcomer on a short disk that was merely slow is passed over too, and its copy is begun again elsewhere. By reading, if that next disk is too short, the repair waits there, though the first might have done.
-The planner goes by the first words of a message, `quotas::SHORT_DISK`.
-
-**What is left.** No record is lost in any of these. Free or grow the disk.
-
-- A move of a shard that lacks no voter still waits, so the seed above still fails. If a step of spreading were taken back it would be planned again, and the replica would flap.
-- A spare in a more crowded rack is not taken, since one rack could then hold every copy of an acknowledged record.
-- By reading, a broker says nothing until its shards fill half of their room or the disk is full. One large log among small ones can be too much for its share before that.
-
-To mend the first and the last, heartbeats would have to carry each broker's room.
-
-**Another seed that fails.** Seed 93000013 of the same plan is stuck before the cluster does without a broker, with this fix and without. It is none of the cases above: the lost broker
-has been replaced, and no replica is moving. Broker 2 already votes in two shards, and its disk is too short for their unsealed logs, so it stays out of sync while sealing is behind.
-[The guide](../../docs/operations.md#a-full-disk) says so of a short minority, and the status names the disk, but the run demands that every voter is in sync. The planner replaces no such voter,
-so those shards have two current copies until the disk is freed or sealing catches up. No fix was tried, and the run was left as it is.
-
-**Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` failed before the fix. `a_repair_or_a_drain_tries_each_short_spare_once` shows that nothing flaps.
-`spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` are expected to fail.
-
-## Any member, and a memory by time
-
-One rule now covers newcomers and voters: a member that stays out of sync on a short disk is replaced. A step of spreading is taken back, and does not flap, because the broker is remembered for 15 minutes and not until the shard is whole.
-A more crowded rack is taken, as it already was when a rack had no spare at all. Both tests that were expected to fail pass, and heartbeats are unchanged.
-
-The first attempt gave the last spare to a voter that lagged, while a dead broker's successor was still stuck. The dead broker would then have kept its vote. So a voter waits until the shard has no newcomer.
-A disk that is too empty to be named is still not noticed.

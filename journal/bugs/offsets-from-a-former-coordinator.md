@@ -1,24 +1,0 @@
-# librdkafka left partitions unread after asking a former coordinator
-
-**How it showed.** In a run under load, two of three brokers were restarted as a classic group's coordinator moved. A member reported "Failed to fetch committed offsets for 6 partition(s): Not coordinator", against P8.
-librdkafka does not ask again after that, so such partitions wait for the next rebalance.
-
-**Cause.** Weir [hung up instead](../stock-clients.md#a-member-whose-coordinator-moves-just-after-assigning), but only on a connection that had been given an assignment, or on the group of one for ten seconds.
-A broker that has restarted knows of neither, nor does any other former coordinator. Nor is a consumer that picks its own partitions ever given one.
-
-**Fix.** librdkafka gets NOT_COORDINATOR for the group, which makes it look for the coordinator, and [an unstable offset](an-unstable-offset-taken-for-none.md) for each partition, which makes it repeat the request.
-That needs no memory of the client. Those that do not name themselves as librdkafka, or send a version before 7, are hung up on as before.
-
-**Tests.** `test_a_consumer_whose_connection_was_given_no_assignment_reads_though_its_coordinator_moves`, `librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none`.
-
-**Cost.** librdkafka's `committed` now waits for the new coordinator, where it failed at once. If the assignment changes while the request is under way, the application still sees the error, though librdkafka then asks again.
-
-**What is left.** librdkafka's admin client [crashes at that answer](../stock-clients.md#two-faults-that-are-the-clients-own), before this fix and after, as it does on Kafka:
-`test_librdkafkas_admin_client_outlives_a_change_of_coordinator`. Hanging up was tried in its place, and so were the codes 14 and 7. None crashed it. But it remembers the coordinator, so after the first two each later call came to the same broker and failed too.
-And its request is like that of a consumer which reads uncommitted, and which needs the 16. What is left to try is to pass its request on to the coordinator. No broker passes on a group's requests today.
-
-## A follower answers
-
-A former coordinator nearly always still follows the group's shard, and so has its offsets. It now asks its leader how far the log is committed, as for a fetch at a follower, and answers librdkafka itself (`shard-machine/replica/offset_reads.rs`).
-To pass the request on would have needed a new message between brokers. Only a request that needs no stable offsets and names no member is served so, and at most 500 a second for each shard.
-The test above passes, and so does `test_a_former_coordinator_tells_librdkafkas_admin_client_what_its_successor_has_committed`. A broker that has lost its replica, or hears no leader, still gives the answer that crashes the client.

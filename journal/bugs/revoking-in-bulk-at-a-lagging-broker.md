@@ -1,32 +1,0 @@
-# Revoking in bulk stopped every user at a broker that lagged
-
-**How it showed.** A broker missed a deletion and 1,000 denials, and the catalog then lost its majority. The broker hung up on a user whom none of them named.
-
-**Cause.** [Heartbeats named only the last 64](whose-rights-were-taken.md), and a broker that had missed more doubted everybody. A fleet is revoked by the thousand.
-
-**Fix.** The catalog remembers 4,096. A heartbeat carries the last 64, or all that its receiver was last heard to lack.
-
-**Tests.** `test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has_no_leader[in_bulk]`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
-
-**Cost.** Up to 50 KB in the catalog, and in each heartbeat to a broker that lags. One that has missed even more, or one of everybody, cannot know who may still write, and serves only `admin`.
-It hands its leads to any replica that knows more. If there is none and the catalog has no majority, those shards wait for it, since to go on would let revoked users write.
-
-## A denial for `User:*`
-
-**How it showed.** Reading was denied to everybody. A broker that had missed that hung up on a user who may only write, which breaks P8 while the catalog has no majority.
-
-**Cause.** The catalog noted such a denial as a revocation of everybody, and so too any removal of ACLs that named no user.
-
-**Fix.** It notes the users who have an allowance that the denial meets, by operation and by name. For a removal it notes the users of the allowances that went.
-
-**Tests.** `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` and `a_change_for_everybody_names_only_those_whose_acls_it_meets`.
-
-**Cost.** From cluster version 4, such a denial is compared with every ACL, as such a removal already was. That was not measured.
-
-**What is left,** as a known issue. A broker hears who may have lost rights, and not which. So it still stops everybody if the allowance was for `User:*`, or if over 1,024 users had one: `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail.
-It is the lesser harm. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.
-
-## The catalog from any peer
-
-That cure needed no new message. A damaged replica already asks any peer for a checkpoint, and a checkpoint holds only what is committed. From cluster version 5, a broker that must doubt everybody and hears no leader does the same (`raft/repair/catching_up.rs`).
-The test passes. A narrow revocation does not fetch one, since a catalog can take gigabytes and the other users are served meanwhile.
