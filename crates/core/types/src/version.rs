@@ -21,6 +21,7 @@ const FORMATS: &[Formats] = &[
     Formats { bucket: 6, log: 6, peers: 6 },
     Formats { bucket: 7, log: 7, peers: 7 },
     Formats { bucket: 8, log: 8, peers: 8 },
+    Formats { bucket: 9, log: 9, peers: 9 },
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,8 +58,9 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(1);
     pub const SECOND: Self = Self(2);
     pub const FOURTH: Self = Self(4);
-    /// docs/upgrades.md lists what it brings.
     pub const FIFTH: Self = Self(5);
+    /// docs/upgrades.md lists what it brings.
+    pub const SIXTH: Self = Self(6);
     /// The oldest that this build runs at. It still reads what earlier ones stored.
     pub const OLDEST: Self = Self::FOURTH;
     /// The first that keeps each kind of number within the band of its era.
