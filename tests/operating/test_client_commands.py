@@ -98,6 +98,23 @@ def test_a_trim_that_some_partition_cannot_take_deletes_nothing(run):
     assert f"{name}/5 ends at offset 0" in refusal
 
 
+@pytest.mark.parametrize("zero", ["0\r", " 0", "0 "], ids=["carriage return", "space before", "space after"])
+def test_an_offset_with_space_around_it_deletes_and_skips_no_more_than_a_clean_one(run, zero):
+    name = run.topic()
+    run(f"produce {name}", input=lines(range(10)))
+    run(f"topic trim {name}", f"--before={zero}")
+    run(f"group advance {name} --topic={name}", f"--to={zero}")
+    assert run(f"consume {name} --group={name}") == lines(range(10))
+
+
+def test_an_alter_that_is_refused_changes_nothing(run):
+    name = run.topic(1, "retention.ms=86400000")
+    assert "partitions" in run.refused(f"topic alter {name} --set=retention.ms=1000 --partitions=20000")
+    assert "86400000" in run(f"topic describe {name}")
+    assert "retention.ms" in run.refused(f"topic alter {name} --set=retention.ms=soon --partitions=2")
+    assert len(run.json(f"topic describe {name}")["partitions"]) == 1
+
+
 def test_a_follower_reads_partitions_that_are_added_from_their_start(run):
     name = run.topic()
     run(f"produce {name}", input="old")

@@ -14,8 +14,11 @@ pub fn now() -> Timestamp {
 
 /// A day, a time, or how long ago. A time that names no zone is in UTC.
 pub fn parse(text: &str) -> Result<Timestamp, String> {
-    let ago =
-        weir_input::duration::parse(text).ok().and_then(|it| SystemTime::now().checked_sub(it));
+    let text = text.trim();
+    // The library takes a bare 0 for a duration, but nobody writes that for the present.
+    let age =
+        weir_input::duration::parse(text).ok().filter(|_| text.ends_with(char::is_alphabetic));
+    let ago = age.and_then(|it| SystemTime::now().checked_sub(it));
     let completed = |with| DateTime::parse_from_rfc3339(&format!("{text}{with}")).ok();
     let time = ["", "Z", "T00:00:00Z"].into_iter().find_map(completed);
     // To Kafka, a time just before 1970 means a partition's end.
@@ -38,6 +41,14 @@ fn of(time: SystemTime) -> Timestamp {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_number_without_a_unit_is_no_time_and_space_around_a_time_is_ignored() {
+        for text in ["0", "0\r", " 0", "5"] {
+            assert!(parse(text).is_err(), "{text:?}");
+        }
+        assert_eq!(parse(" 2027-01-31\r").unwrap(), parse("2027-01-31").unwrap());
+    }
 
     #[test]
     fn a_time_is_read_in_its_zone_or_refused() {

@@ -101,11 +101,26 @@ impl Client {
     }
 
     pub async fn grow_topic(&self, name: &str, partitions: i32) -> Result<()> {
+        self.create_partitions(name, partitions, false).await
+    }
+
+    /// Fails as [`Self::grow_topic`] would, and changes nothing.
+    pub async fn check_growth(&self, name: &str, partitions: i32) -> Result<()> {
+        self.create_partitions(name, partitions, true).await
+    }
+
+    async fn create_partitions(
+        &self,
+        name: &str,
+        partitions: i32,
+        validate_only: bool,
+    ) -> Result<()> {
         let topic = CreatePartitionsTopic::default()
             .with_name(topic_name(name))
             .with_count(partitions)
             .with_assignments(None);
         let request = CreatePartitionsRequest::default()
+            .with_validate_only(validate_only)
             .with_topics(vec![topic])
             .with_timeout_ms(WORK_WITHIN_MS);
         let attempt = async |_| {

@@ -25,6 +25,7 @@ use crate::time;
 
 /// `start`, `end`, an offset, so many before the end, or a time.
 fn position(text: &str) -> Result<Position, String> {
+    let text = text.trim();
     Ok(match (text, text.parse::<i64>()) {
         ("start", _) => Position::Start,
         ("end", _) => Position::End,

@@ -186,13 +186,21 @@ async fn alter(client: &Client, name: &str, changes: Changes) -> Result<()> {
         partitions.is_none_or(|it| it >= has),
         "{name} has {has} partitions, and cannot lose any"
     );
-    if !set.is_empty() || !unset.is_empty() {
-        let set = set.into_iter().map(|(name, value)| (name, Some(value)));
-        client.change_settings(name, set.chain(unset.into_iter().map(|it| (it, None)))).await?;
-    }
+    let set = set.into_iter().map(|(name, value)| (name, Some(value)));
+    let settings = Vec::from_iter(set.chain(unset.into_iter().map(|it| (it, None))));
     match partitions {
-        Some(partitions) => client.grow_topic(name, partitions).await,
-        None => Ok(()),
+        None if settings.is_empty() => Ok(()),
+        None => client.change_settings(name, settings.into_iter()).await,
+        Some(partitions) if settings.is_empty() => client.grow_topic(name, partitions).await,
+        // Neither can be undone, since a shorter retention deletes at once.
+        Some(partitions) => {
+            client.check_growth(name, partitions).await?;
+            client.change_settings(name, settings.into_iter()).await?;
+            let grown = client.grow_topic(name, partitions).await;
+            grown.map_err(|why| {
+                why.context("the settings were changed, but adding partitions failed")
+            })
+        }
     }
 }
 
