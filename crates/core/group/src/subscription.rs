@@ -15,12 +15,17 @@ pub(crate) fn topics(metadata: &[u8]) -> Option<Vec<&[u8]>> {
 
 /// `None` if these bytes are no assignment.
 pub(crate) fn assigned_topics(assignment: &[u8]) -> Option<Vec<&str>> {
+    Some(assigned(assignment)?.into_iter().map(|(topic, _)| topic).collect())
+}
+
+/// Likewise, each with the number of its partitions that are assigned.
+pub(crate) fn assigned(assignment: &[u8]) -> Option<Vec<(&str, usize)>> {
     let (topics, mut rest) = list(assignment)?;
     let topics = (0..topics).map(|_| {
         let topic = name(&mut rest)?;
         let partitions = count(&mut rest)?;
         rest.split_off(..partitions.checked_mul(size_of::<i32>())?)?;
-        str::from_utf8(topic).ok()
+        Some((str::from_utf8(topic).ok()?, partitions))
     });
     topics.collect()
 }

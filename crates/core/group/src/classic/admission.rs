@@ -57,6 +57,7 @@ impl ClassicGroup {
         if changes_nothing {
             self.insert(id.clone(), member);
             if has_restarted {
+                self.look_at_every_topic_again();
                 self.save(now, out);
             }
             let skip_assignment = has_restarted && self.agreement.leader == id;

@@ -15,8 +15,9 @@ mod admission;
 mod member;
 pub(crate) mod member_id;
 mod rebalance;
+mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,11 +25,11 @@ use weir_types::{Moment, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
+use self::unread::LastLook;
 use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
-use crate::subscription;
-use crate::topic_id_fence::{KnownTopics, TopicIdFence};
+use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, Leaver, limits,
 };
@@ -50,8 +51,9 @@ pub(crate) struct ClassicGroup {
     /// The fence of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
     expelled: Option<(TopicIdFence, Moment)>,
-    /// The topics before this one have been looked at by [`Self::notice_new_topics`].
+    /// The topics before this one have been looked at by [`Self::notice_unread_partitions`].
     next_topic: Option<TopicId>,
+    last_look: Option<LastLook>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,60 +114,13 @@ impl ClassicGroup {
             received: 0,
             expelled: None,
             next_topic: group_metadata.next_topic,
+            last_look: None,
         }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
         self.hear(now, caller)?;
         if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
-    }
-
-    /// For a join. The assignment that follows moves the fences past topics that its leader may not have
-    /// seen, so they can stand in for the last look only until now.
-    pub fn note_known_topics(&mut self, topics: &dyn KnownTopics) {
-        let fences = self.members.values().filter_map(|member| member.fence.0);
-        self.next_topic.get_or_insert_with(|| fences.fold(topics.next_id(), TopicId::min));
-    }
-
-    /// Rebalances if somebody subscribes to a new topic, and nobody has any of it. librdkafka does not
-    /// join again by itself if the topic is back as it last knew it.
-    pub fn notice_new_topics(&mut self, now: Moment, topics: &dyn KnownTopics, out: &mut Outbox) {
-        let looked_before = self.next_topic.replace(topics.next_id());
-        let mut unread = BTreeSet::new();
-        for member in self.members.values() {
-            // A fence only stands in for the last look. It may never move on, or pass a topic that was
-            // created while the leader assigned.
-            let Some(first_new) = member.fence.0.map(|it| looked_before.unwrap_or(it)) else {
-                continue;
-            };
-            let metadata = member.profile.metadata(&self.agreement.protocol);
-            let subscribed = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
-            let names = subscribed.filter_map(|name| str::from_utf8(name).ok());
-            unread.extend(
-                names.filter(|it| {
-                    topics.named(it).is_some_and(|id| topics.as_new_as(id) >= first_new)
-                }),
-            );
-        }
-        if unread.is_empty() {
-            return;
-        }
-        for member in self.members.values() {
-            for name in subscription::assigned_topics(&member.profile.assignment).iter().flatten() {
-                unread.remove(name);
-            }
-        }
-        if !unread.is_empty() {
-            self.rebalance(now, out);
-        }
-    }
-
-    /// Whether [`Self::notice_new_topics`] is due. Only the leader's own heartbeats pay for it.
-    pub fn has_topics_to_notice(&self, member: &str, topics: &dyn KnownTopics) -> bool {
-        self.phase == Phase::Stable
-            && self.next_topic != Some(topics.next_id())
-            && self.agreement.leader == member
-            && self.agreement.protocol_type == subscription::CONSUMER
     }
 
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.

@@ -11,6 +11,7 @@ mod admission;
 mod reconciliation;
 mod saving;
 mod shortage;
+mod tenure;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
 
 use self::saving::Proposal;
 use self::shortage::Shortage;
+use self::tenure::Tenure;
 use crate::assignor::{Basis, Origin};
 use crate::delay::Delay;
 use crate::outbox::Outbox;
@@ -77,6 +79,7 @@ struct Member {
     /// `NEVER` unless it is revoking.
     revoke_by: Moment,
     delay: Delay,
+    tenure: Tenure,
 }
 
 impl ConsumerGroup {
@@ -132,6 +135,15 @@ impl ConsumerGroup {
             (member.is_absent, member.session_ends) = (false, now + self.session_timeout);
         }
         Ok(member.saved.fence)
+    }
+
+    /// A transaction's offsets count only if no other member can have had their partitions since the
+    /// caller's epoch. That one would have copied the same records.
+    pub fn check_tenure(&self, caller: &Caller) -> Result<(), GroupRefusal> {
+        let member = self.identify(&caller.member, caller.instance.as_deref())?;
+        let epoch = MemberEpoch(caller.generation.0);
+        let is_unbroken = epoch == member.saved.epoch || member.tenure.includes(epoch);
+        if is_unbroken { Ok(()) } else { Err(GroupRefusal::StaleEpoch) }
     }
 
     /// A request from before the member's fence moved may be about an earlier topic of the same name.
@@ -296,6 +308,8 @@ impl ConsumerGroup {
         };
         let goes_on = |it: &&Member| it.saved.epoch == saved.epoch && !saved.revoking.is_empty();
         let delay = earlier.as_ref().filter(goes_on).map_or_else(Delay::default, |it| it.delay);
+        let tenure =
+            earlier.as_ref().map_or(Tenure::new(&saved), |it| it.tenure.after(&it.saved, &saved));
         let (subscribed_by, target, matched) = earlier
             .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));
         self.holders.extend(saved.instance.clone().map(|instance| (instance, id.clone())));
@@ -310,6 +324,7 @@ impl ConsumerGroup {
             session_ends: now + self.session_timeout,
             revoke_by,
             delay,
+            tenure,
         };
         member.settle();
         self.members_weight += member.weight;

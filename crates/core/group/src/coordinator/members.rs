@@ -67,7 +67,7 @@ impl Coordinator {
             self.queue.charge_for_reading(now, members, weight);
             self.with_live(now, group, |live, out| {
                 if let LiveGroup::Classic(live) = live {
-                    live.notice_new_topics(now, topics, out);
+                    live.notice_unread_partitions(now, topics, out);
                 }
             });
         }

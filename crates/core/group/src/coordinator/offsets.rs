@@ -37,6 +37,7 @@ impl Coordinator {
                 TopicIdFence::NONE
             }
             Some(LiveGroup::Consumer(live)) => {
+                caller.filter(|_| instance.is_some()).map_or(Ok(()), |it| live.check_tenure(it))?;
                 let partitions = commit.offsets.iter().map(|(partition, _)| *partition);
                 live.permit_commit(now, caller, partitions)?
             }

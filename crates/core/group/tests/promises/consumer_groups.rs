@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
+use weir_types::Transactor;
 
 use crate::consumer::{SESSION, *};
 use crate::stage::*;
@@ -207,6 +208,31 @@ fn a_commit_counts_by_the_members_epoch_and_never_moves_an_offset_backward() {
     ann.stop(&mut stage, MemberEpoch::LEAVE);
     assert_eq!(stage.ask(fetch(Some(now.clone()))), refused(UnknownMember));
     assert_eq!(stage.ask(commit(Some(&now), &[(scans(0), 90)])), refused(UnknownMember));
+}
+
+#[test]
+fn a_transactions_offsets_from_before_its_member_lost_a_partition_are_refused() {
+    for fails_over in [false, true] {
+        let mut stage = with_scans(4);
+        let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+        converge(&mut stage, [&mut ann]);
+        let GroupRequest::Commit(late) = commit(Some(&ann.caller()), &[(scans(3), 70)]) else {
+            unreachable!()
+        };
+        converge(&mut stage, [&mut ann, &mut bob]);
+        assert!(bob.owned.contains(scans(3)));
+        bob.stop(&mut stage, MemberEpoch::LEAVE);
+        converge(&mut stage, [&mut ann]);
+        if fails_over {
+            stage.fail_over();
+        }
+        let (instance, protocol) = Default::default();
+        let transactor = Some(Transactor { id: "copier".into(), instance, protocol });
+        assert_eq!(
+            stage.ask(GroupRequest::Commit(Commit { transactor, ..late })),
+            refused(StaleEpoch)
+        );
+    }
 }
 
 #[test]

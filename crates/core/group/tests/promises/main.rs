@@ -18,3 +18,4 @@ mod splits;
 mod stage;
 mod static_members;
 mod undelete;
+mod unread_partitions;

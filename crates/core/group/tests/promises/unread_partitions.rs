@@ -1,0 +1,59 @@
+//! A stable classic group has an owner for every partition that it subscribes to, or rebalances once.
+
+use weir_group::GroupRefusal::RebalanceInProgress;
+use weir_group::*;
+
+use crate::consumer::with_scans;
+use crate::stage::*;
+
+/// The group's only member joins, and takes the first so many partitions of "scans".
+fn take(stage: &mut Stage, join: Join, partitions: u32) -> Caller {
+    let ticket = stage.send(GroupRequest::Join(join));
+    stage.wait(LULL);
+    let caller = caller(&stage.joined(ticket));
+    let numbers = [partitions].into_iter().chain(0..partitions).flat_map(u32::to_be_bytes);
+    let assignment = b"\0\0\0\0\0\x01\0\x05scans".iter().copied().chain(numbers).collect();
+    let (group, assignments) = (GROUP.into(), vec![(caller.member.clone(), assignment)]);
+    let sync = SyncGroup { group, caller: caller.clone(), assignments, ..SyncGroup::default() };
+    assert!(matches!(stage.ask(GroupRequest::Sync(sync)), GroupReply::Synced(_)));
+    caller
+}
+
+#[test]
+fn a_group_rebalances_for_partitions_that_were_added_under_any_coordinator() {
+    for fails_over in [false, true] {
+        let mut stage = with_scans(1);
+        let member = take(&mut stage, newcomer(), 1);
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        stage.topics.resize(SCANS.topic, 4);
+        if fails_over {
+            stage.fail_over();
+        }
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        let member = take(&mut stage, again(&member), 4);
+        stage.fail_over();
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    }
+}
+
+#[test]
+fn a_static_member_that_restarts_halfway_through_a_cooperative_rebalance_leaves_nothing_unread() {
+    for kept in [0, 2] {
+        let mut stage = with_scans(4);
+        let member = take(&mut stage, instance("van"), 4);
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        take(&mut stage, again(&member), kept);
+        let member = take(&mut stage, instance("van"), kept);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    }
+}
+
+#[test]
+fn partitions_that_an_assignor_leaves_out_cost_one_rebalance() {
+    let mut stage = with_scans(4);
+    let member = take(&mut stage, newcomer(), 3);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    let member = take(&mut stage, again(&member), 3);
+    stage.topics.create("depots");
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
