@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from cluster import WEIR, Cluster, wait_until, weir
+from cluster import WEIR, Cluster, http, wait_until, weir
 from kits.founding_by_hand import Site
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, grow, image_of, join, put_back, reboot, troubles_of, wait_until_whole
 from kits.operating import comes_true, operate
@@ -169,7 +169,7 @@ def move_to_this_build(cluster):
         broker.command[0] = WEIR
         broker.restart()
     cluster.binary = WEIR
-    cluster.wait_for_all(lambda it: {it["knows_version"] for it in it["brokers"]} == {5}, "all to have registered")
+    cluster.wait_for_all(lambda it: {it["knows_version"] for it in it["brokers"]} == {6}, "all to have registered")
 
 
 @needs_previous
@@ -181,7 +181,7 @@ def test_a_cluster_of_two_finishes_its_upgrade_once_it_has_a_third(start_cluster
     assert "add a broker first" in weir(*finish, succeeds=False)
     join(cluster)
     wait_until_whole(*cluster.brokers)
-    assert "from version 4 to 5" in weir(*finish)
+    assert "from version 4 to 6" in weir(*finish)
     topic.write(1000)
     topic.check()
 
@@ -284,3 +284,63 @@ def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
 
     is_done = comes_true(lambda: len(cluster.status()["brokers"]) == 4, 60)
     assert is_done, "the drains never end:\n" + operate(cluster.brokers[1], "status")
+
+
+# --- No partition is given to a shard that takes no writes (R6, M4).
+
+
+def lose(cluster, *brokers):
+    cluster.wait_in_sync()
+    for broker in brokers:
+        broker.kill()
+    lost = {it.id for it in brokers}
+    cluster.wait_for_all(lambda seen: {it["id"] for it in seen["brokers"] if not it["up"]} == lost, "them to be missed")
+    cluster.wait_for_all(lambda seen: seen["catalog"]["leader"] not in {None, *lost}, "the catalog's leader")
+
+
+def test_no_shard_is_added_while_one_broker_of_three_is_down(start_cluster):
+    cluster = start_cluster(shards=3, settings=QUICK_SEALS)
+    lose(cluster, cluster.brokers[2])
+    assert "needs 3 brokers" in weir("add-shards", "--total=6", f"--admin={cluster.brokers[0].admin}", succeeds=False)
+    assert len(cluster.status()["shards"]) == 3
+
+
+@needs_previous
+def test_an_upgrade_is_not_finished_while_a_shard_has_two_voters(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
+    first, second, last = cluster.brokers
+    admin = f"--admin={first.admin}"
+
+    def upgrade(broker):
+        broker.kill()
+        broker.command[0] = WEIR
+        broker.restart()
+        cluster.wait_for_all(lambda seen: any(it["id"] == broker.id and it["knows_version"] > 4 for it in seen["brokers"]), "the new build")
+
+    cluster.wait_in_sync()
+    upgrade(last)
+    lose(cluster, last)
+    weir("add-shards", "--total=2", admin, executable=PREVIOUS)
+    upgrade(first)
+    upgrade(second)
+    assert "shard 1 would take no writes" in weir("upgrade", "finish", admin, succeeds=False)
+    assert cluster.status()["cluster_version"] == 4
+
+
+def test_no_partition_is_moved_to_a_shard_without_a_majority(start_cluster):
+    cluster = start_cluster(brokers=5, shards=5, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=5)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    voters = set(status["catalog"]["replicas"])
+    asked = cluster.brokers[min(voters)]
+    survives = {it["id"]: len(voters & set(it["replicas"])) > 1 for it in status["shards"]}
+    shards = json.loads(http(f"{asked.admin}/v1/topics/{topic.name}/shards?current"))
+    partition = next(index for index, shard in enumerate(shards) if survives[shard])
+    target = next(shard for shard in survives if not survives[shard])
+    lose(cluster, *(it for it in cluster.brokers if it.id not in voters))
+    cluster.wait_for_all(lambda seen: seen["shards"][target]["leader"] is None, "its leader to step down")
+
+    said = weir("move", f"--topic={topic.name}", f"--partition={partition}", f"--to={target}", "--no-wait", f"--admin={asked.admin}", succeeds=False)
+    assert f"shard {target} lacks a leader" in said
+    weir("produce", topic.name, f"-p{partition}", f"--bootstrap={asked.kafka}", input="a scan")

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use weir_archive::TransactionsInDoubt;
 use weir_bucket::S3Bucket;
-use weir_catalog::{Catalog, Command, check_shard_count};
+use weir_catalog::{Catalog, Command, REPLICAS, check_shard_count};
 use weir_log::Standing;
 use weir_node::{Event, Holding, RevivalPlan};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
@@ -30,6 +30,9 @@ assert_ascending!(
     timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_IN_A_CROWD),
     LEADERLESS_BEFORE_A_REVIVAL
 );
+
+/// An order waits this long for a shard that it needs, so that an election or a short stall refuses none.
+const WAIT_FOR_A_SHARD: Duration = Duration::from_secs(5);
 
 /// The operator's word that a broker's disk is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -237,6 +240,22 @@ async fn upgrade(
     if let Err(why) = crate::too_old::check_archive(&bucket, &catalog).await {
         return (StatusCode::CONFLICT, format!("the upgrade was not finished: {why}"));
     }
+    let mut upgraded = Catalog::clone(&catalog);
+    if upgraded.apply(Command::Upgrade { to }).is_ok()
+        && upgraded.voters_needed() > catalog.voters_needed()
+    {
+        for &shard in catalog.shards().keys() {
+            let needed = upgraded.voters_needed();
+            let has_them = orders.node.wait_for(move |view| view.has_voters(shard, needed));
+            if timeout(WAIT_FOR_A_SHARD, has_them).await.is_err() {
+                let why = format!(
+                    "the upgrade was not finished: shard {shard} would take no writes until it had \
+                     {needed} replicas; start the brokers that are down, and see `weir status`"
+                );
+                return (StatusCode::CONFLICT, why);
+            }
+        }
+    }
     orders.propose(|_| Ok(Command::Upgrade { to })).await
 }
 
@@ -255,6 +274,14 @@ async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) ->
         if usize::from(add.total) > catalog.shards().len() {
             let takes_some = |it: &&BrokerId| add.among.is_empty() || add.among.contains(it);
             let brokers = catalog.brokers().keys().filter(takes_some).count();
+            let needed = REPLICAS.min(catalog.brokers().len());
+            if brokers < needed {
+                let why = format!(
+                    "a new shard needs {needed} brokers to take writes, and would have {brokers}; \
+                     start the brokers that are down, or add others"
+                );
+                return Err((StatusCode::CONFLICT, why));
+            }
             check_shard_count(add.total, brokers).map_err(|why| (StatusCode::CONFLICT, why))?;
         }
         let command = Command::AddShards { total: add.total, among: add.among.clone() };
@@ -276,6 +303,16 @@ async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) ->
 }
 
 async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePartition>) -> Answer {
+    let refuse = |why: String| {
+        let MovePartition { topic, partition, .. } = &asked;
+        (StatusCode::CONFLICT, format!("partition {topic}/{partition} cannot move: {why}"))
+    };
+    if let Some(to) = asked.to.filter(|to| orders.node.view().catalog.shards().contains_key(to)) {
+        let is_fit = orders.node.wait_for(move |view| view.takes_writes(to));
+        if timeout(WAIT_FOR_A_SHARD, is_fit).await.is_err() {
+            return refuse(format!("shard {to} lacks a leader or replicas; see `weir status`"));
+        }
+    }
     let decide = |catalog: &Catalog| {
         let topic = catalog.topic(&asked.topic);
         let partition = topic.map(|topic| PartitionId::new(topic.id, asked.partition));
@@ -285,15 +322,8 @@ async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePart
             return Err((StatusCode::NOT_FOUND, missing));
         };
         if let Some(to) = asked.to.filter(|_| !catalog.moves().contains_key(&partition)) {
-            weir_node::moves::check_reported(&orders.node.view(), partition, to).map_err(
-                |why| {
-                    let MovePartition { topic, partition, .. } = &asked;
-                    (
-                        StatusCode::CONFLICT,
-                        format!("partition {topic}/{partition} cannot move: {why}"),
-                    )
-                },
-            )?;
+            weir_node::moves::check_reported(&orders.node.view(), partition, to)
+                .map_err(|why| refuse(why.to_string()))?;
         }
         Ok(match (asked.to, catalog.moves().get(&partition)) {
             (None, Some(under_way)) => Command::CancelMove { partition, id: under_way.id },

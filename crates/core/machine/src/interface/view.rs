@@ -285,6 +285,19 @@ impl View {
         self.shard(shard).map_or(&[], |report| &report.in_sync)
     }
 
+    /// Whether the shard may be given work. Ask again before each step that cannot be undone.
+    pub fn takes_writes(&self, shard: ShardId) -> bool {
+        self.leader(shard).or(self.leader_by_hearsay(shard)).is_some()
+            && self.has_voters(shard, self.catalog.voters_needed())
+    }
+
+    /// A report does not tell voters from learners. So a log that began with fewer voters must have
+    /// that many replicas in sync.
+    pub fn has_voters(&self, shard: ShardId, needed: usize) -> bool {
+        let seeded = self.catalog.shards().get(&shard).map_or(0, |it| it.seed.voters.len());
+        seeded.min(self.replicas(shard).len()).max(self.in_sync(shard).len()) >= needed
+    }
+
     /// It rises with the first message of a newer version, before the catalog's does.
     pub fn version_heard_of(&self) -> ClusterVersion {
         self.own.version

@@ -131,9 +131,15 @@ impl Mover {
 
     fn advance(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
         let now = turn.now;
+        let mut leaving = turn
+            .catalog
+            .moves()
+            .values()
+            .filter(|it| it.from == self.here && it.producers.is_none());
         // A log that is filling has a slow bucket, and no room for cuts that it does not need.
         let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
-            && replica.fullness() < Room::SLOW_FROM;
+            && replica.fullness() < Room::SLOW_FROM
+            && leaving.all(|it| turn.view.takes_writes(it.to));
         let is_any_frozen =
             shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
         let mut propose =
@@ -319,12 +325,17 @@ impl Mover {
             *self.cancel_at.entry((partition, id)).or_insert((now + CANCEL_HAND_OVER_AFTER, sent));
         let again_after = if now < cancel_at { again_after } else { TELL_AGAIN_AFTER };
         self.tell_at.insert(partition, (now + again_after, sent));
+        let is_awaited = turn.view.takes_writes(moving.to);
         // It goes first even when it is overdue, so a catalog that was merely away still takes it.
-        if fits {
+        if fits && is_awaited {
             turn.out.propose(command, Purpose::Unwatched);
         }
         if !fits || now >= cancel_at {
-            let why = if fits { "the catalog has not taken them" } else { "a log is too small" };
+            let why = match (fits, is_awaited) {
+                (false, _) => "a log is too small",
+                (true, false) => "its new shard takes no writes",
+                (true, true) => "the catalog has not taken them",
+            };
             tracing::warn!(%partition, bytes, "cannot move a partition with its producers: {why}");
             turn.out.propose(CatalogCommand::CancelMove { partition, id }, Purpose::Unwatched);
         }

@@ -52,6 +52,7 @@ fn deal(
     mut targets: Vec<Target>,
     mean: u64,
 ) -> Vec<Command> {
+    targets.retain(|target| view.takes_writes(target.shard));
     let mut candidates = Vec::new();
     for &(shard, traffic) in sources {
         // A report may still name a partition that has moved away since.
