@@ -1,4 +1,4 @@
-"""The release that clusters are upgraded from. scripts/test builds it."""
+"""The releases that clusters are upgraded from. scripts/test builds them."""
 
 import os
 import re
@@ -7,6 +7,15 @@ import pytest
 
 from cluster import ROOT
 
-COMMIT: str = re.findall(r"^Oldest supported commit: (\w+)$", (ROOT / "docs/upgrades.md").read_text(), re.MULTILINE)[0]
+
+def commit_named(label: str) -> str:
+    return str(re.findall(rf"^{label}: (\w+)$", (ROOT / "docs/upgrades.md").read_text(), re.MULTILINE)[0])
+
+
+COMMIT: str = commit_named("Oldest supported commit")
 PREVIOUS: str | None = os.environ.get("WEIR_PREVIOUS_BIN")
 needs_previous = pytest.mark.skipif(not PREVIOUS, reason=f"it needs a build of {COMMIT} as WEIR_PREVIOUS_BIN")
+
+VERSION_5_COMMIT: str = commit_named("Last commit of cluster version 5")
+VERSION_5: str | None = os.environ.get("WEIR_VERSION_5_BIN")
+needs_version_5 = pytest.mark.skipif(not VERSION_5, reason=f"it needs a build of {VERSION_5_COMMIT} as WEIR_VERSION_5_BIN")

@@ -1,4 +1,4 @@
-"""A real upgrade, from the oldest supported commit that docs/upgrades.md names."""
+"""Real upgrades, from the commits that docs/upgrades.md names."""
 
 import json
 import re
@@ -16,7 +16,7 @@ import pytest
 from cluster import ROOT, SMALL_LOG, WEIR, Cluster, wait_until, weir
 from fixture import FOR_EVER, SETTINGS, unpack
 from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, status_of, troubles_of
-from kits.previous_release import COMMIT, PREVIOUS, needs_previous
+from kits.previous_release import COMMIT, PREVIOUS, VERSION_5, VERSION_5_COMMIT, needs_previous, needs_version_5
 from survivors import follow_the_advice, replace_disks
 from test_fixtures import finish_with_the_previous_release, snapshot_the_archive
 from traffic import TextTopic, Topic
@@ -37,9 +37,11 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-@needs_previous
-def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
-    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG | {"seal.interval": "1s"})
+@pytest.mark.parametrize(
+    "old", [pytest.param(PREVIOUS, id="version 4", marks=needs_previous), pytest.param(VERSION_5, id="version 5", marks=needs_version_5)]
+)
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, old):
+    cluster = start_cluster(binary=old, settings=SMALL_LOG | {"seal.interval": "1s"})
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
     cluster.wait_sealed()
@@ -47,7 +49,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     with topic.writing(per_second=500):
         for broker in cluster.brokers:
             roll(cluster, topic, broker, WEIR)
-        roll(cluster, topic, cluster.brokers[0], PREVIOUS)
+        roll(cluster, topic, cluster.brokers[0], old)
         # The old build can also make sense of what only new ones can give it.
         cluster.brokers[0].kill()
         cluster.brokers[0].wipe()
@@ -58,6 +60,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
 
         weir("upgrade", "finish", f"--admin={cluster.brokers[1].admin}")
         newest = cluster.status()["brokers"][0]["knows_version"]
+        assert newest > first_version
         cluster.wait_for_all(lambda seen: seen["cluster_version"] == newest, "the new version")
         topic.wait_for_progress()
     topic.check()
@@ -126,9 +129,9 @@ def test_a_cluster_of_an_early_build_is_refused_and_its_broker_can_go_back(start
     topic.check()
 
 
-@needs_previous
-def test_the_fixtures_of_the_previous_release_have_not_changed():
-    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", COMMIT, "fixtures"]
+@pytest.mark.parametrize("commit", [pytest.param(COMMIT, marks=needs_previous), pytest.param(VERSION_5_COMMIT, marks=needs_version_5)])
+def test_the_fixtures_of_the_previous_release_have_not_changed(commit):
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
 
 
