@@ -46,7 +46,16 @@ pub(super) fn rest_of(turn: &Turn, replica: &ShardReplica) -> Option<Rest> {
     // A log that ends in a leader's term, or a later one, agrees with all that the leader had
     // committed (Raft §5.4).
     let report = turn.view.logs.get(&log).filter(|report| report.term <= last.term);
-    let proven = held.chain(report.map(|report| report.applied));
+
+    // A restart forgets the last commits. But no other entry can have taken the place of one that
+    // every voter has. With fewer than three, one old disk could make it seem so.
+    let shared_with = |&voter| {
+        let theirs = turn.view.holding(voter, log)?.remains.last?;
+        (raft.holds(theirs) || theirs.term == last.term).then_some(theirs.index)
+    };
+    let everywhere = own.voters.iter().map(shared_with).min().flatten();
+    let everywhere = everywhere.filter(|_| own.voters.len() >= 3);
+    let proven = held.chain(report.map(|report| report.applied)).chain(everywhere);
     let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
     let before = checkpoint.state.clone();
     let (from, last) = (checkpoint.position.index, last.index);
