@@ -73,7 +73,7 @@ impl Placement {
             self.reconcile(turn, info);
         }
         if let Some(replica) = &mut self.replica {
-            replica.raft.silence(turn.view.own.given_up.silences(replica.log()));
+            replica.raft.silence(turn.view.own.silences(replica.log()));
             turn.view.health.inform(replica.log(), &mut replica.raft);
             transfer_leadership_if_unfit(turn, replica);
         }
@@ -207,7 +207,7 @@ impl Placement {
         raft.limit_room(turn.grant.room(turn.out.appended_bytes));
         // Until a current catalog has said who else should have the log.
         raft.doubt_being_alone(true);
-        raft.silence(turn.view.own.given_up.silences(LogId::Shard(self.id, incarnation)));
+        raft.silence(turn.view.own.silences(LogId::Shard(self.id, incarnation)));
         self.has_started_a_replica = true;
         self.replica.insert(ShardReplica::new(self.id, incarnation, raft))
     }

@@ -99,9 +99,14 @@ impl GivenUp {
         let LogId::Shard(id, incarnation) = log else { return false };
         self.below.get(&id).is_some_and(|&first| incarnation < first)
     }
+}
 
+impl OwnState {
+    /// Whether this shard's log may have been given up, so that its replica must help to commit nothing (P1).
     pub fn silences(&self, log: LogId) -> bool {
-        self.are_closures_unread || self.includes(log)
+        self.fitness.is_catalog_revived
+            || self.given_up.are_closures_unread
+            || self.given_up.includes(log)
     }
 }
 
