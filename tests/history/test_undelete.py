@@ -5,6 +5,7 @@ import time
 import pytest
 
 from cluster import wait_until, weir
+from kits import any_request
 from kits.late_commands import Operator
 from kits.restores import lose_every_disk_and_restore
 from test_wrong_clocks import DAY, clocks  # noqa: F401
@@ -78,6 +79,25 @@ def test_a_topic_whose_name_is_taken_comes_back_under_another(start_cluster):
     operator.run("topic undelete scans --as second")
     assert {name: operator.count(name) for name in operator.topics()} == {"first": 100, "second": 2, "scans": 3}
     assert offsets(operator) == {"first": 70}
+
+
+def test_an_id_has_one_name_for_life(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator = with_scans(cluster)
+
+    def described(**topic):
+        return any_request.ask(cluster.brokers[0].kafka, "Metadata", 12, Topics=[topic])["Topics"][0]
+
+    def id_of(name):
+        return wait_until(lambda: (it := described(Name=name))["ErrorCode"] == 0 and it["TopicId"], f"the id of {name}")
+
+    ids = [id_of("scans")]
+    for old, new in ("scans", "scans"), ("scans", "old"), ("old", "old"), ("old", "scans"):
+        operator.run(f"topic delete {old}")
+        operator.run(f"topic undelete {old} --as {new}")
+        ids.append(id_of(new))
+    assert [ids.index(it) for it in ids] == [0, 0, 2, 2, 4]
+    assert [described(TopicId=it, Name=None)["Name"] == "scans" for it in ids] == [False] * 4 + [True]
 
 
 @pytest.mark.parametrize("deletion", ["group delete billing", "group delete billing --topic scans"])

@@ -8,6 +8,7 @@ import time
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
 
+import raw_kafka
 from cluster import ROOT, wait_until, weir
 from secured import Secured, make_secrets
 from stock import CLIENTS, SMALL_JVM, Program
@@ -255,6 +256,23 @@ def test_undeleting_takes_the_rights_to_delete_and_create_and_a_new_name_the_rig
         assert "no ACL allows" in clerk(f"{kind} purge {name}", succeeds=False)
     needs(f"topic undelete {name} --as {name}-own", f"delete --topic {name}", f"create --topic {name}-own", f"read --topic {name}")
     needs(f"group undelete {name}", f"delete --group {name}", f"read --group {name}")
+
+
+def test_an_open_connection_has_no_rights_in_a_topic_that_is_back_under_another_name(cluster):
+    name, forbidden = cluster.create_topic(), 29
+    login = cluster.add_user(("WRITE", "TOPIC", name))
+    with cluster.logged_in(cluster.brokers[0].kafka, login) as connection:
+        stream = connection.makefile("rb")
+
+        def write(topic):
+            connection.sendall(raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"scan"))))
+            return raw_kafka.produce_error(topic, raw_kafka.receive(stream))
+
+        assert write(name) != forbidden
+        weir("topic", "delete", name, f"--dir={cluster.dir}")
+        weir("topic", "undelete", name, f"--as=audit-{name}", f"--dir={cluster.dir}")
+        cluster.settle()
+        wait_until(lambda: write(f"audit-{name}") == forbidden, "a refusal")
 
 
 def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):

@@ -29,6 +29,7 @@ impl Catalog {
 
     pub(crate) fn hold_back_name(&mut self, id: TopicId, version: CatalogVersion) {
         if let Some(name) = self.topic_by_id(id).map(|topic| topic.name.clone()) {
+            Arc::make_mut(&mut self.topics).note_namesake(|deleted| deleted.name == name);
             Arc::make_mut(&mut self.deleted_names).insert(name, version);
         }
     }

@@ -1,9 +1,9 @@
 //! What a group's coordinator may ask of the catalog.
 
 use weir_group::KnownTopics;
-use weir_types::{CatalogVersion, TopicId};
+use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
 
-use crate::{Catalog, Lifecycle};
+use crate::{Catalog, Topic};
 
 impl KnownTopics for Catalog {
     fn named(&self, name: &str) -> Option<TopicId> {
@@ -28,10 +28,19 @@ impl KnownTopics for Catalog {
     }
 
     fn as_new_as(&self, topic: TopicId) -> TopicId {
-        match self.stored_topic(topic).map(|it| &it.lifecycle) {
-            Some(&Lifecycle::Undeleted { as_new_as, .. }) => as_new_as,
-            _ => topic,
-        }
+        self.stored_topic(topic).map_or(topic, Topic::as_new_as)
+    }
+
+    fn named_at(&self, topic: TopicId) -> TopicId {
+        self.stored_topic(topic).map_or(topic, Topic::named_at)
+    }
+
+    fn renamed_at(&self, topic: TopicId) -> Option<TopicId> {
+        self.stored_topic(topic)?.renamed_at
+    }
+
+    fn log_start(&self, partition: PartitionId) -> Offset {
+        self.start(partition).unwrap_or_default()
     }
 
     fn next_id(&self) -> TopicId {

@@ -29,7 +29,7 @@ use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::limits::MAX_NAME_LENGTH;
 use crate::unarchived::Revival;
 use crate::{Catalog, Command, Lifecycle, Outcome, Rejection, placement};
-use crate::{TopicOutline, UnarchivedTopics};
+use crate::{Topic, TopicOutline, UnarchivedTopics};
 
 /// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
 pub(crate) const VERSIONS_SKIPPED: u64 = 1 << 32;
@@ -151,6 +151,7 @@ impl Catalog {
         let skip = self.skip_for_added_partitions();
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
+        topics.note_namesake(|_| true);
         for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
             topic.fresh_start = topic.fresh_start + skip;
@@ -191,9 +192,8 @@ impl Catalog {
         }
         match outline {
             Some(outline) => {
-                let (name, lifecycle) = (outline.name.clone(), outline.lifecycle.clone());
-                self.recover_partitions(id, outline, as_of)?;
-                self.recover_lifecycle(id, &name, lifecycle, version);
+                self.recover_partitions(id, outline.clone(), as_of)?;
+                self.recover_lifecycle(id, outline, version);
             }
             None => self.remove_topic(id, version),
         }
@@ -207,13 +207,9 @@ impl Catalog {
         }
     }
 
-    fn recover_lifecycle(
-        &mut self,
-        id: TopicId,
-        name: &str,
-        logged: Lifecycle,
-        version: CatalogVersion,
-    ) {
+    fn recover_lifecycle(&mut self, id: TopicId, outline: TopicOutline, version: CatalogVersion) {
+        let TopicOutline { name, renamed_at, lifecycle: logged, .. } = outline;
+        let name_as_logged = |it: &mut Topic| (it.name, it.renamed_at) = (name.clone(), renamed_at);
         let since = logged.version();
         let Some(topic) = self.topics.get(id).filter(|it| it.lifecycle.version() < since) else {
             return;
@@ -222,14 +218,19 @@ impl Catalog {
             Lifecycle::Created => {}
             Lifecycle::Deleted { .. } => {
                 self.mark_deleted(id, logged, version);
-                Arc::make_mut(&mut self.topics).change(id, |topic| topic.name = name.to_owned());
+                let topics = Arc::make_mut(&mut self.topics);
+                topics.change(id, name_as_logged);
+                topics.note_namesake(|it| it.id == id);
             }
             // Its deletion was lost too. That comes first, since another topic may have taken its name.
             Lifecycle::Undeleted { .. } if topic.is_live() => {
                 self.mark_deleted(id, Lifecycle::deleted(CatalogVersion(since.0 - 1)), version);
             }
             Lifecycle::Undeleted { .. } => {
-                let free = names_for(name, id).find(|name| self.topic(name).is_none());
+                let topics = Arc::make_mut(&mut self.topics);
+                topics.change(id, name_as_logged);
+                topics.note_namesake(|it| it.id == id);
+                let free = names_for(&name, id).find(|name| self.topic(name).is_none());
                 self.mark_undeleted(
                     id,
                     &free.expect("there are more names than topics"),
@@ -246,7 +247,7 @@ impl Catalog {
         outline: TopicOutline,
         as_of: Option<CatalogVersion>,
     ) -> Result<(), Rejection> {
-        let TopicOutline { name, settings, mut partitions, .. } = outline;
+        let TopicOutline { name, renamed_at, settings, mut partitions, .. } = outline;
         // Earlier versions guessed, and took a shard that was revived before a second revival of
         // the catalog for one that had lost the partition.
         let guess = || self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
@@ -263,7 +264,11 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         if topics.get(id).is_none() {
             let free = names_for(&name, id).find(|name| topics.named(name).is_none());
-            topics.create_as(id, &free.expect("there are more names than topics"), settings);
+            let free = free.expect("there are more names than topics");
+            topics.create_as(id, &free, settings);
+            let is_renamed = free != name && self.cluster_version.tracks_topic_names();
+            let renamed_at = is_renamed.then(|| topics.take_id()).or(renamed_at);
+            topics.get_mut(id).expect("it was just created").renamed_at = renamed_at;
         }
         topics.extend(id, &partitions, fresh_start);
         Ok(())

@@ -19,6 +19,10 @@ pub struct Topic {
     /// A deleted topic has the name that it had, which may be another's by now.
     pub name: String,
     pub lifecycle: Lifecycle,
+    /// The id that was used up when it last got another name. It is part of the id that clients see.
+    pub renamed_at: Option<TopicId>,
+    /// It has been deleted, but no other topic has had its name since this id was given out.
+    pub(crate) sole_holder_since: Option<TopicId>,
     /// By partition.
     pub shards: Vec<ShardId>,
     /// By partition.
@@ -43,6 +47,21 @@ impl Topic {
 
     pub(crate) fn is_live(&self) -> bool {
         self.deletion().is_none()
+    }
+
+    /// Its own id, or the one that was used up when it was last brought back.
+    pub(crate) fn as_new_as(&self) -> TopicId {
+        if let Lifecycle::Undeleted { as_new_as, .. } = self.lifecycle {
+            as_new_as
+        } else {
+            self.id
+        }
+    }
+
+    /// Since this id was given out, a live topic's name has meant no other.
+    pub(crate) fn named_at(&self) -> TopicId {
+        let since = self.sole_holder_since.unwrap_or(self.as_new_as());
+        self.renamed_at.map_or(since, |it| it.max(since))
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
@@ -167,6 +186,8 @@ impl Topics {
             id,
             name: name.to_owned(),
             lifecycle: Lifecycle::Created,
+            renamed_at: None,
+            sole_holder_since: None,
             shards: Vec::new(),
             placement_epochs: Vec::new(),
             settings,
@@ -239,6 +260,17 @@ impl Topics {
         if let Some(mut topic) = self.remove(id) {
             change(Arc::make_mut(&mut topic));
             self.insert(topic);
+        }
+    }
+
+    /// Another topic may have had the name of each of these deleted ones.
+    pub fn note_namesake(&mut self, had_one: impl Fn(&Topic) -> bool) {
+        for deletion in self.deletions.iter() {
+            let topic =
+                self.by_id.get_mut(&deletion.topic).expect("a deletion goes with its topic");
+            if topic.sole_holder_since.is_some() && had_one(topic) {
+                Arc::make_mut(topic).sole_holder_since = None;
+            }
         }
     }
 

@@ -27,6 +27,7 @@ pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
 pub struct TopicOutline {
     pub(crate) name: String,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) renamed_at: Option<TopicId>,
     pub(crate) settings: TopicSettings,
     /// Each partition's shard and first offset.
     pub(crate) partitions: Vec<(ShardId, Offset)>,
@@ -37,6 +38,12 @@ impl TopicOutline {
         let firsts = topic.numberings.iter().map(|numbering| numbering.first());
         let partitions = topic.shards.iter().copied().zip(firsts).collect();
         let (name, lifecycle) = (topic.name.clone(), topic.lifecycle.clone());
-        Self { name, lifecycle, settings: topic.settings.clone(), partitions }
+        Self {
+            name,
+            lifecycle,
+            renamed_at: topic.renamed_at,
+            settings: topic.settings.clone(),
+            partitions,
+        }
     }
 }

@@ -4,7 +4,8 @@
 //! disaster makes holes in it as in any other. So bringing it back copies nothing.
 //!
 //! Invariants: a deleted topic counts toward no limit of the live ones. Unless somebody asks, it is
-//! purged only when most clocks agree that its time is up, or when too many are kept.
+//! purged only when most clocks agree that its time is up, or when too many are kept. The id
+//! that clients see has one name for life.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -107,7 +108,11 @@ impl Catalog {
         version: CatalogVersion,
     ) {
         self.hold_back_name(id, version);
-        Arc::make_mut(&mut self.topics).change(id, |topic| topic.lifecycle = deleted);
+        let tracks_names = self.cluster_version.tracks_topic_names();
+        Arc::make_mut(&mut self.topics).change(id, |topic| {
+            topic.sole_holder_since = (tracks_names && topic.is_live()).then(|| topic.named_at());
+            topic.lifecycle = deleted;
+        });
         // One that was handed over has its producers nowhere else, and so still arrives.
         self.forget_moves(|catalog, it| it.topic == id && catalog.moves[&it].producers.is_none());
         self.assignments_version = version;
@@ -154,7 +159,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let topic = self.still_deleted(deletion)?;
         self.topics.check_new(name, topic.shards.len() as u32)?;
-        if topic.name != name {
+        if topic.name != name || self.cluster_version.tracks_topic_names() {
             self.topics.check_no_collision(name)?;
         }
         self.check_name_is_free(name)?;
@@ -171,8 +176,14 @@ impl Catalog {
         version: CatalogVersion,
     ) {
         let topics = Arc::make_mut(&mut self.topics);
-        let lifecycle = Lifecycle::Undeleted { version: since, as_new_as: topics.take_id() };
-        topics.change(id, |topic| (topic.name, topic.lifecycle) = (name.to_owned(), lifecycle));
+        let as_new_as = topics.take_id();
+        topics.change(id, |topic| {
+            if topic.name != name && self.cluster_version.tracks_topic_names() {
+                (topic.renamed_at, topic.sole_holder_since) = (Some(as_new_as), None);
+            }
+            topic.name = name.to_owned();
+            topic.lifecycle = Lifecycle::Undeleted { version: since, as_new_as };
+        });
         (topics.last_undeletion, self.assignments_version) = (version, version);
     }
 

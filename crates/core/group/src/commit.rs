@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use weir_types::{Offset, PartitionId, Transactor};
 
-use crate::{Caller, Committed, GroupRefusal, limits};
+use crate::{Caller, Committed, GroupRefusal, KnownTopics, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
@@ -55,7 +55,11 @@ pub(crate) struct Screened {
 
 impl Commit {
     /// Takes the offsets and resets out of it.
-    pub(crate) fn screen(&mut self, is_fenced: impl Fn(PartitionId) -> bool) -> Screened {
+    pub(crate) fn screen(
+        &mut self,
+        topics: &dyn KnownTopics,
+        is_fenced: impl Fn(PartitionId) -> bool,
+    ) -> Screened {
         let ends = &self.ends;
         let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
         let resets = self.resets.drain(..).map(|(id, to)| (id, resolve(to, ends.get(&id))));
@@ -71,8 +75,10 @@ impl Commit {
         }
         let has_recreated_topics = self.caller.is_some() && !in_doubt.is_empty();
         if has_recreated_topics {
-            // Told "nowhere", it might start at the end, past records that it has not read.
-            offsets.extend(in_doubt.into_iter().map(|partition| (partition, Committed::default())));
+            // Told "nowhere", or an offset that is out of range, it might start at the end, past
+            // records that it has not read.
+            let start = |it| Committed { offset: topics.log_start(it), ..Committed::default() };
+            offsets.extend(in_doubt.into_iter().map(|partition| (partition, start(partition))));
         }
         Screened { results, offsets, has_recreated_topics }
     }

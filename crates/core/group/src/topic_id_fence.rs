@@ -6,7 +6,7 @@
 //! Invariant: a member has no position that it reached in an earlier topic of the same name as one
 //! that is within its fence.
 
-use weir_types::{CatalogVersion, TopicId};
+use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
 
 use crate::subscription;
 
@@ -28,9 +28,23 @@ pub trait KnownTopics {
         false
     }
 
-    /// Its own id, unless it was brought back. It then took its name as late as a topic with this id.
+    /// Its own id, unless it was brought back. It then appeared as late as a topic with this id.
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         topic
+    }
+
+    /// Its name has meant no other topic since this id was given out.
+    fn named_at(&self, topic: TopicId) -> TopicId {
+        self.as_new_as(topic)
+    }
+
+    /// The id that was used up when it last got another name. Clients have known it by a new id since.
+    fn renamed_at(&self, _topic: TopicId) -> Option<TopicId> {
+        None
+    }
+
+    fn log_start(&self, _partition: PartitionId) -> Offset {
+        Offset(0)
     }
 
     /// No topic has had this id, or a higher one.
@@ -46,7 +60,12 @@ impl TopicIdFence {
     pub const NONE: Self = Self(None);
 
     pub fn excludes(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
-        self.0.is_some_and(|first_unknown| topics.as_new_as(topic) >= first_unknown)
+        self.0.is_some_and(|first_unknown| topics.named_at(topic) >= first_unknown)
+    }
+
+    /// Whether the member may know the topic only by a name and an id that it no longer has.
+    pub fn misses_rename(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
+        self.0.is_some() && topics.renamed_at(topic) >= self.0
     }
 
     /// The fence of a consumer that goes from one assignment to the next.

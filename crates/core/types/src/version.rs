@@ -102,6 +102,12 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether an undeleted topic is a new one to clients exactly if its name has changed, or has been
+    /// another topic's meanwhile.
+    pub fn tracks_topic_names(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether shards coordinate transactions, and take part in them.
     pub fn has_transactions(self) -> bool {
         self >= Self::FIFTH

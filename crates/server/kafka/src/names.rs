@@ -116,19 +116,27 @@ pub fn epoch(epoch: LeaderEpoch) -> i32 {
     epoch.0.try_into().unwrap_or(i32::MAX)
 }
 
-/// Differs between clusters, and between a topic and a later one of the same name.
+/// Differs between clusters, between a topic and a later one of the same name, and between the names
+/// that one topic has had. Clients remember a name's id for as long as that id is accepted.
 pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
+    uuid_of(view, topic, view.catalog.stored_topic(topic).and_then(|it| it.renamed_at))
+}
+
+fn uuid_of(view: &View, topic: TopicId, renamed_at: Option<TopicId>) -> Uuid {
+    let naming = u64::from(renamed_at.map_or(0, |it| it.0)) << 32;
     // The top bit keeps it clear of the small ids that Kafka reserves.
-    Uuid::from_u64_pair(view.catalog.cluster().0, 1 << 63 | u64::from(topic.0))
+    Uuid::from_u64_pair(view.catalog.cluster().0, (1 << 63 ^ naming) | u64::from(topic.0))
 }
 
 pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
-    view.catalog.topic_by_id(topic_id(view, uuid)?)
+    let topic = view.catalog.topic_by_id(topic_id(view, uuid)?);
+    topic.filter(|it| uuid_of(view, it.id, it.renamed_at) == uuid)
 }
 
-/// `None` if it is another cluster's. The topic may have been deleted.
+/// `None` if it is another cluster's. The topic may have been deleted, or have another name and id by now.
 pub fn topic_id(view: &View, uuid: Uuid) -> Option<TopicId> {
-    Some(TopicId(uuid.as_u64_pair().1 as u32)).filter(|&id| topic_uuid(view, id) == uuid)
+    let (cluster, topic) = uuid.as_u64_pair();
+    (cluster == view.catalog.cluster().0).then_some(TopicId(topic as u32))
 }
 
 pub fn cluster_id(view: &View) -> String {

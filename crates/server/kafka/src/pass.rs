@@ -1,6 +1,6 @@
 //! What a connection has once it has logged in: its user, and the verdicts on the topics it uses.
 //!
-//! Invariant: no verdict outlives a change to the users or the ACLs.
+//! Invariant: no verdict outlives a change to the users, the ACLs or its topic's name.
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use rustc_hash::FxHashMap;
 use weir_access::{Operation, Operations, Principal, Requester, Resource};
 use weir_catalog::{Catalog, Topic};
-use weir_types::{Incarnation, TopicId};
+use weir_types::{CatalogVersion, Incarnation, TopicId};
 
 use crate::Closed;
 
@@ -21,8 +21,8 @@ pub struct Pass {
     host: IpAddr,
     /// Of the catalog that let it in. A revival can take back users, and the count of changes.
     incarnation: Incarnation,
-    /// The version of the ACLs at which the two fields below hold.
-    as_of: Cell<Option<u64>>,
+    /// The version of the ACLs, and the last undeletion, at which the two fields below hold.
+    as_of: Cell<Option<(u64, CatalogVersion)>>,
     user_exists: Cell<bool>,
     topics: RefCell<FxHashMap<TopicId, Operations>>,
 }
@@ -61,7 +61,8 @@ impl Pass {
             return Err(Closed::Behind);
         }
         let access = catalog.access();
-        if self.as_of.replace(Some(access.version())) != Some(access.version()) {
+        let now = Some((access.version(), catalog.last_undeletion()));
+        if self.as_of.replace(now) != now {
             self.user_exists.set(self.identity.exists(access));
             self.topics.borrow_mut().clear();
         }

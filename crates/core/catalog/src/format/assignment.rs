@@ -163,17 +163,30 @@ impl Format for TopicOutline {
     type Proto = proto::TopicOutline;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { name, lifecycle, settings, partitions } = self;
+        let Self { name, lifecycle, renamed_at, settings, partitions } = self;
         let (shard, first_offset) =
             partitions.iter().map(|(shard, first)| (shard.to_proto(), first.to_proto())).unzip();
         let settings = Some(settings.to_proto());
         let lifecycle = pack_lifecycle(lifecycle);
-        proto::TopicOutline { name: name.clone(), settings, lifecycle, shard, first_offset }
+        proto::TopicOutline {
+            name: name.clone(),
+            settings,
+            lifecycle,
+            renamed_at: renamed_at.to_proto(),
+            shard,
+            first_offset,
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let partitions = rows(live(proto.shard)?, live(proto.first_offset)?)?;
         let lifecycle = unpack_lifecycle(proto.lifecycle)?;
-        Ok(Self { name: proto.name, lifecycle, settings: required(proto.settings)?, partitions })
+        Ok(Self {
+            name: proto.name,
+            lifecycle,
+            renamed_at: live(proto.renamed_at)?,
+            settings: required(proto.settings)?,
+            partitions,
+        })
     }
 }

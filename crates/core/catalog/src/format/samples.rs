@@ -78,6 +78,7 @@ fn outline() -> TopicOutline {
     TopicOutline {
         name: "scans".into(),
         lifecycle: Lifecycle::Created,
+        renamed_at: None,
         settings: settings(),
         partitions,
     }
@@ -118,6 +119,8 @@ fn topics() -> Topics {
         id: TOPIC,
         name: "scans".into(),
         lifecycle: Lifecycle::Created,
+        renamed_at: None,
+        sole_holder_since: None,
         shards: vec![ShardId(0), SHARD],
         placement_epochs: vec![PlacementEpoch::default(), PLACEMENT_EPOCH],
         settings: settings(),
@@ -353,6 +356,17 @@ fn unanswered_deletions_keep_their_encoding() {
     let mut catalog = Catalog::found(FOUNDING);
     catalog.unanswered.admit(deletion(), 2).unwrap();
     check_sample("catalog/unanswered-deletions", &catalog);
+}
+
+#[test]
+fn renamed_topics_keep_their_encoding() {
+    let (mut topics, renamed_at) = (topics(), Some(TopicId(8)));
+    topics.change(TOPIC, |it| (it.renamed_at, it.sole_holder_since) = (renamed_at, renamed_at));
+    let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };
+    check_sample("catalog/renamed-topic", &catalog);
+    let unarchived = [(TOPIC, Some(TopicOutline { renamed_at, ..outline() }))].into();
+    let assignment = ShardAssignment { unarchived, ..Default::default() };
+    check_sample("catalog/assignment-with-renamed-topic", &assignment);
 }
 
 #[test]

@@ -136,3 +136,24 @@ fn a_deletion_is_for_good_until_the_upgrade_is_finished() {
     catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     assert_eq!(catalog.stored_topics().count(), 0);
 }
+
+#[test]
+fn an_undeleted_topic_is_new_to_clients_only_after_a_namesake_or_under_another_name() {
+    use weir_group::KnownTopics;
+    for (has_namesake, name) in [(false, "scans"), (true, "scans"), (false, "old")] {
+        let mut catalog = placed(3, 1, 2);
+        catalog.apply(create("scans", 1, &[])).unwrap();
+        let deletion = delete(&mut catalog, "scans");
+        if has_namesake {
+            catalog.apply(create("scans", 1, &[])).unwrap();
+            let namesake = delete(&mut catalog, "scans");
+            catalog.apply(Command::PurgeTopic(namesake)).unwrap();
+        }
+        catalog.apply(undelete(deletion, name)).unwrap();
+        let (id, again) = (deletion.topic, delete(&mut catalog, name));
+        let mut catalog = Catalog::decode(&catalog.encode()).unwrap();
+        catalog.apply(undelete(again, name)).unwrap();
+        assert_eq!(catalog.named_at(id) > id, has_namesake || name == "old");
+        assert_eq!(catalog.renamed_at(id).is_some(), name == "old");
+    }
+}

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
+use weir_types::{CatalogVersion, Moment, PartitionId, Ticket, TopicId};
 
 use self::saving::Proposal;
 use self::shortage::Shortage;
@@ -71,6 +71,8 @@ struct Member {
     target: Option<PartitionSet>,
     /// It has its target, and nothing to give up.
     is_settled: bool,
+    /// The catalog's next topic id when none of its topics was last found to be renamed.
+    names_checked_at: Option<TopicId>,
     /// When its pattern's matches were last found to be right.
     matched: Option<TopicsSeen>,
     /// It was loaded from the log, and has not been heard since.
@@ -319,6 +321,7 @@ impl ConsumerGroup {
             subscribed_by,
             target,
             is_settled: false,
+            names_checked_at: None,
             matched,
             is_absent: false,
             session_ends: now + self.session_timeout,

@@ -151,6 +151,20 @@ impl ConsumerGroup {
         Ok(())
     }
 
+    /// Those that the member holds under an id which is no longer their topic's. It must give them up
+    /// before it can be told the new one.
+    fn renamed_partitions(&mut self, id: &str, topics: &dyn KnownTopics) -> PartitionSet {
+        let member = self.members.get_mut(id).expect("it was identified");
+        if member.names_checked_at == Some(topics.next_id()) {
+            return PartitionSet::default();
+        }
+        let (runs, fence) = (member.saved.assigned.runs().iter(), member.saved.fence);
+        let renamed: PartitionSet =
+            runs.filter(|it| fence.misses_rename(it.topic, topics)).cloned().collect();
+        member.names_checked_at = renamed.is_empty().then(|| topics.next_id());
+        renamed
+    }
+
     fn reconcile(
         &mut self,
         now: Moment,
@@ -158,6 +172,7 @@ impl ConsumerGroup {
         topics: &dyn KnownTopics,
         step: &mut Step,
     ) {
+        let renamed = self.renamed_partitions(&heartbeat.member, topics);
         let (member, consumer) = (&self.members[heartbeat.member.as_str()], &mut step.consumer);
         if !consumer.revoking.is_empty() {
             // Only one that has really joined again knows the epoch of that join, and it then owned
@@ -168,10 +183,11 @@ impl ConsumerGroup {
             }
             (consumer.revoking, step.changes_the_log) = (PartitionSet::default(), true);
         }
-        let target = member.target.as_ref().filter(|_| !member.is_settled && !step.is_new);
+        let is_settled = member.is_settled && renamed.is_empty();
+        let target = member.target.as_ref().filter(|_| !is_settled && !step.is_new);
         let (Some(target), Some(targets)) = (target, self.targets) else { return };
 
-        consumer.revoking = consumer.assigned.minus(target);
+        consumer.revoking = consumer.assigned.minus(target).union(&renamed);
         if consumer.revoking.is_empty() {
             step.granted = self.shortage.ration(now, target.minus(&self.taken));
             if step.granted.is_empty() {

@@ -48,9 +48,11 @@ impl Coordinator {
         let consumer = self.live.consumer(&commit.group).zip(caller);
         let consumer = consumer.and_then(|(live, caller)| live.check_epoch(caller).ok());
         let is_fenced = |it: PartitionId| {
-            fence.excludes(it.topic, topics) && !consumer.is_some_and(|own| own.owns(it))
+            fence.excludes(it.topic, topics)
+                && (!consumer.is_some_and(|own| own.owns(it))
+                    || fence.misses_rename(it.topic, topics))
         };
-        let Screened { results, offsets, has_recreated_topics } = commit.screen(is_fenced);
+        let Screened { results, offsets, has_recreated_topics } = commit.screen(topics, is_fenced);
         let Commit { group, user, caller, .. } = commit;
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
         if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {

@@ -338,3 +338,25 @@ fn no_later_coordinator_rebalances_for_that_topic_again() {
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), GroupReply::Done);
 }
+
+#[test]
+fn a_commit_that_is_in_doubt_leaves_the_group_at_an_offset_that_can_be_read() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    stage.topics.undelete(SCANS.topic);
+    stage.topics.start.0 = 10;
+    stage.send(commit(Some(&member), &[(SCANS, 70)]));
+    assert_eq!(stage.groups.committed(GROUP, SCANS).map(|it| it.offset.0), Some(10));
+}
+
+#[test]
+fn a_member_of_a_consumer_group_is_given_a_renamed_topic_anew_before_it_commits_there() {
+    use weir_group::KnownTopics;
+    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
+    crate::consumer::converge(&mut stage, [&mut member]);
+    stage.topics.undelete(SCANS.topic);
+    stage.topics.renamed.insert(SCANS.topic, stage.topics.as_new_as(SCANS.topic));
+    assert_ne!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
+    crate::consumer::converge(&mut stage, [&mut member]);
+    assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
+}

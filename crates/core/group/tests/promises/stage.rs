@@ -23,6 +23,8 @@ pub struct Created {
     version: CatalogVersion,
     /// The id that each topic used up as it was brought back.
     undeleted: BTreeMap<TopicId, TopicId>,
+    pub renamed: BTreeMap<TopicId, TopicId>,
+    pub start: Offset,
 }
 
 impl Created {
@@ -68,6 +70,14 @@ impl KnownTopics for Created {
 
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         self.undeleted.get(&topic).copied().unwrap_or(topic)
+    }
+
+    fn renamed_at(&self, topic: TopicId) -> Option<TopicId> {
+        self.renamed.get(&topic).copied()
+    }
+
+    fn log_start(&self, _: PartitionId) -> Offset {
+        self.start
     }
 
     fn next_id(&self) -> TopicId {
