@@ -230,7 +230,7 @@ impl<B: Backend> Gathering<'_, B> {
             }
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");
-        portions.take_back_the_excess(&mut self.parts);
+        portions.take_back_the_excess(&mut self.parts, &mut self.cold_reads);
         self.take_from_elsewhere(now_cold);
         can_go_on
     }
@@ -297,7 +297,7 @@ impl<B: Backend> Gathering<'_, B> {
                 Poll::Pending => self.cold_reads.push((place, read)),
             }
         }
-        portions.take_back_the_excess(&mut self.parts);
+        portions.take_back_the_excess(&mut self.parts, &mut self.cold_reads);
     }
 
     /// Ready once any read has ended.
@@ -311,7 +311,7 @@ impl<B: Backend> Gathering<'_, B> {
             false
         });
         portions.map_or(Poll::Pending, |mut portions| {
-            portions.take_back_the_excess(&mut self.parts);
+            portions.take_back_the_excess(&mut self.parts, &mut self.cold_reads);
             Poll::Ready(())
         })
     }

@@ -35,11 +35,16 @@ impl<'a> Portions<'a> {
     }
 
     /// A cold batch that was first in line may have needed room that later, warm parts had taken.
-    pub fn take_back_the_excess(&mut self, parts: &mut [Part]) {
+    ///
+    /// A part that loses its records loses its read among `reads` too, since that continues them.
+    pub fn take_back_the_excess<R>(&mut self, parts: &mut [Part], reads: &mut Vec<(usize, R)>) {
         let Some(first) = self.first_served else { return };
-        for part in parts[first + 1..].iter_mut().rev() {
+        for (place, part) in parts.iter_mut().enumerate().skip(first + 1).rev() {
             if self.taken <= self.max_bytes {
                 break;
+            }
+            if !part.records().is_empty() {
+                reads.retain(|(of, _)| *of != place);
             }
             self.taken -= part.record_bytes();
             part.outcome.iter_mut().for_each(|served| served.records.clear());
