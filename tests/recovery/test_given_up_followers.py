@@ -1,0 +1,46 @@
+"""P1: once a broker knows that its log was given up, no record is acknowledged on the strength of its copy.
+
+Two voters that were given up come back while the survivor is away. The follower reads of the revival in the bucket, and says that it
+"takes no records". The leader's requests to the bucket take two seconds each. The two hear each other all the while.
+"""
+
+import time
+
+from cluster import wait_until
+from kits.old_disks import LOGS_ALONE, first_acknowledgement, is_whole, status_of, troubles_of
+from kits.settling import settle
+from relay import Tap
+from survivors import follow_the_advice
+from traffic import Topic, value_of
+
+SERIAL = 1 << 40
+
+
+def test_a_follower_that_has_read_of_the_revival_helps_to_acknowledge_nothing(start_cluster):
+    cluster, now_takes = start_cluster(shards=1, settings=LOGS_ALONE), 0
+    follower, leader, survivor = cluster.brokers
+    with Tap(cluster.bucket.url, before=lambda *_: time.sleep(now_takes)) as bucket:
+        cluster.wait_in_sync()
+        leader.kill()
+        leader.command = [*leader.command, bucket.flag]
+        leader.restart()
+        settle(cluster)
+        topic = Topic(cluster, partitions=1)
+        topic.write(100)
+        follower.kill()
+        topic.write(1)  # So only the other can lead.
+        leader.kill()
+        follow_the_advice(survivor)
+
+        survivor.kill()
+        follower.restart()
+        wait_until(lambda: "was revived without this broker, which takes no records" in troubles_of(follower), "the follower to know")
+        now_takes = 2
+        leader.restart()
+        offset = first_acknowledgement([leader], topic.name, 0, value_of(SERIAL, topic.record_size), seconds=10)
+
+        now_takes = 0
+        survivor.restart()
+        wait_until(lambda: (status_of(follower) or {}).get("catalog_incarnation"), "them to meet")
+        wait_until(lambda: all(map(is_whole, cluster.brokers)), "the old voters to join the new logs")
+        assert offset is None or SERIAL in topic.read(seconds=30)[0].values(), f"acknowledged at offset {offset}, and gone"
