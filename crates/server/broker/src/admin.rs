@@ -32,7 +32,8 @@ assert_ascending!(
 );
 
 /// An order waits this long for a shard that it needs, so that an election or a short stall refuses none.
-const WAIT_FOR_A_SHARD: Duration = Duration::from_secs(5);
+/// The refusal must come before the command gives up on its request.
+const WAIT_FOR_A_SHARD: Duration = Duration::from_millis(1500);
 
 /// The operator's word that a broker's disk is current.
 #[derive(Debug, Serialize, Deserialize)]
