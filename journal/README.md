@@ -173,6 +173,19 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
+- [A follower that was given up helped to acknowledge](a-given-up-follower.md).
+- [A revival moved records that every disk had](records-that-every-disk-had.md).
+- [A padded 0 made a trim delete everything](a-zero-that-meant-now.md).
+- [A refused alter had shortened the retention](half-of-a-refused-alter.md).
+- [A stable group left partitions without an owner](partitions-without-an-owner.md).
+- [Shards were added that took no writes](shards-that-took-no-writes.md).
+- [A partition was moved to a shard without a majority](a-move-to-a-dead-shard.md).
+- [A stale member epoch passed once its partition was back](a-partition-that-came-back.md).
+- [A commit that became 0 after an undeletion](a-commit-that-became-zero.md).
+- [A topic id with two names](an-id-with-two-names.md).
+- [Rights that outlived a topic's name](rights-that-outlived-a-name.md).
+- [Unreleased work was set aside](work-that-was-set-aside.md).
 - [The removal of a voter was taken to be on disk, and was not](a-hint-that-was-never-written.md).
 - [A broker was retired while only one disk showed its removal](a-removal-on-one-disk.md).
 - [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
