@@ -275,7 +275,12 @@ impl<B: Backend> Gathering<'_, B> {
 
     /// For the parts that the node has left without records.
     fn take_from_elsewhere(&mut self, now_cold: Vec<usize>) {
-        self.call.client.fetcher.backlog.borrow().give(self.call, &mut self.parts, self.limits);
+        self.call.client.fetcher.backlog.borrow().give(
+            self.call,
+            &mut self.parts,
+            self.limits,
+            &mut self.cold_reads,
+        );
         if !now_cold.is_empty() {
             self.begin_cold_reads(now_cold);
         }

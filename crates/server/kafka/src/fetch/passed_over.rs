@@ -46,7 +46,13 @@ impl Backlog {
     }
 
     /// Gives the copies to the parts that the node has left without records. The rest are dropped.
-    pub(super) fn give<B: Backend>(&self, call: &Call<B>, parts: &mut [Part], limits: Limits) {
+    pub(super) fn give<B: Backend, R>(
+        &self,
+        call: &Call<B>,
+        parts: &mut [Part],
+        limits: Limits,
+        reads: &mut Vec<(usize, R)>,
+    ) {
         let mut copies = Vec::new();
         for read in self.reads.iter().flatten() {
             let mut read = lock(read);
@@ -77,7 +83,7 @@ impl Backlog {
                 portions.give(place, served, records);
             }
         }
-        portions.take_back_the_excess(parts);
+        portions.take_back_the_excess(parts, reads);
     }
 
     /// Begins to read what the consumer will ask for next, given the `parts` that it is about to get.
