@@ -1,13 +1,17 @@
 """A deleted topic or group can be brought back until it is purged (P1)."""
 
+import contextlib
+import itertools
 import time
 
 import pytest
+from confluent_kafka import Consumer, TopicPartition
 
 from cluster import wait_until, weir
 from kits import any_request
 from kits.late_commands import Operator
 from kits.restores import lose_every_disk_and_restore
+from kits.single_links import SMALL, between, catalog_leader, relays_between
 from test_wrong_clocks import DAY, clocks  # noqa: F401
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms", "topics.auto_create": "false"}
@@ -98,6 +102,59 @@ def test_an_id_has_one_name_for_life(start_cluster):
         ids.append(id_of(new))
     assert [ids.index(it) for it in ids] == [0, 0, 2, 2, 4]
     assert [described(TopicId=it, Name=None)["Name"] == "scans" for it in ids] == [False] * 4 + [True]
+
+
+def fetched_offset(address, group, topic, stable=False):
+    """The code and the offset that one OffsetFetch gets."""
+    asked = [{"Name": topic, "PartitionIndexes": [0]}]
+    answer = any_request.ask(address, "OffsetFetch", 7, GroupId=group, Topics=asked, RequireStable=stable)
+    (partition,) = answer["Topics"][0]["Partitions"]
+    return partition["ErrorCode"], partition["CommittedOffset"]
+
+
+def test_a_consumer_that_starts_while_its_topic_is_deleted_waits_for_its_offset(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator, address = with_scans(cluster), cluster.brokers[0].kafka
+    operator.run("topic delete scans")
+    with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as consumer:
+        consumer.assign([TopicPartition("scans", 0)])
+        consumer.consume(10, 2)
+        wait_until(lambda: fetched_offset(address, "billing", "scans", stable=True) == (88, -1), "an unstable offset")
+        assert fetched_offset(address, "billing", "scans") == (14, -1)
+        assert any_request.committed(address, "another", "scans", 0) == -1
+        operator.run("topic undelete scans")
+        first = wait_until(lambda: [it.offset() for it in consumer.consume(1, 0.1) if not it.error()], "the backlog")
+        assert first == [70]
+    for ending in "create", "purge":
+        operator.run("topic delete scans")
+        operator.run(f"topic {ending} scans")
+        assert any_request.committed(address, "billing", "scans", 0) == -1
+
+
+@pytest.mark.parametrize("name", ["scans", "old-scans"])
+def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cluster, ports, name):
+    cluster = start_cluster(brokers=5, shards=5, settings=SMALL | {"topics.auto_create": "false"})
+    with relays_between(cluster, ports) as network:
+        status = cluster.status()
+        voters, leader = set(status["catalog"]["replicas"]), catalog_leader(cluster)
+        pairs = [(it["leader"], other) for it in status["shards"] for other in it["replicas"] if it["leader"] not in (None, other)]
+        # A majority of some shard, but not of the catalog.
+        pair = min((it for it in pairs if len(voters & set(it)) * 2 < len(voters)), key=lambda it: leader.id in it)
+        coordinator, others = cluster.brokers[pair[0]].kafka, [it for it in cluster.brokers if it.id not in pair]
+        names = (f"billing-{number}" for number in itertools.count())
+        group = next(it for it in names if any_request.coordinator(others[0].kafka, it) == coordinator)
+        operator = Operator(others[0])
+        operator.run("topic create scans --partitions 1")
+        operator.write("scans", 10)
+        assert any_request.commit(others[0].kafka, group, "scans", 0, 5) == 0
+        operator.run("topic delete scans")
+        with network.cut([link for it in pair for link in between(cluster.brokers[it], others)]):
+            operator.run(f"topic undelete scans --as {name}")
+            for _ in range(25):
+                code, offset = fetched_offset(coordinator, group, name)
+                assert code != 0 or offset == 5
+                time.sleep(0.2)
+        assert any_request.committed(others[0].kafka, group, name, 0) == 5
 
 
 @pytest.mark.parametrize("deletion", ["group delete billing", "group delete billing --topic scans"])

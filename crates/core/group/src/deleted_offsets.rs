@@ -3,7 +3,7 @@
 //! Each deletion is kept apart. A group that was deleted in order to start over, and then again by
 //! mistake, must get its second position back, and not the higher first one.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use weir_types::{PartitionId, Timestamp, TopicId};
@@ -33,11 +33,17 @@ pub struct DeletedOffsets {
 pub(crate) struct KeptDeletions {
     by_topic: PersistentMap<(Option<TopicId>, DeletionId), Arc<DeletedOffsets>>,
     by_owner: PersistentMap<(Arc<str>, DeletionId), Option<TopicId>>,
+    by_group: PersistentMap<(Arc<str>, Option<TopicId>, DeletionId), ()>,
     weights: Shares,
     pub last_id: DeletionId,
 }
 
 impl DeletedOffsets {
+    pub(crate) fn get(&self, partition: PartitionId) -> Option<&Committed> {
+        let at = self.offsets.binary_search_by_key(&partition, |(id, _)| *id).ok()?;
+        Some(&self.offsets[at].1)
+    }
+
     fn weight(&self) -> usize {
         let offsets: usize = self.offsets.iter().map(|(_, it)| it.weight()).sum();
         limits::DELETION_OVERHEAD + self.group.len() + self.owner.len() + offsets
@@ -64,6 +70,26 @@ impl KeptDeletions {
         self.by_topic.range((Bound::Excluded((topic, after)), last)).map(|(_, it)| it)
     }
 
+    /// The group's that went with these topics, by topic. `None` stands for those that clients deleted.
+    pub fn of_group(
+        &self,
+        group: &str,
+        topics: RangeInclusive<Option<TopicId>>,
+    ) -> impl Iterator<Item = &Arc<DeletedOffsets>> + use<'_> {
+        let (group, (first, last)) = (Arc::<str>::from(group), topics.into_inner());
+        let all = (group.clone(), first, DeletionId(0))..=(group, last, DeletionId(u64::MAX));
+        self.by_group.range(all).map(|((_, topic, id), ())| &self.by_topic[&(*topic, *id)])
+    }
+
+    /// The group's that went with this topic or a later one, by topic.
+    pub fn set_aside(
+        &self,
+        group: &str,
+        from: TopicId,
+    ) -> impl Iterator<Item = &Arc<DeletedOffsets>> + use<'_> {
+        self.of_group(group, Some(from)..=Some(TopicId(u32::MAX)))
+    }
+
     /// One that a client made.
     pub fn get(&self, group: &str, id: DeletionId) -> Option<&Arc<DeletedOffsets>> {
         self.by_topic.get(&(None, id)).filter(|it| &*it.group == group)
@@ -72,6 +98,7 @@ impl KeptDeletions {
     pub fn insert(&mut self, deleted: DeletedOffsets) {
         self.weights.replace(&deleted.owner, 0, deleted.weight());
         self.by_owner.insert_cow((deleted.owner.clone(), deleted.id), deleted.topic);
+        self.by_group.insert_cow((deleted.group.clone(), deleted.topic, deleted.id), ());
         let earlier = self.by_topic.insert_cow((deleted.topic, deleted.id), Arc::new(deleted));
         assert!(earlier.is_none(), "each deletion has an id of its own");
     }
@@ -79,6 +106,7 @@ impl KeptDeletions {
     pub fn remove(&mut self, topic: Option<TopicId>, id: DeletionId) {
         if let Some(deleted) = self.by_topic.remove_cow(&(topic, id)) {
             self.by_owner.remove_cow(&(deleted.owner.clone(), id));
+            self.by_group.remove_cow(&(deleted.group.clone(), topic, id));
             self.weights.replace(&deleted.owner, deleted.weight(), 0);
         }
     }

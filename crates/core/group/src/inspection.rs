@@ -1,7 +1,7 @@
 //! Answers that change nothing: offsets, descriptions, and what members subscribe to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 
 use bytes::Bytes;
 use weir_types::{PartitionId, TopicId};
@@ -20,9 +20,7 @@ pub(crate) fn offsets(
     partitions: Option<Vec<PartitionId>>,
 ) -> Vec<(PartitionId, Option<Committed>)> {
     match partitions {
-        Some(asked) => {
-            asked.into_iter().map(|p| (p, groups.committed(group, p).cloned())).collect()
-        }
+        Some(asked) => asked.into_iter().map(|p| (p, groups.position(group, p).cloned())).collect(),
         None => page_of_offsets(groups, group, Bound::Unbounded),
     }
 }
@@ -34,7 +32,26 @@ pub(crate) fn page_of_offsets(
 ) -> Vec<(PartitionId, Option<Committed>)> {
     let offsets =
         groups.get(group).into_iter().flat_map(|it| it.offsets.range((from, Bound::Unbounded)));
-    offsets.take(limits::PARTITIONS_AT_ONCE).map(|(id, it)| (*id, Some(it.clone()))).collect()
+    let live = offsets.map(|(id, _)| *id).take(limits::PARTITIONS_AT_ONCE);
+    let first_topic = match from {
+        Bound::Included(it) | Bound::Excluded(it) => it.topic,
+        Bound::Unbounded => TopicId(0),
+    };
+    let mut page = BTreeSet::<PartitionId>::new();
+    for aside in groups.deleted.set_aside(group, first_topic) {
+        if page.len() >= limits::PARTITIONS_AT_ONCE && page.last().map(|it| it.topic) < aside.topic
+        {
+            break;
+        }
+        let passed =
+            aside.offsets.partition_point(|(id, _)| !(from, Bound::Unbounded).contains(id));
+        page.extend(
+            aside.offsets[passed..].iter().map(|(id, _)| id).take(limits::PARTITIONS_AT_ONCE),
+        );
+    }
+    page.extend(live);
+    let page = page.into_iter().take(limits::PARTITIONS_AT_ONCE);
+    page.map(|id| (id, groups.position(group, id).cloned())).collect()
 }
 
 pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<GroupListing> {

@@ -35,6 +35,7 @@ pub enum GroupRequest {
     ConsumerHeartbeat(Box<ConsumerHeartbeat>),
     Commit(Commit),
     /// Without `partitions`, asks for the group's first [`limits::PARTITIONS_AT_ONCE`] offsets.
+    /// Those in deleted topics are among them, since the asker's catalog may be newer or older than the log.
     FetchOffsets {
         group: String,
         partitions: Option<Vec<PartitionId>>,

@@ -8,11 +8,20 @@ use std::ops::Bound;
 use weir_types::{PartitionId, Timestamp, TopicId};
 
 use crate::stored_group::Group;
-use crate::{DeletedOffsets, DeletionId, GroupChange, GroupOutcome, GroupRefusal, Groups, limits};
+use crate::{
+    Committed, DeletedOffsets, DeletionId, GroupChange, GroupOutcome, GroupRefusal, Groups, limits,
+};
 
 const PURGES_AT_ONCE: usize = 256;
 
 impl Groups {
+    /// The group's offset, or the one that it will have if the partition's topic is brought back.
+    pub fn position(&self, group: &str, partition: PartitionId) -> Option<&Committed> {
+        let topic = Some(partition.topic);
+        let aside = self.deleted.of_group(group, topic..=topic).filter_map(|it| it.get(partition));
+        aside.chain(self.committed(group, partition)).max_by_key(|it| it.offset)
+    }
+
     /// The leader's change that gives the newest deletions their time, if any lacks it.
     pub fn deletions_to_date(&self, now: Timestamp) -> Option<GroupChange> {
         let through = self.deleted.undated().next()?.id;

@@ -126,3 +126,17 @@ fn a_deleted_group_stays_on_its_shard_when_shards_are_added() {
     stage.groups.apply(&GroupChange::Split { shard: ShardId(0), shards: 1000 });
     assert_eq!(undelete(&mut stage, GROUP, 1), GroupReply::Done);
 }
+
+#[test]
+fn offsets_that_are_set_aside_are_read_in_order_among_the_live_ones() {
+    let mut stage = stage();
+    stage.ask(commit(None, &[(SCANS, 70), (ROUTES, 5)]));
+    stage.groups.set_topics_aside(|it| it == SCANS.topic);
+    let all = [(SCANS, Some(at(70))), (ROUTES, Some(at(5)))];
+    for partitions in [None, Some(vec![SCANS, ROUTES])] {
+        let fetch = GroupRequest::FetchOffsets { group: GROUP.into(), partitions, caller: None };
+        assert_eq!(stage.ask_in_turn(fetch), GroupReply::Offsets(all.to_vec()));
+    }
+    let fetch = GroupRequest::FetchOffsetsAfter { group: GROUP.into(), after: SCANS };
+    assert_eq!(stage.ask_in_turn(fetch), GroupReply::Offsets(all[1..].to_vec()));
+}

@@ -71,5 +71,9 @@ async fn large_groups_lose_a_deleted_topics_offsets_after_a_while() {
     broker.ask(Request::Catalog(Command::DeleteTopic { name: "wide".into() })).await;
     broker.run().await;
     broker.run().await;
-    assert_eq!(count(&mut broker).await, 1);
+    for (partitions, is_live) in [(wide, false), (vec![SCANS], true)] {
+        let peek = GroupRequest::Peek { group: "readers".into(), partitions: Some(partitions) };
+        assert_eq!(ask(&mut broker, peek).await != GroupReply::Done, is_live);
+    }
+    assert_eq!(count(&mut broker).await, 81, "they are only set aside");
 }

@@ -1,10 +1,12 @@
 //! OffsetFetch: reading a group's offsets.
 //!
 //! Invariant: "no offset" is said only on the coordinator's word. A consumer that hears it starts
-//! over from the beginning or the end, so it must not come from a catalog that merely lags.
+//! over from the beginning or the end, so it must not come from a catalog that merely lags, nor be said
+//! of an offset that will return with its topic.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopics;
 use kafka_protocol::messages::offset_fetch_response::{
@@ -12,7 +14,9 @@ use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse};
+use tokio::time::{Instant, timeout_at};
 use weir_access::{Operation, Resource};
+use weir_catalog::Command;
 use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, limits};
 use weir_node::View;
 use weir_types::PartitionId;
@@ -25,6 +29,8 @@ use crate::names::{TopicKey, locate, topic_uuid};
 use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
 use crate::{Backend, Closed};
+
+const CATALOG_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
 /// Partitions by topic. `None` asks for all that have an offset.
 type Asked = Option<Vec<(TopicKey, Vec<i32>)>>;
@@ -100,11 +106,19 @@ async fn fetch_group<B: Backend>(
         // First, or a transaction could end in between, and leave its older offset unmarked.
         let unstable =
             if only_stable { ask_for_unstable(call, group).await? } else { BTreeSet::new() };
-        Ok::<_, Code>((unstable, read(call, group, caller, &asked, size).await?))
+        let (offsets, view) = read(call, group, caller, &asked, size).await?;
+        let set_aside = set_aside(call, &view, &asked, offsets.keys().chain(&unstable));
+        let waits_for_unstable = only_stable
+            || call.client.profile.get().gives_up_fetching_offsets()
+                && call.version() >= unstable_offsets::FIRST_VERSION;
+        if !set_aside.is_empty() && !waits_for_unstable {
+            return Err(Code::CoordinatorLoadInProgress);
+        }
+        Ok(((unstable, set_aside, offsets), view))
     };
-    let (code, unstable, (offsets, view)) = match found.await {
-        Ok((unstable, read)) => (0, unstable, read),
-        Err(code) => (code.code(), BTreeSet::new(), (BTreeMap::new(), call.view())),
+    let (code, ((unstable, set_aside, offsets), view)) = match found.await {
+        Ok(found) => (0, found),
+        Err(code) => (code.code(), (Default::default(), call.view())),
     };
     let all = || BTreeSet::from_iter(offsets.keys().chain(&unstable).copied());
     let asked = asked.unwrap_or_else(|| by_topic(call, &view, Vec::from_iter(all())));
@@ -120,8 +134,12 @@ async fn fetch_group<B: Backend>(
                 .with_partition_index(index)
                 .with_error_code(code);
             let partition = locate(known, index).map(|(partition, _)| partition);
+            let must_wait = match partition {
+                Some(partition) => unstable.contains(&partition),
+                None => set_aside.contains(&(key.clone(), index)),
+            };
             match partition.and_then(|it| offsets.get(&it)) {
-                _ if partition.is_some_and(|it| unstable.contains(&it)) => entry
+                _ if must_wait => entry
                     .with_error_code(Code::UnstableOffsetCommit.code())
                     .with_committed_offset(unstable_offsets::offset_for(call.client.profile.get())),
                 Some(committed) => entry
@@ -138,6 +156,46 @@ async fn fetch_group<B: Backend>(
         }
     });
     OffsetFetchResponseGroup::default().with_topics(topics.collect()).with_error_code(code)
+}
+
+/// The partitions that are asked for by a name that no topic has, if one of `held` is in a deleted topic
+/// of that name. The offset itself would be wrong if the name went to a new topic.
+fn set_aside<'a, B: Backend>(
+    call: &Call<B>,
+    view: &View,
+    asked: &Asked,
+    held: impl Iterator<Item = &'a PartitionId>,
+) -> BTreeSet<(TopicKey, i32)> {
+    let unknown = BTreeMap::from_iter(
+        unknown_names(call, view, asked)
+            .map(|(name, indexes)| (&**name, (name, BTreeSet::from_iter(indexes)))),
+    );
+    let found = held.take_while(|_| !unknown.is_empty()).filter_map(|it| {
+        let (name, indexes) = unknown.get(&*view.catalog.stored_topic(it.topic)?.name)?;
+        Some((TopicKey::Name(Arc::clone(name)), **indexes.get(&(it.index as i32))?))
+    });
+    found.collect()
+}
+
+fn unknown_names<'a, B: Backend>(
+    call: &Call<B>,
+    view: &View,
+    asked: &'a Asked,
+) -> impl Iterator<Item = (&'a Arc<str>, &'a Vec<i32>)> {
+    asked.iter().flatten().filter_map(|(key, indexes)| {
+        let TopicKey::Name(name) = key else { return None };
+        (key.find(view).is_none() && call.can(Operation::Describe, Resource::Topic(name)))
+            .then_some((name, indexes))
+    })
+}
+
+/// A view that has every change of the catalog which was answered before now.
+async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
+    let deadline = Instant::now() + CATALOG_ANSWERS_WITHIN;
+    let barrier = timeout_at(deadline, call.ask_catalog(Command::BARRIER, call.seen(), deadline));
+    // A rejection has been through the log too.
+    let is_current = !call.view().may_lack_topics() && matches!(barrier.await, Ok(Ok(_)));
+    is_current.then(|| call.view()).ok_or(Code::CoordinatorLoadInProgress)
 }
 
 async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &Asked) -> bool {
@@ -177,7 +235,11 @@ async fn read<B: Backend>(
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
             let committed = BTreeMap::from_iter(committed);
             size.add(bytes_of(committed.values()))?;
-            return Ok((committed, view));
+            // One of the group's topics may have come back under a name that this broker has yet to hear.
+            let unknown = unknown_names(call, &view, asked).map(|(_, it)| it.len()).sum::<usize>();
+            let is_in_doubt = !committed.is_empty()
+                && unknown > set_aside(call, &view, asked, committed.keys()).len();
+            return Ok((committed, if is_in_doubt { current_view(call).await? } else { view }));
         }
         // A name has come to mean another topic. Asking for everything depends on no name.
         partitions = None;
