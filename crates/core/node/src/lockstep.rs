@@ -9,7 +9,7 @@ use weir_types::{BrokerId, LogId, Moment, ShardId};
 
 use crate::{
     Address, AnyMachine, BlockingJob, BucketJob, Envelope, Machine, Node, NodeConfig, Outbox,
-    PeerMessage, Reply, Request, Router, RouterId, ShardEvent, View,
+    PeerMessage, Reply, Request, RequestKey, Router, RouterId, ShardEvent, View,
 };
 
 /// `T` names a request.
@@ -54,9 +54,15 @@ impl<T> Lockstep<T> {
     }
 
     /// Only after the first round, which brings the first view.
-    pub fn ask(&mut self, now: Moment, request: Request, name: T) {
+    pub fn ask(&mut self, now: Moment, request: Request, name: T) -> RequestKey {
         let view = self.view.as_ref().expect("there has been a round");
-        self.router.route(now, &view.catalog, request, name);
+        let key = self.router.route(now, &view.catalog, request, name);
+        self.post_routers_mail(now);
+        key
+    }
+
+    pub fn abandon(&mut self, now: Moment, key: RequestKey) {
+        self.router.abandon(key);
         self.post_routers_mail(now);
     }
 

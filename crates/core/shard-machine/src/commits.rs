@@ -23,7 +23,9 @@ use weir_machine::interface::message::EndsResponse;
 use weir_machine::interface::message::RequestId;
 use weir_shard::Shard;
 use weir_types::timing::clients;
-use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket, assert_ascending, timing};
+use weir_types::{
+    BootId, Moment, Offset, PartitionId, ProducerEpoch, ShardId, Ticket, assert_ascending, timing,
+};
 
 /// Long enough for a change of leader. The member's heartbeats wait behind its commit.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -159,6 +161,13 @@ impl Commits {
             known.end = known.end.max(end);
         }
         self.due = now;
+    }
+
+    /// Gives back the commits of a transaction that has ended.
+    pub fn end_transaction(&mut self, of: ProducerEpoch) -> impl Iterator<Item = Waiting> {
+        self.waiting.extract_if(.., move |it| {
+            it.commit.transactor.as_ref().is_some_and(|it| it.instance == of)
+        })
     }
 
     pub fn is_overdue(&self, now: Moment, shard: ShardId) -> bool {

@@ -59,7 +59,6 @@ use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use self::commits::Commits;
 use self::credit::Credit;
-use self::leader::transactions::Write;
 use self::placement::Placement;
 use self::replica::ShardReplica;
 use self::revival::Revivals;
@@ -184,7 +183,7 @@ impl ShardMachine {
                     replica.tell_ends(now, from, request);
                 }
             }
-            Body::Transactions(notes) => self.take_notes(notes),
+            Body::Transactions(notes) => self.take_notes(now, notes),
             Body::Ends(response) => self.commits.answered(now, response),
             _ => unreachable!("it is addressed to the node"),
         }
@@ -285,7 +284,11 @@ impl Machine for ShardMachine {
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
             (ShardEvent::ProduceInTransaction(produce), _) => {
-                self.write_in_transaction(now, produce.0, Write::Records(produce.1))
+                let (from, produce, held_since) = *produce;
+                self.produce_in_transaction(now, from, produce, held_since)
+            }
+            (ShardEvent::Withdraw(requests), Some(replica)) => {
+                replica.withdraw(&mut self.around.turn(now), &requests)
             }
             (ShardEvent::Transaction(ticket, request), _) => {
                 self.transaction(now, ticket, *request)

@@ -1,17 +1,39 @@
 //! Transactions' requests, writes and notes on their way to the shard's leader, and its writes on their way on.
+//!
+//! Invariant: a write that still waits anywhere on this broker when its transaction's marker comes is
+//! refused. A classic producer keeps its epoch, so the ledger would take the write for the next transaction's.
 
+use weir_machine::interface::shard_event::Produce;
 use weir_machine::{Refusal, Reply};
 use weir_transaction::{Notes, TransactionRequest};
+use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{Moment, Ticket, Transactor};
 
 use super::ShardMachine;
-use crate::leader::transactions::Write;
+use crate::leader::transactions::{Proposed, Write};
 
 impl ShardMachine {
     pub(super) fn transaction(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
         match self.placement.replica.as_mut().and_then(|it| it.transactions()) {
             Some((lead, _)) => lead.request(now, ticket, request),
             None => self.around.out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader))),
+        }
+    }
+
+    pub(super) fn produce_in_transaction(
+        &mut self,
+        now: Moment,
+        from: Transactor,
+        produce: Produce,
+        held_since: Option<Moment>,
+    ) {
+        let (write, out) = (Write::Records(produce), &mut self.around.out);
+        match (held_since, self.placement.replica.as_mut().and_then(|it| it.transactions())) {
+            (Some(_), None) => write.refuse(out, Err(Refusal::NotLeader)),
+            (Some(since), Some((lead, _))) if lead.may_have_ended_since(&from, since) => {
+                write.refuse(out, Ok(Unavailable))
+            }
+            _ => self.write_in_transaction(now, from, write),
         }
     }
 
@@ -29,19 +51,28 @@ impl ShardMachine {
     }
 
     /// A broker that does not lead says nothing.
-    pub(super) fn take_notes(&mut self, notes: Notes) {
+    pub(super) fn take_notes(&mut self, now: Moment, notes: Notes) {
         if let Some((lead, _)) = self.placement.replica.as_mut().and_then(|it| it.transactions()) {
-            lead.receive(notes);
+            lead.receive(now, notes);
         }
     }
 
     /// True if the replica has been given something to do.
     pub(super) fn poll_transactions(&mut self, now: Moment) -> bool {
         let Some(replica) = &mut self.placement.replica else { return false };
-        let Some(passed) = replica.poll_transactions(&mut self.around.turn(now)) else {
+        let Some(Proposed { passed, ended }) =
+            replica.poll_transactions(&mut self.around.turn(now))
+        else {
             return false;
         };
         passed.into_iter().for_each(|write| self.pass_on(now, write));
+        for instance in ended {
+            let turn = &mut self.around.turn(now);
+            self.placement.replica.iter_mut().for_each(|it| it.end_transaction(turn, instance));
+            for it in self.commits.end_transaction(instance) {
+                Write::Offsets(it.ticket, it.commit.into()).refuse(turn.out, Ok(Unavailable));
+            }
+        }
         true
     }
 

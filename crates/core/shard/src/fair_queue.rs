@@ -75,7 +75,8 @@ impl<T: Queued> FairQueue<T> {
         let item = line.items.pop_front_if(fits)?;
         line.credit -= item.weight() as isize;
         if line.credit <= 0 || line.items.is_empty() {
-            self.pass_the_turn(0);
+            self.drop_if_empty(0);
+            self.pass_the_turn();
         }
         Some(item)
     }
@@ -87,8 +88,23 @@ impl<T: Queued> FairQueue<T> {
         }
         let place = self.heavy.iter().position(|line| is_due(&line.items[0]))?;
         let item = self.heavy[place].items.pop_front();
-        self.pass_the_turn(place);
+        self.drop_if_empty(place);
+        self.pass_the_turn();
         item
+    }
+
+    /// Takes these items from wherever they wait, those of each line in their order.
+    pub fn take_all(&mut self, is_taken: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut taken = Vec::new();
+        for line in self.heavy.iter_mut().map(|it| &mut it.items).chain([&mut self.light]) {
+            let first = line.iter().position(&is_taken).unwrap_or(line.len());
+            for item in line.split_off(first) {
+                if is_taken(&item) { taken.push(item) } else { line.push_back(item) }
+            }
+        }
+        (0..self.heavy.len()).rev().for_each(|place| self.drop_if_empty(place));
+        self.pass_the_turn();
+        taken
     }
 
     #[inline]
@@ -105,11 +121,14 @@ impl<T: Queued> FairQueue<T> {
         &mut self.heavy[place].items
     }
 
-    /// An item has left the line at `place`.
-    fn pass_the_turn(&mut self, place: usize) {
+    fn drop_if_empty(&mut self, place: usize) {
         if self.heavy[place].items.is_empty() {
             self.spare = self.heavy.remove(place).expect("it was just looked at").items;
         }
+    }
+
+    /// To the first line that has credit.
+    fn pass_the_turn(&mut self) {
         while let Some(spent) = self.heavy.front_mut().filter(|line| line.credit <= 0) {
             spent.credit += QUANTUM;
             self.heavy.rotate_left(1);

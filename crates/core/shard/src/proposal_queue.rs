@@ -13,7 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_log::footprint;
 use weir_types::timing::clients;
-use weir_types::{Batch, Flow, Moment, PartitionId, Pipelining, ProducerId, assert_ascending};
+use weir_types::{
+    Batch, Flow, Moment, PartitionId, Pipelining, ProducerEpoch, ProducerId, assert_ascending,
+};
 
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
@@ -71,6 +73,8 @@ pub struct ProposalQueue<T> {
     /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
     reusers: BTreeMap<ProducerId, (Flow, Moment)>,
     held: Held<T>,
+    /// The producers of transactions that have had a batch here since the queue was last empty.
+    transacting: BTreeSet<ProducerId>,
     /// Some producers that pipeline, each with when it was last refused a row.
     refused_a_row: BTreeMap<ProducerId, Moment>,
     light: Pacing,
@@ -219,6 +223,7 @@ impl<T> Default for ProposalQueue<T> {
             window: usize::MAX,
             reusers: BTreeMap::new(),
             held: Held::none(),
+            transacting: BTreeSet::new(),
             refused_a_row: BTreeMap::new(),
             light: Pacing::FREE,
             heavy: Pacing::FREE,
@@ -237,6 +242,12 @@ impl<T> ProposalQueue<T> {
         if self.bytes + batch.bytes().len() > most {
             self.refused.add(now, to, &batch);
             return Err(slot);
+        }
+        if self.bytes + self.held.bytes == 0 {
+            self.transacting.clear();
+        }
+        if batch.view().is_transactional() {
+            self.transacting.extend(batch.view().sequence().map(|it| it.producer));
         }
         let mut waiting = Waiting { partition: to, batch, slot, since: now, held_since: None };
         if waiting.batch.fingerprint().is_some_and(|it| it.reuse().is_some()) {
@@ -478,10 +489,40 @@ impl<T> ProposalQueue<T> {
     pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
         std::iter::from_fn(move || {
             let expired = self.queue.pop_head_if(|waiting| now - waiting.since >= patience)?;
-            self.count_out(&expired);
-            self.refused.add(now, expired.partition, &expired.batch);
-            Some(expired.slot)
+            Some(self.refuse(now, expired))
         })
+    }
+
+    /// Gives up on the batches for which nobody waits any more.
+    pub fn withdraw(&mut self, now: Moment, is_abandoned: impl Fn(&T) -> bool) -> Vec<T> {
+        self.refuse_all(now, |it| is_abandoned(&it.slot))
+    }
+
+    /// Gives up on the batches of a transaction that has ended. Its producer's next one would take them.
+    pub fn end_transaction(&mut self, now: Moment, of: ProducerEpoch) -> Vec<T> {
+        if !self.transacting.contains(&of.producer) {
+            return Vec::new();
+        }
+        self.refuse_all(now, |it| {
+            let sequence =
+                it.batch.view().sequence().filter(|_| it.batch.view().is_transactional());
+            sequence.is_some_and(|it| (it.producer, it.epoch) == (of.producer, of.epoch))
+        })
+    }
+
+    fn refuse_all(&mut self, now: Moment, is_meant: impl Fn(&Waiting<T>) -> bool) -> Vec<T> {
+        if self.held.batches.iter().any(&is_meant) {
+            self.ask_for_rows_again(now, Moment::NEVER);
+        }
+        let taken = self.queue.take_all(is_meant).into_iter();
+        Vec::from_iter(taken.map(|it| self.refuse(now, it)))
+    }
+
+    /// It has been taken from the queue.
+    fn refuse(&mut self, now: Moment, waiting: Waiting<T>) -> T {
+        self.count_out(&waiting);
+        self.refused.add(now, waiting.partition, &waiting.batch);
+        waiting.slot
     }
 
     /// This broker has begun to lead. What it refused before may since have gone to another leader.

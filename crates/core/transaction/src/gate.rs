@@ -12,13 +12,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
-use weir_types::{Moment, Term, TransactionNumber, TransactionRefusal, Transactor};
+use weir_types::{
+    Moment, ProducerId, Term, TransactionNumber, TransactionProtocol, TransactionRefusal,
+    Transactor,
+};
 
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
 use crate::{Change, Note, Outbox, Participant, Parts, QuestionId, Routes, TransactionKey};
 
 /// A part is asked about so often, once it has been open for as long. Only after a disaster does that end one.
 const INQUIRE_EVERY: Duration = Duration::from_secs(2);
+
+/// A marker is remembered for at least so long.
+const REMEMBER_MARKERS_FOR: Duration = Duration::from_secs(900);
 
 /// What the gate must know of its shard, as far as the log has been applied.
 pub trait Ledger {
@@ -45,6 +51,11 @@ pub struct Gate<W> {
     seen: BTreeMap<TransactionKey, Moment>,
     oldest: Option<(TransactionKey, Duration)>,
     inquire_at: Moment,
+    /// Another leader had the markers from before.
+    leads_since: Moment,
+    /// When each producer's last marker came.
+    marked_at: BTreeMap<ProducerId, Moment>,
+    forget_markers_at: Moment,
 }
 
 struct Held<W> {
@@ -83,6 +94,9 @@ impl<W> Gate<W> {
             seen,
             oldest,
             inquire_at,
+            leads_since: now,
+            marked_at: BTreeMap::new(),
+            forget_markers_at: now,
         }
     }
 
@@ -158,11 +172,41 @@ impl<W> Gate<W> {
         }
     }
 
+    /// Whether a write that has waited `since` may be left over from a transaction with the same epoch.
+    pub fn may_have_ended_since(&self, of: &Transactor, since: Moment) -> bool {
+        let marked_at = self.marked_at.get(&of.instance.producer).unwrap_or(&self.leads_since);
+        of.protocol == TransactionProtocol::Classic && since <= *marked_at
+    }
+
+    /// Gives these writes back.
+    pub fn withdraw(&mut self, is_meant: impl Fn(&W) -> bool) -> Vec<W> {
+        let mut withdrawn = Vec::new();
+        for (id, line) in &mut self.lines {
+            while let Some(place) = line.iter().position(|it| is_meant(&it.write)) {
+                let held = line.remove(place).expect("it was just found");
+                self.questions.remove(&held.serial);
+                self.stirred.insert(id.clone());
+                withdrawn.push(held.write);
+            }
+        }
+        withdrawn
+    }
+
     /// Call before the marker is proposed.
-    pub fn marker_came(&mut self, key: &TransactionKey) {
+    pub fn marker_came(&mut self, now: Moment, key: &TransactionKey) {
+        if now >= self.forget_markers_at {
+            self.forget_markers_at = now + REMEMBER_MARKERS_FOR;
+            self.marked_at.retain(|_, at| now - *at < REMEMBER_MARKERS_FOR);
+        }
+        self.marked_at.insert(key.instance.producer, now);
         for held in self.lines.get_mut(&key.id).into_iter().flatten() {
             if held.transactor.instance.producer == key.instance.producer {
                 held.marked = held.marked.max(Some(key.number));
+            }
+            // If it asked again, the coordinator might answer for the next transaction.
+            if held.transactor.instance == key.instance {
+                held.answer = held.answer.filter(Result::is_err).or(Some(Err(Unavailable)));
+                self.stirred.insert(key.id.clone());
             }
         }
     }

@@ -58,7 +58,8 @@ struct Shared {
 
 pub(crate) struct Answer {
     shared: Rc<Shared>,
-    key: RequestKey,
+    /// `None` if the request stands though nobody waits for it.
+    key: Option<RequestKey>,
     /// In `awaited`, until the reply has been taken.
     place: Option<usize>,
 }
@@ -92,7 +93,7 @@ impl NodeClient {
         poll_coalescing::count_request();
         let place = self.shared.awaited.borrow_mut().insert(Awaited::Asked(None));
         let key = self.shared.with_router(|router| route(router, place));
-        Answer { shared: self.shared.clone(), key, place: Some(place) }
+        Answer { shared: self.shared.clone(), key: Some(key), place: Some(place) }
     }
 }
 
@@ -149,6 +150,10 @@ impl Backend for NodeClient {
     fn ask(&self, request: Request) -> Answer {
         let (now, view) = (self.shared.node.clock.now(), self.view());
         self.route(|router, place| router.route(now, &view.catalog, request, place))
+    }
+
+    fn never_withdraw(&self, answer: &mut Answer) {
+        answer.key = None;
     }
 
     fn produce(
@@ -253,7 +258,9 @@ impl Drop for Answer {
         let was =
             std::mem::replace(&mut self.shared.awaited.borrow_mut()[place], Awaited::Abandoned);
         match was {
-            Awaited::Asked(_) => self.shared.with_router(|router| router.abandon(self.key)),
+            Awaited::Asked(_) => self
+                .shared
+                .with_router(|router| self.key.into_iter().for_each(|it| router.abandon(it))),
             _ => drop(self.shared.awaited.borrow_mut().remove(place)),
         }
     }

@@ -89,6 +89,10 @@ impl Kernel for ClientSocket {
         sockets::has_unread_bytes(self.socket)
     }
 
+    fn has_hung_up(&self) -> bool {
+        cfg!(target_os = "linux") && sockets::has_ended_in_order(self.socket).is_some()
+    }
+
     fn has_read_all(&self) -> Option<bool> {
         let is_orderly = sockets::has_ended_in_order(self.socket)?;
         Some(is_orderly && sockets::unacknowledged_bytes(self.socket) == 0)

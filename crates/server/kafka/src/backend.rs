@@ -34,6 +34,9 @@ pub trait Kernel: Send {
 
     fn has_unread_bytes(&self) -> bool;
 
+    /// Whether the client is known to have closed or reset it, whatever is still unread.
+    fn has_hung_up(&self) -> bool;
+
     /// Whether the client has closed it in order, and acknowledged all. `None` while it is open.
     fn has_read_all(&self) -> Option<bool>;
 }
@@ -48,8 +51,11 @@ pub trait Backend: 'static {
     fn view(&self) -> Arc<View>;
 
     /// Enqueues the request before it returns, so requests reach the node in the order of the
-    /// calls. Dropping the answer withdraws a change that has not left, and no other request.
+    /// calls. Dropping the answer withdraws a change that has not left, and batches that are not proposed.
     fn ask(&self, request: Request) -> Self::Answer;
+
+    /// Dropping this answer is to withdraw nothing.
+    fn never_withdraw(&self, _answer: &mut Self::Answer) {}
 
     /// Asks for a produce of `batches`, which it empties. The reply may take the memory of `_results`.
     fn produce(

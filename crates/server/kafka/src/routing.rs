@@ -63,7 +63,7 @@ pub fn route<B: Backend>(call: Call<'_, B>) -> Running<'_> {
 
 async fn answer<B: Backend>(call: Call<'_, B>) -> Result<Response, Closed> {
     let (routes, api) = (&call.wire.config.routes, call.frame.api);
-    let throttled = call.client.account().throttle(call.wire.thread, api, 0);
+    let throttled = call.client.account().throttle(call.wire.thread, api);
     if let Some(throttled) = throttled {
         throttled.await;
     }

@@ -63,6 +63,13 @@ pub struct Answers {
 #[derive(Debug)]
 pub struct ReplySlot(pub Ticket);
 
+impl ReplySlot {
+    /// The ticket of its request's first part.
+    pub fn request(&self) -> Ticket {
+        RouterId::of(self.0).ticket(RouterId::key_and_part(self.0).0, 0)
+    }
+}
+
 /// Tells a broker's routers apart.
 ///
 /// A ticket has its router in the top 12 bits, the request's key there in the next 32, and the part

@@ -24,8 +24,9 @@ pub const LARGEST_COPIED_PRODUCE: usize = 256 << 10;
 #[derive(Debug)]
 pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),
-    /// Every batch is transactional, and bears this producer id and epoch.
-    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>),
+    /// Every batch is transactional, and bears this producer id and epoch. If the broker has kept the
+    /// request waiting, the last field says for how long at most.
+    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, Option<Duration>),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupCall),

@@ -1,5 +1,7 @@
 //! Everything that can happen to a shard on one broker, and all that it tells the node.
 
+use std::collections::BTreeSet;
+
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::GroupCall;
 use weir_log::{CleanStop, Damage};
@@ -19,7 +21,11 @@ use crate::{Done, FlushId, PeerMessage, Refusal};
 pub enum ShardEvent {
     // From a router.
     Produce(Produce),
-    ProduceInTransaction(Box<(Transactor, Produce)>),
+    /// With since when the broker may have kept it waiting, if it has.
+    ProduceInTransaction(Box<(Transactor, Produce, Option<Moment>)>),
+    /// Nobody waits for these produces, so their batches are not to be proposed. Each is named by the
+    /// ticket of its first part.
+    Withdraw(BTreeSet<Ticket>),
     Read(Ticket, Query),
     /// The fetch is to be answered now, with whatever there is.
     EndWait(Ticket),

@@ -11,10 +11,12 @@ mod split_fetch;
 #[cfg(test)]
 mod tests;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
 use bytes::BytesMut;
 use slab::Slab;
+use smallvec::SmallVec;
 use weir_catalog::Catalog;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::query::Query;
@@ -33,6 +35,8 @@ pub struct Router<T> {
     open: Slab<Open<T>>,
     /// The batches that were routed since the last `take_mail`, as one message for each shard.
     produces: Vec<(ShardId, Produce)>,
+    /// The keys of the open produces that were abandoned since then.
+    abandoned: BTreeSet<usize>,
     blocks: Blocks,
     mail: Vec<Envelope>,
     replies: Vec<(T, Reply)>,
@@ -51,6 +55,8 @@ struct Open<T> {
     /// For each part of a fetch or a lookup, which of the request's partitions it has.
     parts: Vec<Part>,
     split_fetch: Option<Box<SplitFetch>>,
+    /// Those that have batches of a produce.
+    shards: SmallVec<[ShardId; 8]>,
     is_change: bool,
 }
 
@@ -65,6 +71,7 @@ impl<T> Router<T> {
             id,
             open: Slab::new(),
             produces: Vec::new(),
+            abandoned: BTreeSet::new(),
             blocks: Blocks::default(),
             mail: Vec::new(),
             replies: Vec::new(),
@@ -85,11 +92,13 @@ impl<T> Router<T> {
             Request::Produce(mut batches) => {
                 self.route_batches(key, catalog, &mut batches, Vec::new())
             }
-            Request::ProduceInTransaction(transactor, mut batches) => {
+            Request::ProduceInTransaction(transactor, mut batches, waited) => {
+                let held_since =
+                    waited.map(|it| Moment::START + (now - Moment::START).saturating_sub(it));
                 let plain = std::mem::take(&mut self.produces);
                 self.route_batches(key, catalog, &mut batches, Vec::new());
                 for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
-                    let produce = Box::new((transactor.clone(), produce));
+                    let produce = Box::new((transactor.clone(), produce, held_since));
                     self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
                 }
             }
@@ -135,8 +144,12 @@ impl<T> Router<T> {
     }
 
     /// Nobody waits for this request any more. A fetch would otherwise be held for its whole wait,
-    /// in no connection's budget (I5), and a change might undo a later one. It is still replied to.
+    /// in no connection's budget (I5), a change might undo a later one, and a batch might be stored beside
+    /// the copy that its client sends next. It is still replied to.
     pub fn abandon(&mut self, RequestKey(key): RequestKey) {
+        if !self.open[key].shards.is_empty() {
+            self.abandoned.insert(key);
+        }
         if self.open[key].is_change {
             self.mail.push(Event::Withdraw(self.id.ticket(key, 0)).into());
         }
@@ -169,12 +182,21 @@ impl<T> Router<T> {
 
     /// What to post to the machines. Call it after `route`, `abandon` and `receive`.
     pub fn take_mail(&mut self) -> impl Iterator<Item = Envelope> {
+        // One for each shard, so that no batch is proposed between two of its connection that are withdrawn.
+        let mut withdrawn = BTreeMap::<ShardId, BTreeSet<Ticket>>::new();
+        while let Some(key) = self.abandoned.pop_first() {
+            for &shard in &self.open[key].shards {
+                withdrawn.entry(shard).or_default().insert(self.id.ticket(key, 0));
+            }
+        }
+        let withdrawals =
+            withdrawn.into_iter().map(|(shard, it)| ShardEvent::Withdraw(it).to(shard));
         let produces = self.produces.drain(..).map(|(shard, it)| ShardEvent::Produce(it).to(shard));
-        produces.chain(self.mail.drain(..))
+        produces.chain(self.mail.drain(..)).chain(withdrawals)
     }
 
     pub fn has_mail(&self) -> bool {
-        !(self.produces.is_empty() && self.mail.is_empty())
+        !(self.produces.is_empty() && self.mail.is_empty() && self.abandoned.is_empty())
     }
 
     /// The requests that are done. Call it after `route` and `receive`.
@@ -214,6 +236,9 @@ impl<T> Router<T> {
             let slot = ReplySlot(self.id.ticket(key, place));
             self.produce_for(shard, catalog.version()).batches.push((partition, batch, slot));
             missing += 1;
+            if !self.open[key].shards.contains(&shard) {
+                self.open[key].shards.push(shard);
+            }
         }
         let open = &mut self.open[key];
         (open.reply, open.missing) = (Some(Reply::Produced(results)), missing);
@@ -329,6 +354,8 @@ impl<T> Router<T> {
 
     fn finish(&mut self, key: usize) {
         let Open { requester, reply, .. } = self.open.remove(key);
+        // The key may be another request's by the next `take_mail`.
+        self.abandoned.remove(&key);
         self.replies.push((requester, reply.expect("every part has been answered")));
     }
 }
@@ -342,6 +369,7 @@ impl<T> Open<T> {
             reply: None,
             parts: Vec::new(),
             split_fetch: None,
+            shards: SmallVec::new(),
             is_change: false,
         }
     }

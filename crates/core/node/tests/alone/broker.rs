@@ -394,6 +394,18 @@ impl Broker {
         self.node.ask(self.now, request, Ticket(1));
     }
 
+    /// Its client hangs up after one turn.
+    pub async fn give_up(&mut self, request: Request) {
+        let key = self.node.ask(self.now, request, Ticket(1));
+        self.turn().await;
+        self.node.abandon(self.now, key);
+    }
+
+    /// To the last request that nobody waited for.
+    pub fn unheard_reply(&mut self) -> Option<Reply> {
+        self.replies.remove(&Ticket(1))
+    }
+
     pub async fn turns_to_answer(&mut self, request: Request) -> usize {
         self.node.ask(self.now, request, Ticket(0));
         let mut turns = 0;

@@ -32,11 +32,11 @@ fn batch_of(value: &[u8]) -> Batch {
     BatchBuilder::default().record(Timestamp(1), value).build()
 }
 
-fn batch(size: usize) -> Batch {
+pub fn batch(size: usize) -> Batch {
     batch_of(&noise(1, size))
 }
 
-async fn fill_with(broker: &mut Broker, large: Batch) {
+pub async fn fill_with(broker: &mut Broker, large: Batch) {
     for batch in [large, batch(2000)] {
         while broker.send(batch.clone()).await.is_ok() {}
     }
@@ -204,4 +204,20 @@ async fn a_move_into_a_log_that_is_filling_ends_though_the_shard_is_idle_once_it
     broker.seal_one_by_one().await;
     broker.run_and_archive().await;
     assert!(catalog(&broker).moves().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_for_room_goes_when_its_client_does_and_no_other() {
+    let mut broker = Broker::found().await;
+    broker.held_uploads = Some(VecDeque::new());
+    fill_with(&mut broker, batch(50_000)).await;
+    let produce = |count| Request::Produce(vec![(SCANS, batch(50_000)); count]);
+    broker.tell(produce(1));
+    broker.give_up(produce(2)).await;
+    broker.turn().await;
+    let Some(Reply::Produced(withdrawn)) = broker.unheard_reply() else { panic!("they wait on") };
+    assert_eq!(withdrawn, [Err(Refusal::QueueFull); 2]);
+    broker.run().await;
+    let Some(Reply::Produced(other)) = broker.unheard_reply() else { panic!("it was withdrawn") };
+    assert_eq!(other, [Err(Refusal::LogFull)]);
 }

@@ -11,11 +11,12 @@ use weir_node::*;
 use weir_transaction::*;
 use weir_types::Decision::{Abort, Commit as Committing};
 use weir_types::TransactionProtocol::{Classic, EpochForEach};
-use weir_types::TransactionRefusal::{Fenced, InvalidState};
+use weir_types::TransactionRefusal::{Fenced, InvalidState, Unavailable};
 use weir_types::*;
 
 use crate::broker::*;
 use crate::restores::{catalog_of, on};
+use crate::room;
 
 const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
 const GROUP: &str = "readers";
@@ -62,6 +63,7 @@ struct Producer {
     me: Transactor,
     sequences: [i32; 2],
     reuse: Option<Reuse>,
+    is_held_for: Option<Duration>,
 }
 
 impl Producer {
@@ -83,6 +85,7 @@ impl Producer {
                 me: Transactor { id: id.into(), instance, protocol },
                 sequences: [0; 2],
                 reuse: None,
+                is_held_for: None,
             },
             other => panic!("{other:?}"),
         }
@@ -100,18 +103,21 @@ impl Producer {
         self.send(broker, to).await.unwrap()
     }
 
-    async fn send(&mut self, broker: &mut Broker, to: PartitionId) -> Result<Offset, Refusal> {
-        let (ProducerEpoch { producer, epoch }, next) =
-            (self.me.instance, &mut self.sequences[to.topic.0 as usize]);
+    fn produce(&self, to: PartitionId, value: &[u8]) -> Request {
+        let ProducerEpoch { producer, epoch } = self.me.instance;
         let batch = BatchBuilder::default().transactional().sequence(Sequence {
             producer,
             epoch,
-            first: *next,
+            first: self.sequences[to.topic.0 as usize],
         });
-        let batches = vec![(to, batch.record(Timestamp(1), b"scan").build().noting(self.reuse))];
-        let reply = broker.ask(Request::ProduceInTransaction(self.me.clone(), batches)).await;
+        let batches = vec![(to, batch.record(Timestamp(1), value).build().noting(self.reuse))];
+        Request::ProduceInTransaction(self.me.clone(), batches, self.is_held_for)
+    }
+
+    async fn send(&mut self, broker: &mut Broker, to: PartitionId) -> Result<Offset, Refusal> {
+        let reply = broker.ask(self.produce(to, b"scan")).await;
         let Reply::Produced(results) = reply else { panic!("{reply:?}") };
-        *next += i32::from(results[0].is_ok());
+        self.sequences[to.topic.0 as usize] += i32::from(results[0].is_ok());
         results[0].map(|it| it.base)
     }
 
@@ -433,4 +439,40 @@ async fn after_a_restore_no_transaction_stays_open_and_no_group_skips_input_whos
     for mut producer in [settled, open, torn] {
         assert_eq!(producer.end(broker, Committing).await, Err(Fenced));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_held_through_an_abort_does_not_join_the_next_transaction() {
+    let broker = &mut two_shards().await;
+    let mut producer = Producer::start(broker, "biller", Classic).await;
+    producer.add(broker, Participant::Partition(SCANS)).await;
+    let before_the_abort = broker.now;
+    assert_eq!(producer.end(broker, Abort).await, Ok(()));
+    let after_it = broker.now;
+    producer.add(broker, Participant::Partition(SCANS)).await;
+    producer.is_held_for = Some(broker.now - before_the_abort);
+    assert_eq!(producer.send(broker, SCANS).await, Err(Refusal::Transaction(Unavailable)));
+    producer.is_held_for = Some(broker.now - after_it);
+    assert_eq!(producer.send(broker, SCANS).await, Ok(Offset(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_for_room_goes_when_its_transaction_ends() {
+    let broker = &mut Broker::found().await;
+    let producer = Producer::start(broker, "biller", Classic).await;
+    producer.add(broker, Participant::Partition(SCANS)).await;
+    broker.held_uploads = Some(Default::default());
+    room::fill_with(broker, room::batch(50_000)).await;
+    broker.tell(producer.produce(SCANS, &[0; 50_000]));
+    for _ in 0..50 {
+        broker.turn().await;
+    }
+    assert!(broker.unheard_reply().is_none());
+    let end = TransactionRequest::End { transactor: producer.me, decision: Abort, fresh: None };
+    broker.turns_to_answer(Request::Transaction(SHARD, end)).await;
+    for _ in 0..10 {
+        broker.turn().await;
+    }
+    let Some(Reply::Produced(results)) = broker.unheard_reply() else { panic!("it waits on") };
+    assert_eq!(results, [Err(Refusal::Transaction(Unavailable))]);
 }

@@ -10,6 +10,7 @@ use weir_catalog::Catalog;
 use weir_group::{Commit, GroupRefusal, GroupReply, KnownTopics};
 use weir_log::footprint;
 use weir_machine::interface::message::Body;
+use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::shard_event::Produce;
 use weir_machine::output::Output;
 use weir_machine::{Refusal, Reply, TransactionReport};
@@ -22,8 +23,8 @@ use weir_transaction::{
 };
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{
-    Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ShardId, Term, Ticket, Timestamp,
-    TransactionRefusal, Transactor,
+    Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ProducerEpoch, ShardId, Term,
+    Ticket, Timestamp, TransactionRefusal, Transactor,
 };
 
 use crate::turn::Turn;
@@ -52,6 +53,14 @@ pub(crate) struct TransactionLead {
 pub(crate) enum Write {
     Records(Produce),
     Offsets(Ticket, Box<Commit>),
+}
+
+/// What follows from one turn's entries.
+pub(crate) struct Proposed {
+    /// The writes that must follow them.
+    pub passed: Vec<Write>,
+    /// The producers whose transactions they end.
+    pub ended: Vec<ProducerEpoch>,
 }
 
 enum Question {
@@ -129,7 +138,24 @@ impl TransactionLead {
         None
     }
 
-    pub fn receive(&mut self, Notes { from, notes, .. }: Notes) {
+    pub fn may_have_ended_since(&self, of: &Transactor, since: Moment) -> bool {
+        self.gate.may_have_ended_since(of, since)
+    }
+
+    /// Gives back the produces for which nobody waits any more.
+    pub fn withdraw(&mut self, is_abandoned: impl Fn(&ReplySlot) -> bool) -> Vec<Write> {
+        let is_meant = |write: &Write| match write {
+            Write::Records(produce) => {
+                produce.batches.first().is_some_and(|it| is_abandoned(&it.2))
+            }
+            Write::Offsets(..) => false,
+        };
+        let mut withdrawn = self.gate.withdraw(is_meant);
+        withdrawn.extend(self.passed.extract_if(.., |it| is_meant(it)));
+        withdrawn
+    }
+
+    pub fn receive(&mut self, now: Moment, Notes { from, notes, .. }: Notes) {
         for note in notes {
             match note {
                 Note::Enlist(question, transactor, all) => {
@@ -146,7 +172,7 @@ impl TransactionLead {
                 }
                 Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
                 Note::Marker(marker) => {
-                    self.gate.marker_came(&marker.key);
+                    self.gate.marker_came(now, &marker.key);
                     self.markers.push((from, marker));
                 }
                 Note::Marked(key, participants) => self.coordinator.marked(&key, &participants),
@@ -201,8 +227,8 @@ impl TransactionLead {
         if is_idle { Moment::NEVER } else { self.paced_until }
     }
 
-    /// Returns the writes that must follow these entries. Nothing is proposed unless the log `is_open`.
-    pub fn propose(&mut self, turn: &Turn, is_open: bool, raft: &mut Replica) -> Vec<Write> {
+    /// Nothing is proposed unless the log `is_open`.
+    pub fn propose(&mut self, turn: &Turn, is_open: bool, raft: &mut Replica) -> Proposed {
         let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
         let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
         let (mut log, mut changes) = (
@@ -221,13 +247,14 @@ impl TransactionLead {
         changes.extend(marks.map(|it| (it, Asker::Nobody)));
         self.propose_changes(now, &mut log, changes);
         log.propose_markers(markers.iter().map(|(_, marker)| marker));
+        let ended = markers.iter().map(|(_, marker)| marker.key.instance).collect();
         self.unasked.extend(markers.into_iter().map(|(from, it)| Question::Marker(from, it)));
         if !self.unasked.is_empty() {
             let round = || Confirmation::Round(log.raft.request_read_index());
             let confirmation = log.last.map_or_else(round, Confirmation::Entry);
             self.confirming.push_back((confirmation, std::mem::take(&mut self.unasked)));
         }
-        std::mem::take(&mut self.passed)
+        Proposed { passed: std::mem::take(&mut self.passed), ended }
     }
 
     /// When [`Self::poll`] next has something to do.
@@ -354,7 +381,7 @@ impl TransactionLead {
         for (to, notes) in by_shard {
             let notes = Notes { from: self.here.0, to, notes };
             if to == self.here.0 {
-                self.receive(notes);
+                self.receive(turn.now, notes);
             } else {
                 turn.send_to_leader(
                     to,

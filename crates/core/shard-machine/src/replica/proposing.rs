@@ -3,6 +3,7 @@
 //! Invariant (I2): a batch that is refused while it is still in the proposal queue was never
 //! proposed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_machine::Refusal;
@@ -11,7 +12,7 @@ use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
 use weir_shard::{EntryFormat, Packed};
 use weir_types::timing::clients;
-use weir_types::{Batch, Moment, PartitionId, assert_ascending, timing};
+use weir_types::{Batch, Moment, PartitionId, Ticket, assert_ascending, timing};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
@@ -52,6 +53,15 @@ impl ShardReplica {
     ) -> Result<(), ReplySlot> {
         self.proposal_queue.release(to, &batch, &self.shard);
         self.proposal_queue.push(now, to, batch, slot)
+    }
+
+    /// Nobody hears the refusals, but each request needs its reply.
+    pub fn withdraw(&mut self, turn: &mut Turn, requests: &BTreeSet<Ticket>) {
+        let is_abandoned = |slot: &ReplySlot| requests.contains(&slot.request());
+        turn.out.refuse(self.proposal_queue.withdraw(turn.now, is_abandoned), Refusal::QueueFull);
+        for write in self.leader.iter_mut().flat_map(|it| it.transactions.withdraw(is_abandoned)) {
+            write.refuse(turn.out, Err(Refusal::QueueFull));
+        }
     }
 
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {

@@ -1,11 +1,11 @@
 //! Gives the leader's transactions what they need of the replica.
 
-use weir_machine::TransactionReport;
+use weir_machine::{Refusal, TransactionReport};
 use weir_shard::Shard;
-use weir_types::{CatalogVersion, Moment};
+use weir_types::{CatalogVersion, Moment, ProducerEpoch, TransactionRefusal};
 
 use super::ShardReplica;
-use crate::leader::transactions::{TransactionLead, Write};
+use crate::leader::transactions::{Proposed, TransactionLead};
 use crate::turn::Turn;
 
 impl ShardReplica {
@@ -14,8 +14,8 @@ impl ShardReplica {
         Some((&mut self.leader.as_mut()?.transactions, &self.shard))
     }
 
-    /// If it has proposed, it returns the writes that are to follow, and the replica needs a `poll`.
-    pub fn poll_transactions(&mut self, turn: &mut Turn) -> Option<Vec<Write>> {
+    /// If it has proposed, the replica needs a `poll`.
+    pub fn poll_transactions(&mut self, turn: &mut Turn) -> Option<Proposed> {
         let lead = &mut self.leader.as_mut()?.transactions;
         if lead.poll_at(&self.shard, &self.raft) <= turn.now {
             lead.poll(turn, &self.shard, &self.raft);
@@ -31,6 +31,11 @@ impl ShardReplica {
         let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
         let is_open = is_open && leader.is_assigned(turn);
         Some(leader.transactions.propose(turn, is_open, &mut self.raft))
+    }
+
+    pub fn end_transaction(&mut self, turn: &mut Turn, of: ProducerEpoch) {
+        let slots = self.proposal_queue.end_transaction(turn.now, of);
+        turn.out.refuse(slots, Refusal::Transaction(TransactionRefusal::Unavailable));
     }
 
     pub(super) fn transactions_wake(&self) -> Moment {

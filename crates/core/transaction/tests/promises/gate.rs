@@ -67,7 +67,7 @@ fn asking(shard: &Shard) -> (Gate<char>, QuestionId) {
 fn an_answer_that_its_own_marker_has_overtaken_opens_no_part() {
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
-    gate.marker_came(&key(2));
+    gate.marker_came(Moment::START, &key(2));
     gate.enlisted(question, Ok(key(2).number));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
@@ -96,7 +96,7 @@ fn a_write_waits_for_the_marker_of_the_transaction_before() {
     let shard = &mut Shard::default();
     shard.parts.begin(&SCANS, &key(1));
     let (mut gate, question) = asking(shard);
-    gate.marker_came(&key(1));
+    gate.marker_came(Moment::START, &key(1));
     gate.enlisted(question, Ok(key(2).number));
     assert!(poll(&mut gate, shard, 1).passed.is_empty());
 
@@ -107,4 +107,14 @@ fn a_write_waits_for_the_marker_of_the_transaction_before() {
         (leaving.changes, leaving.passed),
         (vec![Change::Begin(key(2), vec![SCANS])], vec!['a'])
     );
+}
+
+#[test]
+fn a_write_that_its_marker_has_overtaken_opens_no_part_in_the_next_transaction() {
+    let shard = &Shard::default();
+    let (mut gate, question) = asking(shard);
+    gate.marker_came(Moment::START, &key(2));
+    gate.enlisted(question, Ok(key(3).number));
+    let leaving = poll(&mut gate, shard, 1);
+    assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
 }

@@ -4,7 +4,10 @@
 //! and with what the other brokers report. So all see about the same debt, and the cluster's rate is the
 //! quota's wherever the leaders are. A request waits until all that was charged before it is paid.
 //!
-//! Invariant: nothing is refused, and requests pass in the order in which they came.
+//! A produce that has run out of patience goes ahead on credit, and its client is told to wait afterwards
+//! (KIP-219). The credit has a limit, which holds the clients that do not wait.
+//!
+//! Invariant: a request that leaves the line, because it is given up or refused, costs nothing.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,7 +16,9 @@ use tokio::time::{Instant, sleep};
 use weir_catalog::{QuotaKey, QuotaKind};
 
 /// What goes unused may be made up for over this long, which covers the delay of the reports.
-const CREDIT: Duration = Duration::from_millis(500);
+const MADE_UP_FOR: Duration = Duration::from_millis(500);
+/// The most that produces may be ahead of the rate.
+const MOST_OWED: Duration = Duration::from_secs(30);
 /// Less than this much of a second's rate is not yet worth a report, so small users cost the peers little.
 const WORTH_REPORTING: f64 = 0.02;
 /// A request that waits looks this often whether its quota has been raised.
@@ -41,6 +46,8 @@ struct Balance {
 pub struct Ticket {
     quota: Arc<Quota>,
     ahead: f64,
+    /// What is taken back if the request leaves the line. The other brokers have not been told of it.
+    amount: f64,
 }
 
 /// The quotas of one account, by kind.
@@ -67,14 +74,19 @@ impl Quota {
         balance.paid = balance.paid.max(balance.charged);
     }
 
-    /// Gives a ticket if anything from before this charge is unpaid.
-    pub fn charge(self: Arc<Self>, amount: f64) -> Option<Ticket> {
+    /// Charges for what is about to be used. Gives a ticket if anything from before is unpaid.
+    pub fn queue(self: Arc<Self>, amount: f64) -> Option<Ticket> {
         let mut balance = self.balance();
         let (ahead, is_owed) = (balance.charged, balance.charged > balance.paid);
         balance.charged += amount;
-        balance.unreported += amount;
+        balance.unreported += if is_owed { 0.0 } else { amount };
         drop(balance);
-        is_owed.then_some(Ticket { quota: self, ahead })
+        is_owed.then(|| Ticket { quota: self, ahead, amount })
+    }
+
+    /// For what has been used.
+    pub fn charge(self: Arc<Self>, amount: f64) {
+        self.queue(amount).into_iter().for_each(Ticket::redeem);
     }
 
     pub(super) fn charge_for_a_peer(&self, amount: f64) {
@@ -97,7 +109,7 @@ impl Quota {
         let (mut it, now) =
             (self.balance.lock().expect("nothing panics while it is locked"), Instant::now());
         let passed = now - std::mem::replace(&mut it.paid_at, now);
-        let most = it.charged + it.rate * CREDIT.as_secs_f64();
+        let most = it.charged + it.rate * MADE_UP_FOR.as_secs_f64();
         it.paid = (it.paid + it.rate * passed.as_secs_f64()).min(most);
         it
     }
@@ -112,12 +124,40 @@ impl Balance {
 }
 
 impl Ticket {
-    pub async fn wait(self) {
-        let left = || self.quota.balance().time_to_pay(self.ahead);
-        while let time = left()
-            && !time.is_zero()
-        {
-            sleep(time.min(LOOK_EVERY)).await;
+    /// Until all that came before it is paid.
+    pub async fn wait(&self) {
+        self.wait_until_owed(Duration::ZERO).await
+    }
+
+    pub async fn wait_for_credit(&self) {
+        self.wait_until_owed(MOST_OWED).await
+    }
+
+    async fn wait_until_owed(&self, most: Duration) {
+        loop {
+            match self.owed().saturating_sub(most) {
+                Duration::ZERO => return,
+                time => sleep(time.min(LOOK_EVERY)).await,
+            }
+        }
+    }
+
+    /// The request goes ahead, so its charge stands.
+    pub fn redeem(mut self) {
+        self.quota.balance().unreported += std::mem::take(&mut self.amount);
+    }
+
+    fn owed(&self) -> Duration {
+        let balance = self.quota.balance();
+        // Some of those ahead may have left.
+        balance.time_to_pay(self.ahead.min(balance.charged - self.amount))
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if self.amount > 0.0 {
+            self.quota.balance().charged -= self.amount;
         }
     }
 }

@@ -6,17 +6,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
-use tokio::time::Instant;
+use futures::future::{LocalBoxFuture, join_all};
+use tokio::time::{Instant, timeout};
 use weir_catalog::{Catalog, Command, QuotaKind};
 
+use super::quota::Ticket;
 use super::{Account, Usage};
 use crate::api::Api;
 
 /// A response to a fetch takes at most this much of a second's quota, so that its client waits little.
 const SHARE_OF_A_FETCH: f64 = 0.1;
 
-pub type Throttled = LocalBoxFuture<'static, ()>;
+/// A produce then goes ahead on credit. If its client gave up on it, that would send it again.
+const PATIENCE_OF_A_PRODUCE: Duration = Duration::from_secs(2);
+/// So many of an idempotent producer's requests may wait one after another, within one timeout.
+const PRODUCES_IN_FLIGHT: u32 = 5;
+
+/// A produce that gets no credit is refused after this long, or after half of its timeout if that is sooner.
+const LONGEST_HOLD: Duration = Duration::from_secs(15);
+
+/// True once the request may go ahead, and false if its time is up.
+pub type Throttled = LocalBoxFuture<'static, bool>;
 
 impl Api {
     fn quotas(self) -> &'static [QuotaKind] {
@@ -35,21 +45,58 @@ impl Api {
 }
 
 impl Account {
-    /// Charges for a request's `bytes` if it is a produce. The request must wait for the result.
+    /// For any request but a produce. It must wait for the result.
     #[inline]
-    pub fn throttle(self: &Arc<Self>, thread: usize, api: Api, bytes: usize) -> Option<Throttled> {
+    pub fn throttle(self: &Arc<Self>, thread: usize, api: Api) -> Option<Throttled> {
+        self.has_quotas().then(|| self.queue(thread, api, 0, Duration::MAX, Duration::MAX))?
+    }
+
+    /// Likewise, for a produce that has `waited` already. Its client waits for `timeout`, unless it wants no
+    /// answer. It costs nothing unless it goes ahead.
+    #[inline]
+    pub fn throttle_produce(
+        self: &Arc<Self>,
+        thread: usize,
+        bytes: usize,
+        timeout: Option<Duration>,
+        waited: impl FnOnce() -> Duration,
+    ) -> Option<Throttled> {
         if !self.has_quotas() {
             return None;
         }
+        let share = timeout.map_or(Duration::MAX, |it| it / (PRODUCES_IN_FLIGHT + 1));
+        let patience = share.min(PATIENCE_OF_A_PRODUCE);
+        let left = timeout.map(|it| (it / 2).min(LONGEST_HOLD).saturating_sub(waited()));
+        self.queue(thread, Api::Produce, bytes, patience, left.unwrap_or(Duration::MAX))
+    }
+
+    fn queue(
+        self: &Arc<Self>,
+        thread: usize,
+        api: Api,
+        bytes: usize,
+        patience: Duration,
+        time_left: Duration,
+    ) -> Option<Throttled> {
         let account = self.clone();
         let tickets = Vec::from_iter(api.quotas().iter().filter_map(|&kind| {
             let amount = if kind == QuotaKind::ProducerByteRate { bytes as f64 } else { 0.0 };
-            account.quota(kind)?.charge(amount)
+            account.quota(kind)?.queue(amount)
         }));
         (!tickets.is_empty()).then(|| {
             let began = Instant::now();
-            let waited = futures::future::join_all(tickets.into_iter().map(|it| it.wait()));
-            waited.map(move |_| account.count_throttled(thread, began.elapsed())).boxed_local()
+            async move {
+                let credit = join_all(tickets.iter().map(Ticket::wait_for_credit));
+                let may_go = timeout(time_left, credit).await.is_ok();
+                if may_go {
+                    let turn = join_all(tickets.iter().map(Ticket::wait));
+                    let _ = timeout(patience.saturating_sub(began.elapsed()), turn).await;
+                    tickets.into_iter().for_each(Ticket::redeem);
+                }
+                account.count_throttled(thread, began.elapsed());
+                may_go
+            }
+            .boxed_local()
         })
     }
 

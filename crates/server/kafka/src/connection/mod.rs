@@ -6,9 +6,11 @@
 //!
 //! This is the driver, which polls the socket and the requests. `machine` decides what may happen next.
 //!
-//! Invariant: responses leave in the order of their requests.
+//! Invariant: responses leave in the order of their requests. A batch that is not yet proposed goes when
+//! its connection does, unless its client asked for no acknowledgement.
 
 mod arrival;
+mod backlog;
 mod flow;
 mod heavy_turns;
 mod inbox;
@@ -38,6 +40,7 @@ use crate::api::Api;
 use crate::budget::{Share, Tables};
 use crate::call::Call;
 use crate::client::Client;
+use crate::codes::Unfit;
 use crate::dating::Surroundings;
 use crate::dispatch::Running;
 use crate::frame::Frame;
@@ -45,7 +48,8 @@ use crate::produce::{Checking, Producing};
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::routing::route;
-use crate::{Backend, Closed, Wire};
+use crate::{Backend, Closed, Kernel, Wire};
+use backlog::Backlog;
 use inbox::Inbox;
 use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
@@ -76,6 +80,9 @@ struct Connection<'a, B: Backend, S> {
     checking: Option<Box<Checking>>,
     /// That produce waits for this, and so do all requests behind it.
     throttled: Option<Throttled>,
+    backlog: Option<Backlog>,
+    /// Its last produce asked for an acknowledgement. Otherwise a hang-up gives nothing up.
+    wants_acks: bool,
     /// It keeps each request with when that was read.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
@@ -122,6 +129,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             inbox,
             checking: None,
             throttled: None,
+            backlog: None,
+            wants_acks: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
             response_queue: ResponseQueue::default(),
             belongs_here,
@@ -222,14 +231,18 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
+        self.turn_began = Instant::now();
+        if self.watched_socket().is_some_and(Kernel::has_hung_up) {
+            return Poll::Ready(Ok(Pause::HungUp));
+        }
         if let Some(pass) = &self.client.pass {
             let may_go_on = self.old_rules.poll(cx, &self.wire.backend, pass)?;
             if may_go_on.is_pending() {
                 self.client.dating.note_bytes(&self.wire.backend);
+                self.backlog.get_or_insert_with(Backlog::begin);
                 return Poll::Pending;
             }
         }
-        self.turn_began = Instant::now();
         let (began, turn) = (self.turn_began, self.wire.config.turn);
         let turn_is_over = || began.elapsed() >= turn;
         for round in 0.. {
@@ -270,10 +283,20 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         self.inbox.keep();
         self.book_memory();
-        // A request that is full of bombs holds its memory for minutes, which is its client's doing too.
+        if self.watched_socket().is_some() {
+            self.backlog.iter_mut().for_each(|it| it.wake_to_look_again(cx));
+        }
+        // A request that is full of bombs, or far above its quota, holds its memory for minutes. That is
+        // its client's doing too.
         let is_sitting = self.machine.waits_on_its_client(self.inbox.is_partial())
+            || self.throttled.is_some()
             || self.checking.as_ref().is_some_and(|checking| checking.waits());
         self.share.poll_patience(cx, is_sitting).map(|()| Err(Closed::Stalled))
+    }
+
+    /// Whom to ask whether the client has given up its produces, while reading may not show that in time.
+    fn watched_socket(&self) -> Option<&'a (dyn Kernel + 'static)> {
+        self.client.dating.kernel.as_deref().filter(|_| self.wants_acks && self.backlog.is_some())
     }
 
     /// Moves whole requests from the inbox to the queue. True if it did any work.
@@ -283,7 +306,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        self.throttled.take_if(|it| it.poll_unpin(cx).is_ready());
+        if let Some(Poll::Ready(may_go)) = self.throttled.as_mut().map(|it| it.poll_unpin(cx)) {
+            self.throttled = None;
+            self.checking.iter_mut().filter(|_| !may_go).for_each(|it| it.refuse(Unfit::OverQuota));
+        }
         if self.throttled.is_none()
             && !self.machine.waits_for_a_flow()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
@@ -319,13 +345,15 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.last_read_at = self.turn_began;
         self.client.choose_account(&self.wire.config.accounts, &frame);
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
-            self.throttled =
-                self.client.account().throttle(self.wire.thread, frame.api, frame.bytes.len());
+            let bytes = frame.bytes.len();
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
-            self.check(
-                Checking::decode(frame, &self.wire.spare_lists).map_err(malformed)?,
-                turn_is_over,
-            );
+            let checking =
+                Checking::decode(frame, &view, &self.wire.spare_lists).map_err(malformed)?;
+            self.wants_acks = checking.wants_acks();
+            let (thread, timeout) = (self.wire.thread, checking.timeout());
+            let waited = || self.backlog.as_ref().map_or(Duration::ZERO, Backlog::age);
+            self.throttled = self.client.account().throttle_produce(thread, bytes, timeout, waited);
+            self.check(checking, turn_is_over);
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
@@ -361,7 +389,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         {
             account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
-            let produce = Queued::Produce(checking.submit(self.wire, flow));
+            let waited = self.backlog.as_ref().map(Backlog::age);
+            let produce = Queued::Produce(checking.submit(self.wire, flow, waited));
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
         } else {
             checking.keep();
@@ -450,10 +479,17 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn receive(&mut self, cx: &mut Context) -> Result<Poll<usize>, Closed> {
         let read = self.read(cx)?;
         match read {
-            Some(Poll::Pending) if self.inbox.is_empty() => self.client.dating.note_idle(),
+            Some(Poll::Pending) if self.inbox.is_empty() => {
+                self.backlog = None;
+                self.client.dating.note_idle();
+            }
             // A produce needs no date. Whatever is behind it gets one before this turn ends.
             Some(Poll::Ready(_)) if self.inbox.api() == Some(Api::Produce) => {}
-            _ => self.note_unread(),
+            Some(_) => self.note_unread(),
+            None => {
+                self.backlog.get_or_insert_with(Backlog::begin);
+                self.note_unread();
+            }
         }
         Ok(read.unwrap_or(Poll::Pending))
     }

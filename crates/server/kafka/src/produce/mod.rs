@@ -17,13 +17,16 @@ mod waiting_users;
 
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{TimestampType, Topic};
+use weir_group::KnownTopics;
 use weir_node::{Refusal, Reply, Request, View};
+use weir_types::timing::clients;
 use weir_types::{
     BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, Sequence, Timestamp, TopicId,
     prefetch, prefetch_whole,
@@ -64,6 +67,9 @@ const TOPIC_IDS_FROM: i16 = 13;
 /// A decoded request whose batches are being validated.
 pub struct Checking {
     request: Produce,
+    timeout_ms: i32,
+    /// The first topic that did not exist when the request was read.
+    next_topic: TopicId,
     checked: usize,
     valid: Vec<(PartitionId, Batch)>,
     /// The batch of the part that was last checked, while another thread has it.
@@ -120,11 +126,11 @@ struct Valid {
 }
 
 impl Checking {
-    pub fn decode(frame: Frame, spare: &SpareLists) -> Result<Self, Malformed> {
+    pub fn decode(frame: Frame, view: &View, spare: &SpareLists) -> Result<Self, Malformed> {
         let mut body = frame.body();
         let id = body.string()?.filter(|id| !id.is_empty());
         let transactional = id.map(|id| InTransaction::new(&frame.bytes[id], frame.version));
-        let (acks, _timeout) = (body.i16()?, body.i32()?);
+        let (acks, timeout_ms) = (body.i16()?, body.i32()?);
         let mut lists = spare.take();
         let Lists { parts, topics, .. } = &mut lists;
         for _ in 0..body.count()? {
@@ -163,7 +169,27 @@ impl Checking {
             is_from_kafkajs: false,
             bad_records: Vec::new(),
         };
-        Ok(Self { request, checked: 0, valid, elsewhere: None })
+        let next_topic = view.catalog.next_topic_id();
+        Ok(Self { request, timeout_ms, next_topic, checked: 0, valid, elsewhere: None })
+    }
+
+    pub fn wants_acks(&self) -> bool {
+        self.request.acks != 0
+    }
+
+    /// How long its client waits for the answer, if it wants one.
+    pub fn timeout(&self) -> Option<Duration> {
+        self.wants_acks().then(|| match self.timeout_ms {
+            ..=0 => clients::REQUEST_TIMEOUT,
+            given => Duration::from_millis(given as u64),
+        })
+    }
+
+    /// Refuses every batch that has not been validated.
+    pub fn refuse(&mut self, why: Unfit) {
+        let parts = &mut self.request.lists.parts;
+        parts[self.checked..].iter_mut().for_each(|it| it.validity = Err(why));
+        self.checked = parts.len();
     }
 
     pub fn bytes(&self) -> usize {
@@ -258,6 +284,12 @@ impl Checking {
             _ => {
                 let given = part.topic.of(&lists.topics);
                 let topic = writable_topic(given, frame.version, wire, client, view)?;
+                // It has taken the name while the request waited, so its client meant another.
+                if frame.version < TOPIC_IDS_FROM
+                    && view.catalog.named_at(topic.id) >= self.next_topic
+                {
+                    return Err(Unfit::UnknownPartition);
+                }
                 last_topic.insert((part.topic, topic)).1
             }
         };
@@ -297,17 +329,28 @@ impl Checking {
         Usage { bytes_in, requests: 1, batches: parts.len() as u64, ..Usage::default() }
     }
 
-    pub fn submit<B: Backend>(self, wire: &Wire<B>, flow: Flow) -> Producing<B> {
+    /// `waited` is the longest that this broker may have kept it waiting, if it has.
+    pub fn submit<B: Backend>(
+        self,
+        wire: &Wire<B>,
+        flow: Flow,
+        waited: Option<Duration>,
+    ) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
         valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
         let results = &mut request.lists.results;
         let transactor = request.transactional.take().and_then(|it| it.transactor);
-        let answer = (!valid.is_empty()).then(|| match transactor {
+        let mut answer = (!valid.is_empty()).then(|| match transactor {
             None => wire.backend.produce(&mut valid, std::mem::take(results)),
-            Some(it) => {
-                wire.backend.ask(Request::ProduceInTransaction(it, std::mem::take(&mut valid)))
-            }
+            Some(it) => wire.backend.ask(Request::ProduceInTransaction(
+                it,
+                std::mem::take(&mut valid),
+                waited,
+            )),
         });
+        if let Some(answer) = answer.as_mut().filter(|_| request.acks == 0) {
+            wire.backend.never_withdraw(answer);
+        }
         wire.spare_lists.batches.set(valid);
         request.frame.bytes = Bytes::new();
         Producing { request, answer }

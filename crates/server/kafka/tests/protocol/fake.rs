@@ -175,7 +175,7 @@ impl Fake {
 
     fn agree(&self, request: Request) -> Reply {
         match request {
-            Request::Produce(batches) | Request::ProduceInTransaction(_, batches) => {
+            Request::Produce(batches) | Request::ProduceInTransaction(_, batches, _) => {
                 let taken = self.batches_taken.replace(self.batches_taken.get() + batches.len());
                 let appended = |base| {
                     Ok(Appended { base: Offset(base as u64), start: Offset(0), earlier_by: 0 })

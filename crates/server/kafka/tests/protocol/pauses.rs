@@ -22,6 +22,10 @@ impl Kernel for NoClock {
         false
     }
 
+    fn has_hung_up(&self) -> bool {
+        false
+    }
+
     fn has_read_all(&self) -> Option<bool> {
         Some(true)
     }

@@ -1,14 +1,15 @@
-//! Kafka's quotas delay, refuse nothing, and count for the whole cluster.
+//! Kafka's quotas delay, but not until a client gives up, and count for the whole cluster.
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use kafka_protocol::messages::ProduceResponse;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
-use weir_kafka::{Accounts, Wire, WireConfig};
+use weir_kafka::{Accounts, Backend, Kernel, Listener, Received, Wire, WireConfig, log_in};
 
 use crate::client::{Client, produce};
 use crate::fake::{Fake, batch};
@@ -47,13 +48,32 @@ impl Cluster {
 
     /// For each client id.
     async fn set_quota(&self, rate: Option<f64>) {
-        let mut catalog =
-            weir_catalog::Catalog::clone(&weir_kafka::Backend::view(&self.fake).catalog);
+        let mut catalog = weir_catalog::Catalog::clone(&self.fake.view().catalog);
         let entity = QuotaEntity { user: None, client_id: Some(EntityName::Default) };
         let changes = [(QuotaKind::ProducerByteRate, rate)].into();
         catalog.apply(Command::AlterQuotas { entity, changes }).unwrap();
         self.limits.set(catalog.client_quotas().clone());
         sleep(Accounts::SETTLE_EVERY * 2).await;
+    }
+
+    /// A client whose hang-up the kernel shows once the second value is dropped too.
+    fn watched_client(&self) -> (Client, Arc<()>) {
+        let (open, fake, wire) = (Arc::new(()), self.fake.clone(), self.brokers[0].clone());
+        let socket = Socket(Arc::downgrade(&open));
+        let client = Client::served_by(async move |stream, id, peer| {
+            let mut arrival =
+                log_in(None, || fake.view(), &|| (), stream, id, peer, Listener::default()).await?;
+            arrival.consult(socket);
+            arrival.serve(wire, &|_| true).await.map(drop)
+        });
+        (client, open)
+    }
+
+    /// It owes 40 s, so the next produce waits for 10 s.
+    async fn deep_in_debt() -> Self {
+        let cluster = Self::with_quota(1250.0).await;
+        send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+        cluster
     }
 
     /// Sends for 30 s at each of these brokers, and returns the bytes a second that all got through.
@@ -76,6 +96,26 @@ impl Cluster {
         });
         futures::future::join_all(floods).await.iter().sum::<usize>() as f64
             / began.elapsed().as_secs_f64()
+    }
+}
+
+struct Socket(Weak<()>);
+
+impl Kernel for Socket {
+    fn last_bytes(&self) -> Option<Received> {
+        None
+    }
+
+    fn has_unread_bytes(&self) -> bool {
+        false
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+
+    fn has_read_all(&self) -> Option<bool> {
+        self.has_hung_up().then_some(true)
     }
 }
 
@@ -105,11 +145,11 @@ async fn a_quota_holds_for_the_cluster_wherever_its_clients_send_and_whatever_th
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
-    let (cluster, began) = (Cluster::with_quota(10_000.0).await, Instant::now());
+    let (cluster, began) = (Cluster::with_quota(1250.0).await, Instant::now());
     send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
     sleep(Duration::from_secs(1)).await;
-    send(&mut Client::on(&cluster.brokers[1]), 100).await;
-    assert_eq!(began.elapsed().as_secs(), 5);
+    let (_, told) = send(&mut Client::on(&cluster.brokers[1]), 100).await;
+    assert_eq!((began.elapsed().as_secs(), told.as_secs()), (10, 30));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -135,4 +175,65 @@ async fn a_request_that_waits_for_a_quota_goes_as_soon_as_that_is_raised_or_remo
         let ((code, _), ()) = tokio::join!(send(&mut client, 100), change);
         assert_eq!((code, began.elapsed().as_secs()), (0, 5));
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_wait() {
+    for (timeout_ms, longest_ms) in [(30_000, 2000), (3000, 500)] {
+        let (cluster, began) = (Cluster::with_quota(SIZE as f64).await, Instant::now());
+        let request = produce(&[("scans", 0, batch(SIZE))]).with_timeout_ms(timeout_ms);
+        let burst = (0..20).map(async |_| Client::on(&cluster.brokers[0]).call(&request, 9).await);
+        let answers = futures::future::join_all(burst).await;
+        assert!(began.elapsed().as_millis() <= longest_ms + 10, "{:?}", began.elapsed());
+        assert!(answers.iter().any(|it| it.throttle_time_ms > 17_000));
+        assert_eq!(cluster.fake.batches_taken.get(), 20);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_held_produce_whose_client_hangs_up_is_neither_stored_nor_charged_unless_acks_are_0() {
+    for (acks, is_kept) in [(-1, false), (1, false), (0, true)] {
+        let cluster = Cluster::deep_in_debt().await;
+        let mut client = cluster.watched_client();
+        client.0.send(&produce(&[("scans", 0, batch(SIZE))]).with_acks(acks), 9).await;
+        sleep(Duration::from_secs(1)).await;
+        drop(client);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.fake.batches_taken.get(), 1 + usize::from(is_kept));
+        for broker in &cluster.brokers {
+            let (_, told) = send(&mut Client::on(broker), 1).await;
+            assert_eq!(told.as_secs() > 0, is_kept, "{acks}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_held_produce_does_not_go_to_the_next_topic_of_its_name() {
+    let Cluster { fake, brokers, .. } = Cluster::deep_in_debt().await;
+    let recreate = async {
+        sleep(Duration::from_secs(1)).await;
+        fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+        fake.free_names();
+        fake.create("scans", &[]);
+    };
+    let client = &mut Client::on(&brokers[0]);
+    let ((code, _), ()) = tokio::join!(send(client, 100), recreate);
+    assert!(code != 0 && fake.batches_taken.get() == 1, "{code}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn produces_that_get_no_credit_are_refused_before_their_client_gives_up_and_cost_nothing() {
+    let cluster = Cluster::with_quota(500.0).await;
+    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+    for _ in 0..5 {
+        client.send(&produce(&[("scans", 0, batch(1000))]).with_timeout_ms(20_000), 9).await;
+    }
+    let mut told = 0;
+    for _ in 0..5 {
+        let response: ProduceResponse = client.receive().await;
+        assert_eq!(response.responses[0].partition_responses[0].error_code, 19);
+        told = response.throttle_time_ms / 1000;
+    }
+    assert_eq!((began.elapsed().as_secs(), told, cluster.fake.batches_taken.get()), (10, 90, 1));
 }

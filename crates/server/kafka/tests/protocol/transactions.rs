@@ -135,7 +135,7 @@ async fn a_produce_names_its_transactor_and_takes_only_that_ones_batches() {
         client.send(&write(&parts), version).await;
         let fenced = Err(Refusal::Transaction(TransactionRefusal::Fenced));
         let asked = fake.answer(Reply::Produced(vec![fenced])).await;
-        let Request::ProduceInTransaction(transactor, _) = asked else { panic!("{asked:?}") };
+        let Request::ProduceInTransaction(transactor, ..) = asked else { panic!("{asked:?}") };
         assert_eq!(transactor, Transactor { id: "payments".into(), instance: PRODUCER, protocol });
         let response: ProduceResponse = client.receive().await;
         let codes = response.responses[0].partition_responses.iter().map(|it| it.error_code);

@@ -77,7 +77,7 @@ impl Backend for Broker {
     fn ask(&self, request: Request) -> Self::Answer {
         let why = Refusal::FateUnknown;
         let refusal = match &request {
-            Request::Produce(batches) | Request::ProduceInTransaction(_, batches) => {
+            Request::Produce(batches) | Request::ProduceInTransaction(_, batches, _) => {
                 Reply::Produced(vec![Err(why); batches.len()])
             }
             Request::Fetch(fetch) => Reply::Fetched(vec![Err(why); fetch.partitions.len()]),
