@@ -54,6 +54,14 @@ class Broker:
             producer.produce(topic, value, key, **fields)
         assert producer.flush(PATIENCE_S) == 0
 
+    def write_and_abort(self, topic):
+        producer = Producer(self.settings | {"transactional.id": "undecided"})
+        producer.init_transactions(PATIENCE_S)
+        producer.begin_transaction()
+        producer.produce(topic, "never happened", "parcel")
+        assert producer.flush(PATIENCE_S) == 0
+        producer.abort_transaction(PATIENCE_S)
+
     def read(self, topic):
         """Each partition's keys, values and timestamps. Nothing if there is no such topic."""
         known = self.admin.list_topics(timeout=60).topics.get(topic)
@@ -100,40 +108,38 @@ def apache_kafka(directory):
             subprocess.run([KAFKA, "down", directory], check=True)
 
 
-def check_a_move(source, target, tmp_path, **more):
-    """Runs MirrorMaker as docs/migration.md says, only quicker."""
+def documented_recipe():
+    block = (ROOT / "docs/migration.md").read_text().split("```properties")[1].split("```")[0]
+    return dict(line.strip().split(" = ") for line in block.splitlines() if " = " in line)
+
+
+def check_a_move(source, target, tmp_path, aborts=False, **more):
+    """Runs MirrorMaker as docs/migration.md says, only quicker. The source goes by the name `kafka`."""
     settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
     source.create("scans", **settings)
+    if aborts:
+        source.write_and_abort("scans")
     source.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
     written = source.read("scans")
     ends = {index: len(records) for index, records in written.items()}
     offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
 
-    # MirrorMaker looks for groups as it starts, and then not for ten minutes. A Kafka that has only just
-    # started may refuse the commit for single partitions, which raises nothing.
+    # A Kafka that has only just started may refuse the commit for single partitions, which raises nothing.
     def is_committed():
         source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
         listed = source.admin.list_consumer_groups().result().valid
         return source.committed("billing", "scans") == ends and "billing" in [group.group_id for group in listed]
 
-    wait_until(is_committed, "the source to have the group", PATIENCE_S)
-
-    mirror = {
-        "clusters": "source, target",
-        "source.bootstrap.servers": source.bootstrap,
-        "target.bootstrap.servers": target.bootstrap,
-        "source->target.enabled": "true",
-        "target->source.emit.heartbeats.enabled": "false",
-        "replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
-        "offset-syncs.topic.location": "target",
-        "sync.group.offsets.enabled": "true",
-        "offset.lag.max": "0",
-        "target.offset.flush.interval.ms": "2000",
+    mirror = documented_recipe() | {
+        "kafka.bootstrap.servers": source.bootstrap,
+        "weir.bootstrap.servers": target.bootstrap,
+        "weir.offset.flush.interval.ms": "2000",
         "emit.checkpoints.interval.seconds": "2",
         "sync.group.offsets.interval.seconds": "2",
     }
     with java("org.apache.kafka.connect.mirror.MirrorMaker", properties(tmp_path / "mm2.properties", mirror | more)):
-        wait_until(lambda: target.read("scans") == written, "every record", PATIENCE_S)
+        wait_until(lambda: target.read("scans") == written, "every record, and no other", PATIENCE_S)
+        wait_until(is_committed, "the source to have a group that is newer than MirrorMaker", PATIENCE_S)
         wait_until(lambda: target.committed("billing", "scans") == ends, "the group's offsets", PATIENCE_S)
     assert target.settings_of("scans").items() >= settings.items()
 
@@ -141,7 +147,7 @@ def check_a_move(source, target, tmp_path, **more):
 def test_mirror_maker_copies_records_settings_and_group_offsets_from_kafka(start_cluster, tmp_path):
     weir = Broker(start_cluster(settings=SMALL_LOG).bootstrap)
     with apache_kafka(tmp_path / "kafka") as kafka:
-        check_a_move(kafka, weir, tmp_path)
+        check_a_move(kafka, weir, tmp_path, aborts=True)
 
 
 def test_mirror_maker_copies_them_back_to_kafka(start_cluster, tmp_path):
