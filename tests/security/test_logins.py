@@ -178,6 +178,18 @@ def test_kafkas_own_tools_manage_users_and_acls(cluster, tmp_path):
     assert not cluster.admits(lorry)
 
 
+@pytest.mark.parametrize("changed", ["SCRAM_SHA_256", "SCRAM_SHA_512"])
+def test_plain_takes_a_password_that_was_changed_for_one_mechanism(cluster, changed):
+    user, client = cluster.add_user()["user"], cluster.client()
+    new = admin.UserScramCredentialUpsertion(user, admin.ScramCredentialInfo(admin.ScramMechanism[changed], 4096), b"petrol")
+    client.alter_user_scram_credentials([new])[user].result()
+    cluster.settle()
+
+    cluster.logged_in(cluster.brokers[0].kafka, cluster.login(user, "petrol")).close()
+    with pytest.raises(ConnectionError):
+        cluster.logged_in(cluster.brokers[0].kafka, cluster.login(user, "diesel"))
+
+
 # --- `weir user` and `weir acl`, and how the commands are told to log in.
 
 

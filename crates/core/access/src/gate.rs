@@ -77,6 +77,15 @@ impl Gate {
         (self.principal(access, user), verifier)
     }
 
+    /// For a password that is sent as it is, and may be that of any mechanism. One that the user has
+    /// comes first, so a right password usually costs one hash. A wrong one always costs all.
+    pub fn claim_plain(&self, access: &Access, user: &str) -> (Principal, Vec<Verifier>) {
+        let (principal, first) = self.claim(access, user, &Mechanism::ALL);
+        let others = Vec::from_iter(Mechanism::ALL.into_iter().filter(|&it| it != first.mechanism));
+        let others = others.into_iter().map(|it| self.claim(access, user, &[it]).1);
+        (principal, std::iter::once(first).chain(others).collect())
+    }
+
     /// The client of a listener that has no logins.
     pub fn anonymous(&self, access: &Access) -> Principal {
         self.principal(access, ANONYMOUS)

@@ -161,8 +161,9 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         if !["", user].contains(&acting_as) {
             return Err(Denied);
         }
-        let (identity, verifier) = self.claim(user, &Mechanism::ALL);
-        self.security.check(verifier, password.into()).await.map(|()| identity)
+        let (identity, verifiers) =
+            self.security.gate.claim_plain((self.view)().catalog.access(), user);
+        self.security.check(verifiers, password.into()).await.map(|()| identity)
     }
 
     fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Principal, Verifier) {

@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use weir_access::{Denied, Gate, Mechanism, Operation, Resource, Verifier};
+use weir_access::{Denied, Gate, Operation, Resource, Verifier};
 use weir_catalog::Catalog;
 
 use crate::Backend;
@@ -46,8 +46,8 @@ impl Security {
         password: &str,
         from: IpAddr,
     ) -> bool {
-        let (identity, verifier) = self.gate.claim(catalog.access(), user, &Mechanism::ALL);
-        self.check(verifier, password.into()).await.is_ok()
+        let (identity, verifiers) = self.gate.claim_plain(catalog.access(), user);
+        self.check(verifiers, password.into()).await.is_ok()
             && Pass::new(identity, from, catalog.incarnation()).allows(
                 catalog,
                 Operation::Describe,
@@ -55,12 +55,17 @@ impl Security {
             )
     }
 
-    pub(crate) async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {
+    /// Whether the password satisfies any of `verifiers`.
+    pub(crate) async fn check(
+        &self,
+        verifiers: Vec<Verifier>,
+        password: Vec<u8>,
+    ) -> Result<(), Denied> {
         // Those who wait do so here, where their deadline can end the wait. A job, once queued, stays.
         let turn = self.turns.clone().acquire_owned().await;
         let hashed = self.hashers.spawn_blocking(move || {
             let _turn = turn;
-            verifier.check(&password)
+            verifiers.iter().find_map(|it| it.check(&password).ok()).ok_or(Denied)
         });
         hashed.await.unwrap_or(Err(Denied))
     }
