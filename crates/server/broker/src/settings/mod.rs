@@ -178,7 +178,7 @@ pub struct Producers {
     #[serde(with = "duration")]
     pub retry_window: Duration,
     /// Offer transactions, which exactly-once applications need. Set it alike on every broker. It is off
-    /// until the gaps in `journal/transactions-at-the-wire.md` are closed. Turn it on if none concerns you.
+    /// while the README's known issues include some of transactions. Turn it on if none concerns you.
     pub transactions: bool,
 }
 
