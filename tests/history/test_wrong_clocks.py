@@ -23,6 +23,16 @@ class Clocks:
         draft.write_text(str(seconds))
         draft.rename(self.folder / f"shift-{broker.pid}")
 
+    def restart_shifted(self, brokers, seconds):
+        """Stops all of these before it starts any, so that no process sees its clock jump."""
+        file = self.folder / "shift"
+        for broker in brokers:
+            broker.kill()
+        file.write_text(str(seconds))
+        for broker in brokers:
+            broker.command = ["env", f"SHIFTED_CLOCK_FILE={file}", *broker.command]
+            broker.restart()
+
 
 @pytest.fixture
 def clocks(tmp_path, monkeypatch):
@@ -94,6 +104,65 @@ def test_a_lone_broker_doubts_a_jump_of_its_own_clock(clocks, start_cluster):
     assert_nothing_is_lost(cluster, topic)
 
 
+@pytest.mark.parametrize("brokers", [1, 3])
+@pytest.mark.parametrize("ahead", [840, 2 * DAY], ids=["the bucket accepts it", "the bucket refuses it"])
+def test_a_restart_does_not_make_a_jump_count(clocks, start_cluster, brokers, ahead):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=QUICK | {"undelete.window": "10m"})
+    topic = Topic(cluster, config={"retention.ms": "600000"})
+    topic.write(1000)
+    Topic(cluster, "returns")
+    weir("topic", "delete", "returns", "--yes", f"--dir={cluster.dir}")
+    cluster.wait_sealed()
+    time.sleep(3)  # The deletion is dated.
+
+    clocks.restart_shifted(cluster.brokers, ahead)
+    cluster.wait_in_sync()
+    time.sleep(8)  # Many turns of retention and of purges.
+    clocks.restart_shifted(cluster.brokers, 0)
+    cluster.wait_in_sync()
+
+    assert "returns" in weir("topic", "list", "--deleted", f"--dir={cluster.dir}")
+    assert_nothing_is_lost(cluster, topic)
+
+
+def test_a_lone_broker_dates_no_record_by_a_time_that_the_bucket_refuses(clocks, start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    stamped = Topic(cluster, config={"retention.ms": "3600000", "message.timestamp.type": "LogAppendTime"})
+    clocks.restart_shifted(cluster.brokers, -DAY)
+    # So the time that it has noted is as wrong.
+    cluster.wait_for_trouble("clock")
+    time.sleep(2)
+    clocks.restart_shifted(cluster.brokers, -DAY)
+    cluster.wait_for_trouble("clock")
+    producer = stamped.producer()
+    stamped.send(producer, 1000)
+    producer.flush(3)
+
+    clocks.restart_shifted(cluster.brokers, 0)
+    stamped.settle(producer)
+    cluster.wait_sealed()
+    time.sleep(3)
+
+    assert_nothing_is_lost(cluster, stamped)
+    assert stamped.count() == 1000
+
+
+def test_a_clock_that_was_ahead_at_a_deletion_holds_up_no_purge(clocks, start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"undelete.window": "3s"})
+    Topic(cluster)
+    cluster.wait_in_sync()
+    down, wrong, _ = cluster.brokers
+    down.kill()
+    clocks.shift(wrong, 840)
+    cluster.wait_for_trouble("its time of day is")
+    weir("topic", "delete", "scans", "--yes", f"--dir={cluster.dir}")
+    time.sleep(3)  # The deletion would be dated.
+    clocks.shift(wrong, 0)
+    down.restart()
+
+    wait_until(lambda: "scans" not in weir("topic", "list", "--deleted", f"--dir={cluster.dir}"), "its purge")
+
+
 def test_the_status_names_a_clock_that_is_far_from_the_others(clocks, start_cluster):
     cluster = start_cluster(settings=QUICK)
     clocks.shift(cluster.brokers[1], -300)
@@ -120,6 +189,7 @@ def test_a_clock_that_is_behind_gets_no_record_blamed_for_being_ahead(clocks, st
 
 HOUR = 3_600_000
 YEAR_2099 = 4_070_908_800_000
+YEAR_2010 = 1_262_304_000_000
 YEAR_2020 = 1_577_836_800_000
 NO_LIMIT = str(2**63 - 1)
 
@@ -181,8 +251,10 @@ def test_a_record_from_the_future_that_holds_up_retention_is_a_trouble_with_a_cu
 
 
 @pytest.mark.parametrize("codec", ["none", "zstd"])
-@pytest.mark.parametrize("dates", [[1000, 2000], [1000, YEAR_2020], [YEAR_2020, 1000, YEAR_2020]], ids=["all", "first", "inner"])
-def test_a_record_dated_before_2000_ages_from_its_arrival(start_cluster, dates, codec):
+@pytest.mark.parametrize(
+    "dates", [[1000, 2000], [1000, YEAR_2020], [YEAR_2020, 1000, YEAR_2020], [YEAR_2010]], ids=["all", "first", "inner", "2010"]
+)
+def test_a_record_dated_before_2011_ages_from_its_arrival(start_cluster, dates, codec):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     topic = Topic(cluster, partitions=1, config={"retention.ms": str(HOUR)})
     # So the batches share an extent, and their arrival is read back from the log.

@@ -47,7 +47,7 @@ impl Catalog {
         }
         let is_expired =
             |it: &Topic| it.lifecycle.deleted_at().is_some_and(|at| Some(at) <= expired);
-        let old = self.deleted_topics().take_while(|(_, it)| is_expired(it)).map(|(it, _)| it);
+        let old = self.deleted_topics().filter(|(_, it)| is_expired(it)).map(|(it, _)| it);
         old.take(PURGES_AT_ONCE).map(Command::PurgeTopic).collect()
     }
 

@@ -31,7 +31,7 @@ impl Groups {
     /// The leader's change that purges some of what was deleted before `expired`.
     pub fn deletions_to_purge(&self, expired: Timestamp) -> Option<GroupChange> {
         let kept = self.deleted.of(None, DeletionId(0));
-        let old = kept.take_while(|it| it.at.is_some_and(|at| at <= expired));
+        let old = kept.filter(|it| it.at.is_some_and(|at| at <= expired));
         let old = Vec::from_iter(old.map(|it| it.id).take(PURGES_AT_ONCE));
         (!old.is_empty()).then_some(GroupChange::Purge(old))
     }

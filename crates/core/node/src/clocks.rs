@@ -4,6 +4,7 @@
 //!
 //! Most clocks overrule one. A broker may have nobody to ask, and a bad time server moves every clock
 //! at once. So each also doubts a jump of its own, which it can tell by its monotonic clock.
+//! That clock does not outlive the process, so a stop is doubted as a jump is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,9 +18,18 @@ use crate::ClusterTime;
 const LEAST_JUMP: Duration = Duration::from_secs(1);
 /// A jump may be a correction, so in the end it is believed.
 const DOUBT_A_JUMP_FOR: Duration = Duration::from_secs(3600);
-const FAR_APART: Duration = Duration::from_secs(60);
+const FAR_APART: Duration = ClusterTime::FAR_APART;
 /// After a pause, the first heartbeats that are read are old ones.
 const TROUBLE_AFTER: Duration = Duration::from_secs(5);
+
+/// S3 refuses a request that is signed 15 minutes off, so the bucket is a witness of the time.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Witness {
+    #[default]
+    Silent,
+    Accepts,
+    Refuses,
+}
 
 #[derive(Default)]
 pub(crate) struct Clocks {
@@ -27,7 +37,12 @@ pub(crate) struct Clocks {
     /// The last reading of its own that was not in doubt.
     believed: Option<(Moment, Timestamp)>,
     jumped_at: Option<Moment>,
-    bucket_answers: bool,
+    /// What the time would be if the broker had not been stopped, while that is in doubt.
+    without_stop: Option<(Moment, Timestamp)>,
+    started_at: Moment,
+    bucket: Witness,
+    /// The bucket has accepted the clock that this process believes.
+    was_accepted: bool,
     /// Of the brokers that are up.
     peers: BTreeMap<BrokerId, (Moment, ClockReading)>,
     /// Since when its own has been far from the others, and how far from the middle one of those.
@@ -35,8 +50,14 @@ pub(crate) struct Clocks {
 }
 
 impl Clocks {
-    /// S3 refuses a request that is signed 15 minutes off, so a bucket that answers is a witness.
-    pub fn read(&mut self, now: Moment, wall: Timestamp, bucket_answers: bool) {
+    /// `reached` is the last [`ClusterTime::reached_here`] of the process before this one.
+    pub fn resume(&mut self, now: Moment, reached: Timestamp) {
+        self.without_stop = Some((now, reached));
+        self.started_at = now;
+    }
+
+    pub fn read(&mut self, now: Moment, wall: Timestamp, bucket: Witness) {
+        let bucket_answers = bucket == Witness::Accepts;
         let expected = self.believed.map_or(wall, |(at, time)| time + (now - at));
         if self.own.is_some_and(|(at, last)| between(wall, last.wall + (now - at)) >= LEAST_JUMP) {
             self.jumped_at = Some(now);
@@ -45,16 +66,28 @@ impl Clocks {
         let without_jump = if between(wall, expected) < LEAST_JUMP || (has_stood && bucket_answers)
         {
             (self.believed, self.jumped_at) = (Some((now, wall)), None);
+            self.was_accepted |= bucket_answers;
             wall
         } else {
             expected
         };
-        self.bucket_answers = bucket_answers;
+        self.without_stop.take_if(|_| bucket_answers && now - self.started_at >= DOUBT_A_JUMP_FOR);
+        self.bucket = bucket;
         self.own = Some((now, ClockReading { wall, without_jump }));
     }
 
+    /// For the peers. If the clock is doubted both ways, they are told the time that expires least.
     pub fn own(&self) -> Option<ClockReading> {
-        self.own.map(|(_, reading)| reading)
+        let ((_, ClockReading { wall, .. }), (earliest, latest)) = self.own.zip(self.own_span())?;
+        Some(ClockReading { wall, without_jump: if earliest < wall { earliest } else { latest } })
+    }
+
+    /// The earliest and the latest that the time may be, by this broker's clock alone.
+    fn own_span(&self) -> Option<(Timestamp, Timestamp)> {
+        let (now, reading) = self.own?;
+        let resumed = self.without_stop.map_or(reading.wall, |(at, time)| time + (now - at));
+        let (earliest, latest) = span(reading);
+        Some((earliest.min(resumed), latest.max(resumed)))
     }
 
     pub fn hear(&mut self, now: Moment, from: BrokerId, reading: Option<ClockReading>) {
@@ -73,33 +106,62 @@ impl Clocks {
         let since = self.apart.map_or(now, |(since, _)| since);
         self.apart = (2 * far > others.len())
             .then(|| (since, own.wall.0.saturating_sub(others[others.len() / 2].0)));
+        // The stop lasted at least until the time that most clocks have reached.
+        if let (Some((at, time)), Some(reached)) = (self.without_stop, self.agreed(true).reached)
+            && time + (now - at) < reached
+        {
+            self.without_stop = Some((now, reached));
+        }
     }
 
     /// `needs_a_peer` is false if no other broker could tell it the time.
     pub fn agreed(&self, needs_a_peer: bool) -> ClusterTime {
-        let Some((now, _)) = self.own else { return ClusterTime::default() };
-        let heard = || self.peers.values().chain(&self.own);
+        let Some(((now, own), own_span)) = self.own.zip(self.own_span()) else {
+            return ClusterTime::default();
+        };
+        let heard = || self.peers.values().map(|&(at, it)| (at, span(it))).chain([(now, own_span)]);
         // These are not carried on to now, since a monotonic clock may run fast.
-        let earliest = sorted(heard().map(|(_, it)| it.wall.min(it.without_jump)));
-        let latest = sorted(heard().map(|&(at, it)| it.wall.max(it.without_jump) + (now - at)));
+        let earliest = sorted(heard().map(|(_, (earliest, _))| earliest));
+        let latest = sorted(heard().map(|(at, (_, latest))| latest + (now - at)));
+        let shown = self.peers.values().chain(&self.own).map(|&(at, it)| it.wall + (now - at));
         let count = earliest.len();
+        let (median, is_refused) = (latest[count / 2], self.bucket == Witness::Refuses);
+        let is_disputed = between(median, sorted(shown)[(count - 1) / 2]) >= FAR_APART;
         let is_uncompared = needs_a_peer && self.peers.is_empty();
+        let sound = if is_refused && self.was_accepted {
+            Some(own.without_jump)
+        } else if count > 2 && self.stands_apart(now).is_some() {
+            Some(median)
+        } else {
+            (count > 2).then(|| median.max(own.without_jump))
+        };
         ClusterTime {
             is_uncompared,
-            reached: (!is_uncompared).then(|| earliest[(count - 1) / 2]),
-            median: Some((now, latest[count / 2])),
-            has_a_witness: count > 1 || self.bucket_answers,
+            is_unknown: is_refused && !self.was_accepted && (count < 3 || self.apart.is_none()),
+            reached: (!is_uncompared && !is_refused).then(|| earliest[(count - 1) / 2]),
+            reached_here: Some(own_span.0),
+            median: Some((now, median)),
+            sound: sound.map(|it| (now, it)),
+            has_a_witness: !is_disputed && (count > 1 || self.bucket == Witness::Accepts),
         }
     }
 
+    fn stands_apart(&self, now: Moment) -> Option<(Moment, i64)> {
+        self.apart.filter(|&(since, _)| now - since >= TROUBLE_AFTER)
+    }
+
     pub fn trouble(&self, now: Moment) -> Option<String> {
-        let (_, ahead_ms) = self.apart.filter(|&(since, _)| now - since >= TROUBLE_AFTER)?;
+        let (_, ahead_ms) = self.stands_apart(now)?;
         let minutes = ahead_ms.unsigned_abs().saturating_add(30_000) / 60_000;
         let way = if ahead_ms > 0 { "ahead of" } else { "behind" };
         Some(format!(
             "clock: its time of day is {minutes} min {way} the other brokers'; set the clock that is wrong"
         ))
     }
+}
+
+fn span(ClockReading { wall, without_jump }: ClockReading) -> (Timestamp, Timestamp) {
+    (wall.min(without_jump), wall.max(without_jump))
 }
 
 fn between(one: Timestamp, other: Timestamp) -> Duration {
@@ -114,6 +176,7 @@ fn sorted(times: impl Iterator<Item = Timestamp>) -> Vec<Timestamp> {
 
 #[cfg(test)]
 mod tests {
+    use super::Witness::{Accepts, Refuses, Silent};
     use super::*;
 
     const DAY: i64 = 86_400;
@@ -129,7 +192,7 @@ mod tests {
     /// The first is its own. Each has been so since its broker started.
     fn showing(times: &[i64]) -> Clocks {
         let mut clocks = Clocks::default();
-        clocks.read(at(0), time(times[0]), true);
+        clocks.read(at(0), time(times[0]), Accepts);
         for (id, &seconds) in (1..).zip(&times[1..]) {
             let reading = ClockReading { wall: time(seconds), without_jump: time(seconds) };
             clocks.hear(at(0), BrokerId(id), Some(reading));
@@ -163,11 +226,11 @@ mod tests {
 
     #[test]
     fn a_single_broker_purges_by_its_clock_only_while_the_bucket_accepts_that() {
-        for bucket_answers in [false, true] {
+        for bucket in [Silent, Refuses, Accepts] {
             let mut clocks = Clocks::default();
-            clocks.read(at(0), time(DAY), bucket_answers);
+            clocks.read(at(0), time(DAY), bucket);
             let agreed = clocks.agreed(false).witnessed();
-            assert_eq!(agreed.for_expiry().or(agreed.at_the_latest()).is_some(), bucket_answers);
+            assert_eq!(agreed.for_expiry().or(agreed.at_the_latest()).is_some(), bucket == Accepts);
         }
     }
 
@@ -175,11 +238,14 @@ mod tests {
     fn a_jump_is_believed_once_it_has_stood_for_an_hour_and_the_bucket_answers() {
         for jump in [DAY, -DAY] {
             let mut clocks = showing(&[0]);
-            for (seconds, bucket_answers, is_believed) in
-                [(1, true, false), (3600, true, false), (9000, false, false), (9001, true, true)]
-            {
+            for (seconds, bucket, is_believed) in [
+                (1, Accepts, false),
+                (3600, Accepts, false),
+                (9000, Silent, false),
+                (9001, Accepts, true),
+            ] {
                 let (now, wall) = (at(seconds as u64), time(seconds + jump));
-                clocks.read(now, wall, bucket_answers);
+                clocks.read(now, wall, bucket);
                 let (agreed, other) =
                     (clocks.agreed(false), if is_believed { wall } else { time(seconds) });
                 assert_eq!(agreed.for_expiry(), Some(wall.min(other)));
@@ -191,8 +257,8 @@ mod tests {
     #[test]
     fn a_second_jump_is_not_believed_for_the_time_that_the_first_has_stood() {
         let mut clocks = showing(&[0]);
-        clocks.read(at(1), time(5), true);
-        clocks.read(at(3601), time(DAY), true);
+        clocks.read(at(1), time(5), Accepts);
+        clocks.read(at(3601), time(DAY), Accepts);
         assert_eq!(clocks.agreed(false).for_expiry(), Some(time(3601)));
     }
 
@@ -200,7 +266,7 @@ mod tests {
     fn a_lone_broker_goes_by_whichever_of_its_two_clocks_has_moved_less() {
         for (monotonic, wall, expected) in [(5, DAY, 5), (DAY as u64, 5, 5), (5, 5, 5)] {
             let mut clocks = showing(&[0]);
-            clocks.read(at(monotonic), time(wall), true);
+            clocks.read(at(monotonic), time(wall), Accepts);
             assert_eq!(clocks.agreed(false).for_expiry(), Some(time(expected)));
         }
     }
@@ -208,11 +274,54 @@ mod tests {
     #[test]
     fn a_jump_of_every_clock_at_once_is_doubted() {
         let mut clocks = showing(&[0]);
-        clocks.read(at(1), time(DAY), true);
+        clocks.read(at(1), time(DAY), Accepts);
         for id in [1, 2] {
             clocks.hear(at(1), BrokerId(id), clocks.own());
         }
         assert_eq!(clocks.agreed(true).for_expiry(), Some(time(1)));
+    }
+
+    #[test]
+    fn a_stop_is_doubted_for_an_hour_as_a_jump_is() {
+        let mut clocks = Clocks::default();
+        clocks.resume(at(0), time(0));
+        for (seconds, expected) in [(0, 0), (3599, 3599), (3600, DAY + 3600)] {
+            let (now, wall) = (at(seconds as u64), time(DAY + seconds));
+            clocks.read(now, wall, Accepts);
+            let agreed = clocks.agreed(false);
+            assert_eq!([agreed.for_expiry(), agreed.reached_here], [Some(time(expected)); 2]);
+            assert_eq!(agreed.for_records(now, wall), wall);
+        }
+    }
+
+    #[test]
+    fn a_stop_is_believed_as_far_as_most_clocks_have_come() {
+        let mut clocks = showing(&[DAY, 600, 600]);
+        clocks.resume(at(0), time(0));
+        assert_eq!(clocks.own().unwrap().without_jump, time(0));
+        clocks.compare(at(0), |_| true);
+        assert_eq!(clocks.own().unwrap().without_jump, time(600));
+    }
+
+    #[test]
+    fn nothing_is_dated_or_expired_by_a_time_that_the_bucket_refuses() {
+        let mut running = showing(&[0]);
+        running.read(at(1), time(DAY), Refuses);
+        let agreed = running.agreed(false);
+        assert_eq!((agreed.for_expiry(), agreed.is_unknown), (None, false));
+        assert_eq!(agreed.for_records(at(1), time(DAY)), time(1));
+
+        let mut started = Clocks::default();
+        started.read(at(0), time(-DAY), Refuses);
+        assert!(started.agreed(false).is_unknown);
+    }
+
+    #[test]
+    fn one_clock_that_is_ahead_dates_no_record_among_three_and_no_deletion_among_two() {
+        let mut three = showing(&[0, 0, 0]);
+        three.read(at(1), time(DAY), Accepts);
+        assert_eq!(three.agreed(true).for_records(at(1), time(DAY)), time(1));
+        assert_eq!(showing(&[0, DAY]).agreed(true).witnessed().at_the_latest(), None);
     }
 
     #[test]

@@ -69,6 +69,9 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let mut config = settings.node(boot_id)?;
     config.info.build = build.into();
     let mut node = Node::new(clock.now(), config.clone(), recovered);
+    if let Some(reached) = crate::time_reached::read(&settings.data_dir) {
+        node.resume_time(reached);
+    }
     let first_view = node.poll(clock.now()).view.clone().expect("a new node has news");
     let views = watch::Sender::new(first_view);
     let handle = NodeHandle::new(config.me, clock, views.subscribe());
@@ -82,6 +85,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     broker.start_peers(&outlets, ports.peer)?;
     let (acceptor, kafka) = (broker.start_client_threads(files)?, broker.kafka_ports(ports.kafka)?);
     broker.start_background();
+    crate::time_reached::keep(settings.data_dir.clone(), broker.node.clone())?;
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 

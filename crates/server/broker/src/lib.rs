@@ -64,6 +64,7 @@ pub mod still_running;
 mod stopping;
 mod threads;
 mod threads_in_use;
+mod time_reached;
 mod too_old;
 mod versions;
 mod waiting_users;

@@ -16,7 +16,7 @@ use crate::{Bucket, IndexSource, SizedStart, read_extent, start_for_size};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Keep {
     /// Everything from the first batch that has a record of this time or later. For a record that is
-    /// dated before 2000, the time of its arrival counts.
+    /// dated before 2011, the time of its arrival counts.
     pub since: Option<Timestamp>,
     /// The fewest batches that make up this many of the newest sealed bytes.
     pub bytes: Option<u64>,

@@ -1,5 +1,7 @@
 //! The time of day, as the brokers' clocks have it together.
 
+use std::time::Duration;
+
 use weir_types::{Moment, Timestamp};
 
 /// Where clocks differ, records are dated by the later time and expire by the earlier one. So a
@@ -8,15 +10,24 @@ use weir_types::{Moment, Timestamp};
 pub struct ClusterTime {
     /// A time that most clocks have reached.
     pub reached: Option<Timestamp>,
+    /// A time that this broker's own clock has reached beyond doubt. Its next process goes on from it.
+    pub reached_here: Option<Timestamp>,
     /// What the middle clock showed, and when. Of two middle clocks it is the later.
     pub median: Option<(Moment, Timestamp)>,
-    /// Another broker's clock is among them, or the bucket answers, which it would not to one that is far off.
+    /// The time that overrules a clock which is far ahead of it, if most clocks or the bucket vouch for one.
+    pub sound: Option<(Moment, Timestamp)>,
+    /// Another broker's clock agrees, or the bucket answers, which it would not to one that is far off.
     pub has_a_witness: bool,
     /// There are other brokers, but this one hears none of their clocks, as just after it has started.
     pub is_uncompared: bool,
+    /// The bucket refuses the only time that this broker knows, so it can date no record.
+    pub is_unknown: bool,
 }
 
 impl ClusterTime {
+    /// Of two clocks that differ by this much, one is wrong.
+    pub const FAR_APART: Duration = Duration::from_secs(60);
+
     /// The time by which retention measures age. `None` while too few clocks are heard.
     pub fn for_expiry(self) -> Option<Timestamp> {
         self.reached
@@ -35,6 +46,8 @@ impl ClusterTime {
     /// The time to give a record, where this broker's own clock shows `wall`.
     pub fn for_records(self, now: Moment, wall: Timestamp) -> Timestamp {
         // The monotonic clock carries the median on, since the wall clock may have jumped since.
-        self.median.map_or(wall, |(at, median)| wall.max(median + (now - at)))
+        let latest = self.median.map_or(wall, |(at, median)| wall.max(median + (now - at)));
+        let sound = self.sound.map(|(at, sound)| sound + (now - at));
+        sound.filter(|&it| it + Self::FAR_APART <= latest).unwrap_or(latest)
     }
 }

@@ -37,6 +37,7 @@ use self::claims::Claims;
 use self::signs_of_life::SignsOfLife;
 use self::standing_aside::StandingAside;
 use self::trials::Trials;
+use crate::clocks::Witness;
 use crate::peer_table::PeerTable;
 use crate::{BrokerReport, BucketReport, BucketStanding};
 
@@ -155,6 +156,15 @@ impl BucketCheck {
 
     pub fn is_in_reach(&self, now: Moment) -> bool {
         self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong)
+    }
+
+    /// What the bucket makes of this broker's time of day.
+    pub fn as_witness(&self, now: Moment) -> Witness {
+        match self.signs_of_life.failure {
+            Some(BucketError::WrongClock(_)) => Witness::Refuses,
+            _ if self.is_in_reach(now) => Witness::Accepts,
+            _ => Witness::Silent,
+        }
     }
 
     pub fn report(&self, now: Moment, peer_table: &PeerTable) -> BucketReport {

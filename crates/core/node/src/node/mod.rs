@@ -132,6 +132,11 @@ impl Node {
         node.start_recovered_shards(now, recovered);
         node
     }
+
+    /// `reached` is the last [`crate::ClusterTime::reached_here`] of the process before this one.
+    pub fn resume_time(&mut self, reached: Timestamp) {
+        self.clocks.resume(self.started_at, reached);
+    }
 }
 
 impl Machine for Node {
@@ -144,7 +149,7 @@ impl Machine for Node {
     fn see(&mut self, _its_own: Arc<View>) {}
 
     fn set_wall(&mut self, now: Moment, wall: Timestamp) {
-        self.clocks.read(now, wall, self.bucket_check.is_in_reach(now));
+        self.clocks.read(now, wall, self.bucket_check.as_witness(now));
     }
 
     fn handle(&mut self, now: Moment, event: Event) {

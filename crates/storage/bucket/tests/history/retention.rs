@@ -136,7 +136,7 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
 }
 
 #[tokio::test]
-async fn a_record_dated_before_2000_ages_from_its_arrival_under_a_folded_index() {
+async fn a_record_dated_before_2011_ages_from_its_arrival_under_a_folded_index() {
     let (old, arrived) = (ArrivalTime::COUNTS_BEFORE, Timestamp(1_800_000_000_000));
     let mut world = World::new(0);
     for base in (0..24).step_by(2).map(Offset) {
