@@ -58,7 +58,7 @@ class Broker:
         producer = Producer(self.settings | {"transactional.id": "undecided"})
         producer.init_transactions(PATIENCE_S)
         producer.begin_transaction()
-        producer.produce(topic, "never happened", "parcel")
+        producer.produce(topic, "never happened", "parcel", partition=0)
         assert producer.flush(PATIENCE_S) == 0
         producer.abort_transaction(PATIENCE_S)
 
@@ -122,13 +122,15 @@ def check_a_move(source, target, tmp_path, aborts=False, **more):
     source.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
     written = source.read("scans")
     ends = {index: len(records) for index, records in written.items()}
-    offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
+    # The aborted record and its marker take offsets only in the source.
+    source_ends = ends | {0: ends[0] + 2 * aborts}
+    offsets = [TopicPartition("scans", index, end) for index, end in source_ends.items()]
 
     # A Kafka that has only just started may refuse the commit for single partitions, which raises nothing.
     def is_committed():
         source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
         listed = source.admin.list_consumer_groups().result().valid
-        return source.committed("billing", "scans") == ends and "billing" in [group.group_id for group in listed]
+        return source.committed("billing", "scans") == source_ends and "billing" in [group.group_id for group in listed]
 
     mirror = documented_recipe() | {
         "kafka.bootstrap.servers": source.bootstrap,
