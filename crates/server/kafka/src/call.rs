@@ -8,13 +8,12 @@ use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome, QuotaKind, Rejection};
+use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
-use crate::accounts::mutations;
 use crate::budget::{ALLOWANCE, Account};
 use crate::client::Client;
 use crate::codes::{self, Code};
@@ -216,14 +215,9 @@ impl<'a, B: Backend> Call<'a, B> {
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         let by = self.client.pass.as_ref().map(|pass| pass.requester());
-        let mutations = mutations(&self.view().catalog, &command);
         let command = self.view().catalog.requested_by(by, command, seen);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
-                if outcome.is_ok() {
-                    let account = self.client.account();
-                    account.charge(QuotaKind::ControllerMutationRate, || mutations.into());
-                }
                 if outcome
                     .as_ref()
                     .err()

@@ -16,6 +16,7 @@ use weir_catalog::{Command, Topic, check_topic_name};
 use weir_node::View;
 use weir_types::{BrokerId, ShardId, Term};
 
+use crate::accounts::Ticket;
 use crate::admin::acls::{NO_OPERATIONS, authorized};
 use crate::admin::wait_until_topics_have_spread;
 use crate::call::{Call, distinct};
@@ -158,10 +159,16 @@ async fn create_missing<B: Backend>(
             settings: Vec::new(),
             validate_only: false,
         };
+        let ticket = call.client.account().queue_mutations(&view.catalog, &command);
+        // Its client asks again, and must hear of its other topics meanwhile.
+        if !ticket.iter().all(Ticket::is_due) {
+            return None;
+        }
         let deadline = Instant::now() + CREATION_WAIT;
         match timeout_at(deadline, call.ask_catalog(command, seen, deadline)).await {
             Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
             Ok(Ok(Ok(_created))) => {
+                ticket.into_iter().for_each(Ticket::redeem);
                 wait_until_topics_have_spread(call).await;
                 sleep(TIME_TO_REACH_THE_SHARDS).await;
                 None

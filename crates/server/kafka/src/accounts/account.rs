@@ -91,12 +91,7 @@ impl Account {
 
     pub(super) fn set_quotas(&self, quotas: Quotas) {
         let kinds = quotas.iter().zip(0..).map(|(it, bit)| u8::from(it.is_some()) << bit).sum();
-        let mut own = self.quotas.write().expect("nothing panics while it is locked");
-        for (own, new) in own.iter_mut().zip(quotas) {
-            let stays = |it: &Arc<Quota>| new.as_ref().is_some_and(|new| Arc::ptr_eq(it, new));
-            own.iter().filter(|it| !stays(it)).for_each(|it| it.forgive());
-            *own = new;
-        }
+        *self.quotas.write().expect("nothing panics while it is locked") = quotas;
         self.quota_kinds.store(kinds, Relaxed);
     }
 

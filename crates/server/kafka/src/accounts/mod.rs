@@ -12,7 +12,7 @@ mod quota;
 mod throttle;
 mod usage;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -24,10 +24,11 @@ use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 pub use account::Name;
 pub(crate) use account::{Account, Direction, Standing};
 use directory::{Directory, HeavyUsers};
-pub(crate) use throttle::{Throttled, mutations};
+pub(crate) use quota::Ticket;
+pub(crate) use throttle::Throttled;
 pub use usage::Usage;
 
-/// In one report. The rest go in a later one.
+/// In one report. The rest go in a later one, as they come to be the furthest behind.
 const MOST_REPORTED: usize = 2000;
 const MOST_OWED: usize = 100_000;
 /// Beyond so many, an account is closed with its last connection. So clients that make up ids fill nothing.
@@ -54,7 +55,7 @@ struct Shared {
 struct Books {
     entries: Vec<Entry>,
     settled_at: Option<Instant>,
-    /// Quotas that are in debt by other brokers' reports. Their clients may come here next.
+    /// Quotas that are in debt by other brokers' reports, or by closed accounts. Their clients may come here next.
     owed: HashMap<QuotaKey, Arc<quota::Quota>>,
     /// What each user's closed accounts had used, so that its totals never fall.
     closed: HashMap<String, Usage<u64>>,
@@ -98,6 +99,11 @@ impl Accounts {
                 let total = closed.entry(user.clone()).or_default();
                 *total = total.zip(entry.total, |a, b| a + b);
             }
+            if is_closed {
+                for quota in entry.quotas().filter(|it| !it.delay().is_zero()) {
+                    keep_owed(owed, quota);
+                }
+            }
             !is_closed
         });
         let heavy = Arc::new(heavy_users(entries));
@@ -106,9 +112,7 @@ impl Accounts {
             self.enter_the_new(entries, now);
             entries.iter().for_each(|entry| entry.account.set_standing(&heavy));
         }
-        let quotas =
-            entries.iter().flat_map(|it| QuotaKind::ALL.map(|kind| it.account.quota(kind)));
-        quotas.filter_map(|quota| quota?.take_report()).take(MOST_REPORTED).collect()
+        take_report(entries.iter().flat_map(Entry::quotas).chain(owed.values().cloned()))
     }
 
     pub fn hear(&self, report: &[(QuotaKey, f64)]) {
@@ -116,9 +120,7 @@ impl Accounts {
         for (key, amount) in report {
             let Some(quota) = self.directory().reported_quota(key) else { continue };
             quota.charge_for_a_peer(*amount);
-            if owed.len() < MOST_OWED {
-                owed.insert(key.clone(), quota);
-            }
+            keep_owed(owed, quota);
         }
     }
 
@@ -158,6 +160,10 @@ impl Accounts {
 }
 
 impl Entry {
+    fn quotas(&self) -> impl Iterator<Item = Arc<quota::Quota>> {
+        QuotaKind::ALL.into_iter().filter_map(|kind| self.account.quota(kind))
+    }
+
     fn settle(&mut self, now: Instant, kept: f64, passed: Duration) {
         let more = self.account.take_counts();
         let scale = (1.0 - kept) / passed.as_secs_f64().max(1e-6);
@@ -170,6 +176,21 @@ impl Entry {
             self.used_at = now;
         }
     }
+}
+
+fn keep_owed(owed: &mut HashMap<QuotaKey, Arc<quota::Quota>>, quota: Arc<quota::Quota>) {
+    if owed.len() < MOST_OWED {
+        owed.insert(quota.key().clone(), quota);
+    }
+}
+
+/// A quota that accounts share may be among `quotas` many times.
+fn take_report(quotas: impl Iterator<Item = Arc<quota::Quota>>) -> Vec<(QuotaKey, f64)> {
+    let mut seen = HashSet::new();
+    let due = quotas.filter_map(|it| Some((it.unreported()?, it)));
+    let mut due = Vec::from_iter(due.filter(|(_, it)| seen.insert(Arc::as_ptr(it))));
+    due.sort_by(|a, b| b.0.total_cmp(&a.0));
+    due.iter().take(MOST_REPORTED).map(|(_, it)| it.take_report()).collect()
 }
 
 fn heavy_users(entries: &[Entry]) -> HeavyUsers {

@@ -15,10 +15,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{QuotaKey, QuotaKind};
 
+use super::Account;
+
 /// What goes unused may be made up for over this long, which covers the delay of the reports.
 const MADE_UP_FOR: Duration = Duration::from_millis(500);
 /// The most that produces may be ahead of the rate.
 const MOST_OWED: Duration = Duration::from_secs(30);
+/// The most that `request_percentage` is in debt, as in Kafka. It holds heartbeats too, and goes by the clock,
+/// so a pause of the broker counts as work.
+const MOST_TIME_OWED: Duration = Duration::from_secs(1);
 /// Less than this much of a second's rate is not yet worth a report, so small users cost the peers little.
 const WORTH_REPORTING: f64 = 0.02;
 /// A request that waits looks this often whether its quota has been raised.
@@ -60,6 +65,10 @@ impl Quota {
         Self { key, balance: balance.into() }
     }
 
+    pub(super) fn key(&self) -> &QuotaKey {
+        &self.key
+    }
+
     pub fn rate(&self) -> f64 {
         self.balance().rate
     }
@@ -68,35 +77,33 @@ impl Quota {
         self.balance().rate = rate;
     }
 
-    /// It has been removed, so those who wait for it may go.
-    pub(super) fn forgive(&self) {
-        let balance = &mut *self.balance();
-        balance.paid = balance.paid.max(balance.charged);
-    }
-
-    /// Charges for what is about to be used. Gives a ticket if anything from before is unpaid.
-    pub fn queue(self: Arc<Self>, amount: f64) -> Option<Ticket> {
+    /// Charges for what is about to be used.
+    pub fn queue(self: Arc<Self>, amount: f64) -> Ticket {
         let mut balance = self.balance();
-        let (ahead, is_owed) = (balance.charged, balance.charged > balance.paid);
+        let ahead = balance.charged;
         balance.charged += amount;
-        balance.unreported += if is_owed { 0.0 } else { amount };
         drop(balance);
-        is_owed.then(|| Ticket { quota: self, ahead, amount })
+        Ticket { quota: self, ahead, amount }
     }
 
     /// For what has been used.
-    pub fn charge(self: Arc<Self>, amount: f64) {
-        self.queue(amount).into_iter().for_each(Ticket::redeem);
+    pub fn charge(&self, amount: f64) {
+        let balance = &mut *self.balance();
+        balance.unreported += balance.charge(self.key.kind, amount);
     }
 
     pub(super) fn charge_for_a_peer(&self, amount: f64) {
-        self.balance().charged += amount;
+        self.balance().charge(self.key.kind, amount);
     }
 
-    pub(super) fn take_report(&self) -> Option<(QuotaKey, f64)> {
-        let balance = &mut *self.balance();
-        let is_due = balance.unreported > balance.rate * WORTH_REPORTING;
-        is_due.then(|| (self.key.clone(), std::mem::take(&mut balance.unreported)))
+    /// For how many seconds of its rate a report is due, if one is.
+    pub(super) fn unreported(&self) -> Option<f64> {
+        let balance = self.balance();
+        Some(balance.unreported / balance.rate).filter(|&it| it > WORTH_REPORTING)
+    }
+
+    pub(super) fn take_report(&self) -> (QuotaKey, f64) {
+        (self.key.clone(), std::mem::take(&mut self.balance().unreported))
     }
 
     /// How long a request would wait if it came now.
@@ -116,6 +123,16 @@ impl Quota {
 }
 
 impl Balance {
+    /// Returns how much of it counts.
+    fn charge(&mut self, kind: QuotaKind, mut amount: f64) -> f64 {
+        if kind == QuotaKind::RequestPercentage {
+            let most = self.paid + self.rate * MOST_TIME_OWED.as_secs_f64();
+            amount = amount.min(most - self.charged);
+        }
+        self.charged += amount;
+        amount.max(0.0)
+    }
+
     fn time_to_pay(&self, amount: f64) -> Duration {
         Duration::from_secs_f64(
             ((amount - self.paid) / self.rate).clamp(0.0, LONGEST_TOLD.as_secs_f64()),
@@ -124,17 +141,22 @@ impl Balance {
 }
 
 impl Ticket {
-    /// Until all that came before it is paid.
-    pub async fn wait(&self) {
-        self.wait_until_owed(Duration::ZERO).await
+    /// Whether all that came before it is paid.
+    pub fn is_due(&self) -> bool {
+        self.owed().is_zero()
     }
 
-    pub async fn wait_for_credit(&self) {
-        self.wait_until_owed(MOST_OWED).await
+    pub async fn wait_until_due(&self, holder: &Account) {
+        self.wait_until_owed(holder, Duration::ZERO).await
     }
 
-    async fn wait_until_owed(&self, most: Duration) {
-        loop {
+    pub async fn wait_for_credit(&self, holder: &Account) {
+        self.wait_until_owed(holder, MOST_OWED).await
+    }
+
+    /// Or until the quota is its holder's no more.
+    async fn wait_until_owed(&self, holder: &Account, most: Duration) {
+        while holder.quota(self.quota.key.kind).is_some_and(|it| Arc::ptr_eq(&it, &self.quota)) {
             match self.owed().saturating_sub(most) {
                 Duration::ZERO => return,
                 time => sleep(time.min(LOOK_EVERY)).await,

@@ -79,17 +79,25 @@ impl Account {
         time_left: Duration,
     ) -> Option<Throttled> {
         let account = self.clone();
-        let tickets = Vec::from_iter(api.quotas().iter().filter_map(|&kind| {
-            let amount = if kind == QuotaKind::ProducerByteRate { bytes as f64 } else { 0.0 };
-            account.quota(kind)?.queue(amount)
+        let mut tickets = Vec::from_iter(api.quotas().iter().filter_map(|&kind| {
+            let amount = match kind {
+                QuotaKind::ProducerByteRate => bytes as f64,
+                QuotaKind::ConsumerByteRate | QuotaKind::RequestPercentage => 0.0,
+                // Each of the request's changes waits by itself.
+                QuotaKind::ControllerMutationRate => return None,
+            };
+            Some(account.quota(kind)?.queue(amount))
         }));
+        if tickets.iter().all(Ticket::is_due) {
+            tickets.drain(..).for_each(Ticket::redeem);
+        }
         (!tickets.is_empty()).then(|| {
             let began = Instant::now();
             async move {
-                let credit = join_all(tickets.iter().map(Ticket::wait_for_credit));
+                let credit = join_all(tickets.iter().map(|it| it.wait_for_credit(&account)));
                 let may_go = timeout(time_left, credit).await.is_ok();
                 if may_go {
-                    let turn = join_all(tickets.iter().map(Ticket::wait));
+                    let turn = join_all(tickets.iter().map(|it| it.wait_until_due(&account)));
                     let _ = timeout(patience.saturating_sub(began.elapsed()), turn).await;
                     tickets.into_iter().for_each(Ticket::redeem);
                 }
@@ -98,6 +106,13 @@ impl Account {
             }
             .boxed_local()
         })
+    }
+
+    /// The command's place in the line, if it has one. Redeem it unless the command is known to have failed.
+    pub fn queue_mutations(&self, catalog: &Catalog, command: &Command) -> Option<Ticket> {
+        let quota = self.quota(QuotaKind::ControllerMutationRate)?;
+        let count = mutations(catalog, command);
+        (count > 0).then(|| quota.queue(count.into()))
     }
 
     /// For `throttle_time_ms`: how long the client should wait before its next such request.
@@ -139,7 +154,7 @@ impl Account {
 }
 
 /// How many partitions the command creates or deletes, if it is applied to `catalog`.
-pub fn mutations(catalog: &Catalog, command: &Command) -> u32 {
+fn mutations(catalog: &Catalog, command: &Command) -> u32 {
     let has = |name| catalog.topic(name).map_or(0, |topic| topic.shards.len() as u32);
     match command {
         Command::CreateTopic { name, partitions, validate_only: false, .. }

@@ -14,10 +14,13 @@ use weir_types::format::encode;
 
 use super::{Failure, RETRY_PAUSE};
 use crate::Backend;
+use crate::accounts::Ticket;
 use crate::call::Call;
 use crate::codes::{self, Code};
 
 const LARGEST_COMMAND: usize = 4 << 10;
+/// A wait for a quota leaves this much of the request's time to the catalog.
+const TIME_TO_APPLY: Duration = Duration::from_secs(1);
 /// After the deadline, for the node to say whether a deletion ever left this broker.
 const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 
@@ -26,6 +29,29 @@ const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 /// `decide` authorizes and builds it, anew for each attempt. The catalog checks that what it saw in
 /// this broker's view still holds.
 pub(crate) async fn submit<B: Backend>(
+    call: &Call<'_, B>,
+    deadline: Instant,
+    decide: impl Fn() -> Result<Command, Failure>,
+) -> Result<Outcome, Failure> {
+    let account = call.client.account().clone();
+    let ticket = match account.has_quotas() {
+        true => account.queue_mutations(&call.view().catalog, &decide()?),
+        false => None,
+    };
+    if let Some(ticket) = &ticket
+        && timeout_at(deadline - TIME_TO_APPLY, ticket.wait_until_due(&account)).await.is_err()
+    {
+        let message = "this client is above its controller_mutation_rate; ask again later";
+        return Err(Failure::new(Code::ThrottlingQuotaExceeded, message));
+    }
+    let result = offer(call, deadline, decide).await;
+    if result.as_ref().err().is_none_or(|it| it.is_fate_unknown) {
+        ticket.into_iter().for_each(Ticket::redeem);
+    }
+    result
+}
+
+async fn offer<B: Backend>(
     call: &Call<'_, B>,
     deadline: Instant,
     decide: impl Fn() -> Result<Command, Failure>,

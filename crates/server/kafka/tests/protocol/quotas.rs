@@ -6,16 +6,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kafka_protocol::messages::ProduceResponse;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
 use weir_kafka::{Accounts, Backend, Kernel, Listener, Received, Wire, WireConfig, log_in};
 
-use crate::client::{Client, produce};
+use crate::admin::{create, metadata};
+use crate::client::{Client, name, produce};
 use crate::fake::{Fake, batch};
 
 const RATE: f64 = 1e6;
 const SIZE: usize = 50_000;
+const EACH_CLIENT: QuotaEntity = QuotaEntity { user: None, client_id: Some(EntityName::Default) };
 
 struct Cluster {
     fake: Fake,
@@ -26,7 +29,14 @@ struct Cluster {
 impl Cluster {
     /// Its brokers settle their accounts and hear each other's reports.
     async fn with_quota(rate: f64) -> Self {
-        let (fake, configs) = (Fake::new(), [(); 3].map(|()| WireConfig::default()));
+        let (fake, configs) = (
+            Fake::new(),
+            [(); 3].map(|()| WireConfig {
+                auto_create_topics: true,
+                default_partitions: 1,
+                ..WireConfig::default()
+            }),
+        );
         let accounts = configs.each_ref().map(|it| it.accounts.clone());
         let brokers = configs.map(|config| Wire::new(fake.clone(), config)).into();
         let cluster = Self { fake, brokers, limits: Rc::default() };
@@ -48,11 +58,12 @@ impl Cluster {
 
     /// For each client id.
     async fn set_quota(&self, rate: Option<f64>) {
-        let mut catalog = weir_catalog::Catalog::clone(&self.fake.view().catalog);
-        let entity = QuotaEntity { user: None, client_id: Some(EntityName::Default) };
-        let changes = [(QuotaKind::ProducerByteRate, rate)].into();
-        catalog.apply(Command::AlterQuotas { entity, changes }).unwrap();
-        self.limits.set(catalog.client_quotas().clone());
+        self.alter(EACH_CLIENT, QuotaKind::ProducerByteRate, rate).await;
+    }
+
+    async fn alter(&self, entity: QuotaEntity, kind: QuotaKind, rate: Option<f64>) {
+        self.fake.apply(Command::AlterQuotas { entity, changes: [(kind, rate)].into() }).unwrap();
+        self.limits.set(self.fake.view().catalog.client_quotas().clone());
         sleep(Accounts::SETTLE_EVERY * 2).await;
     }
 
@@ -236,4 +247,85 @@ async fn produces_that_get_no_credit_are_refused_before_their_client_gives_up_an
         told = response.throttle_time_ms / 1000;
     }
     assert_eq!((began.elapsed().as_secs(), told, cluster.fake.batches_taken.get()), (10, 90, 1));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quota_on_time_holds_a_request_for_a_second_at_most_at_any_broker() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::RequestPercentage, Some(1e-4)).await;
+    Client::on(&cluster.brokers[0]).call(&metadata(&["scans"]), 9).await;
+    for broker in cluster.brokers.iter().rev() {
+        sleep(Accounts::SETTLE_EVERY * 2).await;
+        let began = Instant::now();
+        Client::on(broker).call(&metadata(&["scans"]), 9).await;
+        assert!((500..1100).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_debt_outlives_its_clients_account() {
+    let cluster = Cluster::with_quota(100.0).await;
+    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(send(&mut Client::on(&cluster.brokers[0]), 1).await.0, 19);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_debt_is_reported_beside_more_busy_clients_than_one_report_holds() {
+    let cluster = Cluster::with_quota(2000.0).await;
+    for van in 0..2100 {
+        let mut van = Client::on(&cluster.brokers[0]).named(format!("van-{van}").leak());
+        send(&mut van, 1).await;
+        spawn_local(async move {
+            loop {
+                sleep(Accounts::SETTLE_EVERY * 9 / 10).await;
+                send(&mut van, 1).await;
+            }
+        });
+    }
+    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    sleep(Accounts::SETTLE_EVERY * 3).await;
+    assert!(send(&mut Client::on(&cluster.brokers[1]), 1).await.1.as_secs() > 20);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_id_that_gets_its_own_quota_leaves_its_users_debt_as_it_was() {
+    let (cluster, kind) = (Cluster::with_quota(RATE).await, QuotaKind::ProducerByteRate);
+    let each_user = |client_id| QuotaEntity { user: Some(EntityName::Default), client_id };
+    cluster.alter(each_user(None), kind, Some(2000.0)).await;
+    let [mut van, mut hub] = ["van", "hub"].map(|id| Client::on(&cluster.brokers[0]).named(id));
+    send(&mut hub, 1).await;
+    send(&mut van, SIZE).await;
+    cluster.alter(each_user(Some(EntityName::Named("hub".into()))), kind, Some(RATE)).await;
+    assert_eq!(send(&mut hub, 1).await.1.as_secs(), 0);
+    assert!(send(&mut van, 1).await.1.as_secs() > 20);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn topics_that_are_asked_for_together_are_created_at_the_rate_until_their_time_is_up() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(1.0)).await;
+    let began = Instant::now();
+    let creations = (0..4).map(async |number| {
+        let topic = CreatableTopic::default().with_name(name(&format!("topic-{number}")));
+        let topic = topic.with_num_partitions(4).with_replication_factor(-1);
+        let request = create(topic).with_timeout_ms(10_000);
+        let response = Client::on(&cluster.brokers[0]).call(&request, 7).await;
+        (began.elapsed().as_secs(), response.topics[0].error_code)
+    });
+    let mut outcomes = futures::future::join_all(creations).await;
+    outcomes.sort();
+    assert_eq!(outcomes, [(0, 0), (4, 0), (8, 0), (9, 89)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn topics_are_created_on_first_use_at_the_rate_too() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(0.1)).await;
+    let mut client = Client::on(&cluster.brokers[0]);
+    for codes in [[0, 5, 5], [0, 0, 5]] {
+        let response = client.call(&metadata(&["a", "b", "c"]), 9).await;
+        assert_eq!(Vec::from_iter(response.topics.iter().map(|it| it.error_code)), codes);
+        sleep(Duration::from_secs(11)).await;
+    }
 }
