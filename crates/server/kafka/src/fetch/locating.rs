@@ -3,12 +3,12 @@
 use rustc_hash::FxHashSet;
 use weir_access::Operation;
 use weir_node::View;
-use weir_types::Offset;
+use weir_types::{CatalogVersion, Offset};
 
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
-use crate::fetcher::Position;
+use crate::fetcher::{Part, Position};
 use crate::names::{locate_at, unless_in_doubt};
 
 /// Passes over those that are settled.
@@ -30,6 +30,29 @@ pub(super) fn locate<B: Backend>(call: &Call<B>, view: &View, positions: &mut [P
             ))
         });
         *located = found.map_err(|code| unless_in_doubt(view, code));
+    }
+}
+
+/// Takes back what its user has lost the right to read while the fetch waited, or what has lost its name.
+pub(super) fn locate_again<B: Backend>(
+    call: &Call<B>,
+    judged_on: CatalogVersion,
+    parts: &mut [Part],
+) {
+    let view = call.view();
+    if view.catalog.version() == judged_on {
+        return;
+    }
+    for part in parts {
+        let Ok(served) = &part.outcome else { continue };
+        let code = match call.topic_by_key(&view, Operation::Read, &part.topic).topic {
+            Ok(Some(topic)) if topic.id == served.asked.partition.topic => continue,
+            // Its client looks the name up anew.
+            Ok(Some(_)) => Code::NotLeaderOrFollower,
+            Ok(None) => Code::UnknownTopicOrPartition,
+            Err(code) => code,
+        };
+        part.outcome = Err(unless_in_doubt(&view, code));
     }
 }
 

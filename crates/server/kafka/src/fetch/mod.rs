@@ -70,6 +70,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
             Positions { all: &mut named, first: 0 }
         }
     };
+    let judged_on = view.catalog.version();
     drop((request, view));
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
@@ -94,6 +95,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
+    locating::locate_again(call, judged_on, &mut parts);
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());

@@ -487,3 +487,22 @@ async fn a_partition_that_has_no_room_for_another_batch_is_not_read_on() {
     let response = timeout(SLOW, client.receive()).await.expect("it was read on");
     assert!(said(&response) == [(0, 0, 90, records)]);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_that_has_waited_gets_no_records_of_a_topic_that_has_lost_the_name() {
+    for (has_an_heir, version, code) in [(false, 12, 3), (true, 12, 6), (true, 13, 100)] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        client.send(&fetch(&[(0, 60)]), version).await;
+        let (_, reply) = fake.next().await;
+        fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+        fake.free_names();
+        if has_an_heir {
+            fake.create("scans", &[]);
+        }
+        reply.send(Reply::Fetched(vec![tail(&[crate::backlogs::batch_at(60, 100)])])).unwrap();
+        let response: FetchResponse = client.receive().await;
+        let said = &response.responses[0].partitions[0];
+        assert_eq!((said.error_code, said.records.as_ref().unwrap().len()), (code, 0));
+    }
+}
