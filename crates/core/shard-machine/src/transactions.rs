@@ -39,11 +39,10 @@ impl ShardMachine {
 
     pub(super) fn write_in_transaction(&mut self, now: Moment, from: Transactor, write: Write) {
         match (self.placement.replica.as_mut().and_then(|it| it.transactions()), write) {
-            (Some((lead, shard)), write) => {
-                if let Some(write) = lead.write(now, shard, from, write) {
-                    self.pass_on(now, write);
-                }
-            }
+            (Some((lead, shard)), write) => match lead.write(now, shard, from, write) {
+                Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),
+                Err(write) => write.refuse(&mut self.around.out, Ok(Unavailable)),
+            },
             // It waits for a leader as any batch does. If that is this broker, its ledger will judge it.
             (None, Write::Records(produce)) => self.produce(now, produce),
             (None, write) => write.refuse(&mut self.around.out, Err(Refusal::NotLeader)),

@@ -80,6 +80,10 @@ pub struct ProposalQueue<T> {
     light: Pacing,
     heavy: Pacing,
     light_writes_until: Moment,
+    /// When a batch first found no room, if none has been freed since, and how full the log last was.
+    full: Option<(Moment, f64)>,
+    /// Since [`Self::refuse_pipelined`] last looked.
+    has_new_batches: bool,
     refused: Refused,
     compressor: Compressor,
 }
@@ -176,6 +180,10 @@ impl<T> Waiting<T> {
         self.batch.bytes().len()
     }
 
+    fn is_pipelined(&self) -> bool {
+        self.pair().is_some_and(|(_, id)| id.pipelining() == Pipelining::Several)
+    }
+
     fn pair(&self) -> Option<(PartitionId, ProducerId)> {
         Some((self.partition, self.batch.view().sequence()?.producer))
     }
@@ -228,6 +236,8 @@ impl<T> Default for ProposalQueue<T> {
             light: Pacing::FREE,
             heavy: Pacing::FREE,
             light_writes_until: Moment::START,
+            full: None,
+            has_new_batches: false,
             refused,
             compressor,
         }
@@ -281,6 +291,7 @@ impl<T> ProposalQueue<T> {
 
     #[inline]
     fn count_in(&mut self, waiting: &Waiting<T>) {
+        self.has_new_batches = true;
         self.bytes += waiting.size();
         self.giving_way += if waiting.flow().gives_way() { waiting.size() } else { 0 };
     }
@@ -356,6 +367,7 @@ impl<T> ProposalQueue<T> {
         let is_short = fullness > Room::SLOW_FROM;
         let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
         let heavy_room = (room - kept).max(0.0);
+        self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
         let first = self.queue.next()?;
         let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
         if first.flow().gives_way() && self.window == 0 {
@@ -491,6 +503,29 @@ impl<T> ProposalQueue<T> {
             let expired = self.queue.pop_head_if(|waiting| now - waiting.since >= patience)?;
             Some(self.refuse(now, expired))
         })
+    }
+
+    /// Call when nothing could be packed. Once the log has been full for `patience`, this gives up on the
+    /// batches of idempotent producers that pipeline. Each holds back the answers to stored batches behind it.
+    /// If it times out meanwhile, librdkafka sends those again under a new epoch, and they are stored twice.
+    pub fn refuse_pipelined(
+        &mut self,
+        now: Moment,
+        fullness: f64,
+        quota: u64,
+        patience: Duration,
+    ) -> Vec<T> {
+        let Some(next) = self.queue.next() else { return Vec::new() };
+        let is_light = next.flow().is_light();
+        let kept = if is_light { 0.0 } else { self.kept_for_the_light(now) };
+        let room = (Room::Records.left(fullness) - kept) * quota as f64;
+        if footprint(next.size() + ENTRY_OVERHEAD) as f64 <= room
+            || now - self.full.get_or_insert((now, fullness)).0 < patience
+            || !std::mem::take(&mut self.has_new_batches)
+        {
+            return Vec::new();
+        }
+        self.refuse_all(now, |it| it.is_pipelined() && (is_light || !it.flow().is_light()))
     }
 
     /// Gives up on the batches for which nobody waits any more.

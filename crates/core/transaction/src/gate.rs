@@ -5,7 +5,8 @@
 //! either reaches this leader, which then drops the answer, or a later one, after which this one
 //! can commit nothing, or a shard to which the partition has moved, which this leader sees too.
 //!
-//! One producer's writes leave in the order in which they came.
+//! One producer's writes leave in the order in which they came. Each costs the coordinator a question, so
+//! only so many wait for one producer, and for one user (I5).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
 use weir_types::{
     Moment, ProducerId, Term, TransactionNumber, TransactionProtocol, TransactionRefusal,
-    Transactor,
+    Transactor, UserKey,
 };
 
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
@@ -25,6 +26,12 @@ const INQUIRE_EVERY: Duration = Duration::from_secs(2);
 
 /// A marker is remembered for at least so long.
 const REMEMBER_MARKERS_FOR: Duration = Duration::from_secs(900);
+
+/// Stock clients have five requests in flight at most.
+const MOST_WRITES_OF_A_PRODUCER: usize = 32;
+/// A write weighs one, and one more for each [`PARTICIPANTS_IN_A_WEIGHT`].
+const MOST_WEIGHT_OF_A_USER: usize = 1024;
+const PARTICIPANTS_IN_A_WEIGHT: usize = 16;
 
 /// What the gate must know of its shard, as far as the log has been applied.
 pub trait Ledger {
@@ -42,6 +49,8 @@ pub struct Gate<W> {
     lines: BTreeMap<Arc<str>, VecDeque<Held<W>>>,
     /// The line of each write, by the serial number of its question.
     questions: BTreeMap<u64, Arc<str>>,
+    /// Of each user's writes.
+    weights: BTreeMap<UserKey, usize>,
     /// The lines to look at in the next poll.
     stirred: BTreeSet<Arc<str>>,
     /// Those whose first write waits for the marker of the transaction before.
@@ -60,6 +69,7 @@ pub struct Gate<W> {
 
 struct Held<W> {
     write: W,
+    user: UserKey,
     transactor: Transactor,
     /// Each with its stay when the write came.
     participants: Vec<(Participant, Option<u32>)>,
@@ -88,6 +98,7 @@ impl<W> Gate<W> {
             last_serial,
             lines,
             questions,
+            weights: BTreeMap::new(),
             stirred,
             behind_markers,
             sweep_at,
@@ -100,21 +111,29 @@ impl<W> Gate<W> {
         }
     }
 
-    /// Gives the write back if it need not wait.
+    /// Gives the write back if it need not wait, or as an error if there is no room for it to.
     pub fn arrive(
         &mut self,
         now: Moment,
         ledger: &dyn Ledger,
         (transactor, participants): (Transactor, Vec<Participant>),
-        write: W,
-    ) -> Option<W> {
+        (user, write): (UserKey, W),
+    ) -> Result<Option<W>, W> {
         let mut lacking = participants;
         lacking.retain(|it| !has_part(ledger, it, &transactor));
         if lacking.is_empty() && !self.lines.contains_key(&transactor.id) {
-            return Some(write);
+            return Ok(Some(write));
         }
-        self.hold(now, ledger, (transactor, lacking), false, write);
-        None
+        // A fenced producer shares its line with its successor.
+        let line = self.lines.get(&transactor.id).into_iter().flatten();
+        let own = line.filter(|it| it.transactor.instance == transactor.instance);
+        if self.weights.get(&user).is_some_and(|&it| it >= MOST_WEIGHT_OF_A_USER)
+            || own.count() >= MOST_WRITES_OF_A_PRODUCER
+        {
+            return Err(write);
+        }
+        self.hold(now, ledger, (transactor, lacking), false, (user, write));
+        Ok(None)
     }
 
     /// For a write that is going to be refused. It passes once its transaction can only abort.
@@ -123,7 +142,7 @@ impl<W> Gate<W> {
         now: Moment,
         ledger: &dyn Ledger,
         to: (Transactor, Vec<Participant>),
-        write: W,
+        write: (UserKey, W),
     ) {
         self.hold(now, ledger, to, true, write);
     }
@@ -134,12 +153,13 @@ impl<W> Gate<W> {
         ledger: &dyn Ledger,
         (transactor, lacking): (Transactor, Vec<Participant>),
         dooms: bool,
-        write: W,
+        (user, write): (UserKey, W),
     ) {
         self.last_serial += 1;
         let id = transactor.id.clone();
         let held = Held {
             write,
+            user,
             participants: lacking.into_iter().map(|it| (it.clone(), ledger.stay(&it))).collect(),
             answer: (!(1..=limits::ID_BYTES).contains(&id.len())).then_some(Err(InvalidId)),
             transactor,
@@ -150,6 +170,7 @@ impl<W> Gate<W> {
             marked: None,
         };
         self.questions.insert(held.serial, id.clone());
+        *self.weights.entry(user).or_default() += held.weight();
         self.lines.entry(id.clone()).or_default().push_back(held);
         self.stirred.insert(id);
     }
@@ -185,6 +206,7 @@ impl<W> Gate<W> {
             while let Some(place) = line.iter().position(|it| is_meant(&it.write)) {
                 let held = line.remove(place).expect("it was just found");
                 self.questions.remove(&held.serial);
+                held.count_out(&mut self.weights);
                 self.stirred.insert(id.clone());
                 withdrawn.push(held.write);
             }
@@ -234,6 +256,7 @@ impl<W> Gate<W> {
             while let Some(verdict) = line.front().and_then(|it| it.verdict(now, ledger)) {
                 let held = line.pop_front().expect("it was just judged");
                 self.questions.remove(&held.serial);
+                held.count_out(&mut self.weights);
                 match verdict {
                     Ok(begin) => {
                         leaving.changes.extend(begin);
@@ -299,6 +322,15 @@ impl<W> Gate<W> {
 }
 
 impl<W> Held<W> {
+    fn weight(&self) -> usize {
+        1 + self.participants.len() / PARTICIPANTS_IN_A_WEIGHT
+    }
+
+    fn count_out(&self, weights: &mut BTreeMap<UserKey, usize>) {
+        let left = weights.remove(&self.user).expect("it was counted in") - self.weight();
+        weights.extend((left > 0).then_some((self.user, left)));
+    }
+
     /// `None` while it must wait. If it may pass, this has the change that must go before it.
     fn verdict(
         &self,

@@ -156,6 +156,10 @@ impl IdState {
             return if self.decide(decision) { Ok(()) } else { repeat(self.last_decision) };
         }
         if Some(instance) == self.previous && self.open.is_none() && self.last_decision.is_some() {
+            // It may have timed out. Kafka Streams recovers from this refusal, and not from the other.
+            if (self.last_decision, decision) == (Some(Decision::Abort), Decision::Commit) {
+                return Err(Fenced);
+            }
             repeat(self.last_decision)?;
             // It timed out at the last epoch.
             if self.instance.epoch > LAST_EPOCH {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::{Offset, ProducerId};
 
 /// One instance of a transactional producer. Under KIP-890, also one of its transactions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProducerEpoch {
     pub producer: ProducerId,
     pub epoch: i16,

@@ -3,7 +3,7 @@
 use twox_hash::XxHash32;
 
 /// A hash of a user's name, or of a client's address where nobody logs in. The default is nobody's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UserKey(u32);
 
 impl UserKey {

@@ -13,6 +13,7 @@ use crate::groups::{
     self, commits, consumer, describe, find_coordinator, membership, offset_fetch,
 };
 use crate::response::Response;
+use crate::transactions::newest_connections::{self, Purpose};
 use crate::{
     Backend, Closed, fetch, metadata, offsets, producer_id, security, transactions, undelete,
     unsupported,
@@ -54,9 +55,19 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
 
-        Api::AddPartitionsToTxn => run(call, transactions::producer::add_partitions),
-        Api::AddOffsetsToTxn => run(call, transactions::producer::add_offsets),
-        Api::EndTxn => run(call, transactions::producer::end),
+        Api::AddPartitionsToTxn => {
+            run_for_a_transactor(call, transactions::producer::add_partitions, |it| {
+                (it.v3_and_below_producer_id.0, it.v3_and_below_producer_epoch)
+            })
+        }
+        Api::AddOffsetsToTxn => {
+            run_for_a_transactor(call, transactions::producer::add_offsets, |it| {
+                (it.producer_id.0, it.producer_epoch)
+            })
+        }
+        Api::EndTxn => run_for_a_transactor(call, transactions::producer::end, |it| {
+            (it.producer_id.0, it.producer_epoch)
+        }),
         Api::TxnOffsetCommit => transactions::offsets::commit(call).boxed_local(),
         Api::DescribeProducers => run(call, transactions::describe::producers),
         Api::DescribeTransactions => run(call, transactions::describe::transactions),
@@ -102,4 +113,19 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
 ) -> Running<'a> {
     async move { call.encode(&answer(call, call.decode().await?).await, call.version()) }
         .boxed_local()
+}
+
+/// For a request to a transaction's coordinator. `sender` finds its producer id and epoch.
+fn run_for_a_transactor<'a, B: Backend, Asked: Decodable + 'a, Answered: Encodable>(
+    call: &'a Call<'a, B>,
+    answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
+    sender: fn(&Asked) -> (i64, i16),
+) -> Running<'a> {
+    async move {
+        let request = call.decode().await?;
+        let (producer, epoch) = sender(&request);
+        newest_connections::admit(call, Purpose::Coordinator, producer, epoch)?;
+        call.encode(&answer(call, request).await, call.version())
+    }
+    .boxed_local()
 }

@@ -94,6 +94,7 @@ use meters::ThreadMeters;
 pub use produce::WaitingUsers;
 use produce::{RecentTopics, SpareLists};
 use quirks::gaps::Gaps;
+pub use transactions::newest_connections::NewestConnections;
 
 #[derive(Clone, Debug)]
 pub struct WireConfig {
@@ -121,6 +122,7 @@ pub struct WireConfig {
     pub rewinds: RecentRewinds,
     pub accounts: Accounts,
     pub gaps: Arc<Gaps>,
+    pub newest_connections: NewestConnections,
     pub fairness: Arc<Fairness>,
     pub crowd: Arc<Crowd>,
     pub routes: Routes,
@@ -146,6 +148,7 @@ impl Default for WireConfig {
             hang_ups: HangUps::default(),
             rewinds: RecentRewinds::default(),
             gaps: Arc::new(Gaps::new()),
+            newest_connections: NewestConnections::default(),
             accounts: Accounts::default(),
             fairness: Fairness::new(None),
             crowd: Arc::new(Crowd::new(Duration::from_millis(8))),

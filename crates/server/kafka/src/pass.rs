@@ -55,11 +55,14 @@ impl Pass {
         self.identity.is_anonymous()
     }
 
+    /// Under another it allows nothing, though its user may have every right.
+    pub fn check_incarnation(&self, catalog: &Catalog) -> Result<(), Closed> {
+        if catalog.incarnation() == self.incarnation { Ok(()) } else { Err(Closed::Behind) }
+    }
+
     /// Deleting a stolen van's user must stop the connections that it already has.
     pub fn check_user(&self, catalog: &Catalog) -> Result<(), Closed> {
-        if catalog.incarnation() != self.incarnation {
-            return Err(Closed::Behind);
-        }
+        self.check_incarnation(catalog)?;
         let access = catalog.access();
         let now = Some((access.version(), catalog.last_undeletion()));
         if self.as_of.replace(now) != now {

@@ -221,3 +221,17 @@ async fn a_batch_that_waits_for_room_goes_when_its_client_does_and_no_other() {
     let Some(Reply::Produced(other)) = broker.unheard_reply() else { panic!("it was withdrawn") };
     assert_eq!(other, [Err(Refusal::LogFull)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_stays_full_keeps_no_batch_of_a_pipelining_producer_waiting() {
+    let mut broker = Broker::found().await;
+    broker.held_uploads = Some(VecDeque::new());
+    fill_with(&mut broker, batch(50_000)).await;
+    let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 0 };
+    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), &noise(1, 50_000));
+    broker.tell(Request::Produce(vec![(SCANS, batch.build())]));
+    broker.turn().await;
+    broker.turn().await;
+    let Some(Reply::Produced(results)) = broker.unheard_reply() else { panic!("it waits") };
+    assert_eq!(results, [Err(Refusal::LogFull)]);
+}

@@ -79,6 +79,15 @@ impl Producer {
     ) -> Self {
         broker.has_a_clock = true;
         let Reply::ProducerId(Ok(fresh)) = broker.ask(Request::ProducerId).await else { panic!() };
+        Self::with_id(broker, (id, fresh), protocol, timeout).await
+    }
+
+    async fn with_id(
+        broker: &mut Broker,
+        (id, fresh): (&str, ProducerId),
+        protocol: TransactionProtocol,
+        timeout: Duration,
+    ) -> Self {
         let init = Init { id: id.into(), user: "".into(), timeout, was: None, fresh };
         match ask(broker, id, TransactionRequest::Init(init)).await {
             TransactionReply::Producer(instance) => Self {
@@ -263,7 +272,7 @@ async fn a_write_that_comes_after_its_transaction_has_ended_is_refused() {
         let mut late = producer.clone();
         assert_eq!(producer.end(broker, Abort).await, Ok(()));
         assert_eq!(late.send(broker, SCANS).await, Err(Refusal::Transaction(refusal)));
-        assert_eq!(late.clone().end(broker, Committing).await, Err(InvalidState));
+        assert_eq!(late.clone().end(broker, Committing).await, Err(refusal));
         assert_eq!(late.end(broker, Abort).await, Ok(()), "a repeat gets the same answer");
         assert_eq!(late.me, producer.me);
     }
@@ -271,7 +280,7 @@ async fn a_write_that_comes_after_its_transaction_has_ended_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_transaction_that_times_out_is_aborted_and_cannot_be_committed() {
-    for (protocol, refusal) in [(Classic, Fenced), (EpochForEach, InvalidState)] {
+    for protocol in [Classic, EpochForEach] {
         let broker = &mut Broker::found().await;
         let mut producer =
             Producer::with_timeout(broker, "biller", protocol, Duration::from_secs(22)).await;
@@ -281,7 +290,7 @@ async fn a_transaction_that_times_out_is_aborted_and_cannot_be_committed() {
         broker.run().await;
         broker.run().await;
         assert_eq!(visible(broker, SCANS, 0).await, [1]);
-        assert_eq!(producer.end(broker, Committing).await, Err(refusal));
+        assert_eq!(producer.end(broker, Committing).await, Err(Fenced));
     }
 }
 
@@ -459,7 +468,10 @@ async fn a_batch_that_was_held_through_an_abort_does_not_join_the_next_transacti
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_waits_for_room_goes_when_its_transaction_ends() {
     let broker = &mut Broker::found().await;
-    let producer = Producer::start(broker, "biller", Classic).await;
+    broker.has_a_clock = true;
+    broker.run().await;
+    let id = ("biller", ProducerId(7).issue(Pipelining::OneAtATime, None));
+    let producer = Producer::with_id(broker, id, Classic, LONG).await;
     producer.add(broker, Participant::Partition(SCANS)).await;
     broker.held_uploads = Some(Default::default());
     room::fill_with(broker, room::batch(50_000)).await;

@@ -24,7 +24,7 @@ use weir_transaction::{
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{
     Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ProducerEpoch, ShardId, Term,
-    Ticket, Timestamp, TransactionRefusal, Transactor,
+    Ticket, Timestamp, TransactionRefusal, Transactor, UserKey,
 };
 
 use crate::turn::Turn;
@@ -112,30 +112,36 @@ impl TransactionLead {
         });
     }
 
-    /// Gives the write back if it need not wait.
+    /// Gives the write back if it need not wait, or as an error if there is no room for it to.
     pub fn write(
         &mut self,
         now: Moment,
         shard: &Shard,
         from: Transactor,
         write: Write,
-    ) -> Option<Write> {
+    ) -> Result<Option<Write>, Write> {
+        let user = match &write {
+            Write::Records(produce) => produce.batches[0].1.user(),
+            Write::Offsets(_, commit) => UserKey::of(commit.user.as_bytes()),
+        };
         let participants = match &write {
             Write::Records(produce) => produce.partitions().map(Participant::Partition).collect(),
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
         // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
         if matches!(&write, Write::Offsets(_, commit) if goes_backward(commit, shard)) {
-            self.gate.arrive_doomed(now, shard, (from, participants), write);
-            return None;
+            self.gate.arrive_doomed(now, shard, (from, participants), (user, write));
+            return Ok(None);
         }
-        let write = self.gate.arrive(now, shard, (from, participants), write)?;
+        let Some(write) = self.gate.arrive(now, shard, (from, participants), (user, write))? else {
+            return Ok(None);
+        };
         // It must not overtake its producer's last one.
         if self.passed.is_empty() {
-            return Some(write);
+            return Ok(Some(write));
         }
         self.passed.push(write);
-        None
+        Ok(None)
     }
 
     pub fn may_have_ended_since(&self, of: &Transactor, since: Moment) -> bool {

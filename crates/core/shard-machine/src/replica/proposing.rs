@@ -98,6 +98,9 @@ impl ShardReplica {
                 admission.as_mut(),
                 disk_room,
             ) else {
+                let hopeless =
+                    self.proposal_queue.refuse_pipelined(turn.now, fullness, quota, WAIT_FOR_ROOM);
+                turn.out.refuse(hopeless, Refusal::LogFull);
                 break;
             };
             let Packed {

@@ -57,7 +57,10 @@ fn asking(shard: &Shard) -> (Gate<char>, QuestionId) {
     let (mut gate, mut out) = (Gate::new(Moment::START, TERM), Outbox::default());
     let TransactionKey { id, instance, .. } = key(2);
     let from = Transactor { id, instance, protocol: TransactionProtocol::EpochForEach };
-    assert_eq!(gate.arrive(Moment::START, shard, (from, vec![SCANS]), 'a'), None);
+    assert_eq!(
+        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(b"van"), 'a')),
+        Ok(None)
+    );
     gate.poll(Moment::START, shard, shard, &mut out);
     let [(_, Note::Enlist(question, ..))] = out.notes[..] else { panic!("{:?}", out.notes) };
     (gate, question)
@@ -117,4 +120,20 @@ fn a_write_that_its_marker_has_overtaken_opens_no_part_in_the_next_transaction()
     gate.enlisted(question, Ok(key(3).number));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
+}
+
+#[test]
+fn a_flood_waits_only_in_part_and_leaves_room_for_its_successor_and_for_other_users() {
+    let (shard, gate) = (&Shard::default(), &mut Gate::new(Moment::START, TERM));
+    let waits = |gate: &mut Gate<char>, user: &[u8], id: usize, number| {
+        let (id, instance) = (id.to_string().into(), key(number).instance);
+        let from = Transactor { id, instance, protocol: TransactionProtocol::EpochForEach };
+        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(user), 'a')).is_ok()
+    };
+    assert_eq!((0..5000).filter(|_| waits(gate, b"van", 0, 1)).count(), 32);
+    assert!(waits(gate, b"van", 0, 2));
+    assert!((1..5000).filter(|&id| waits(gate, b"van", id, 1)).count() < 1024);
+    assert!(waits(gate, b"hub", 5000, 1));
+    assert_eq!(poll(gate, shard, 3000).refused.len(), 1025);
+    assert!(waits(gate, b"van", 0, 1));
 }

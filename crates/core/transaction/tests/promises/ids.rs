@@ -166,10 +166,21 @@ fn a_transaction_that_was_open_when_a_shard_lost_records_cannot_commit() {
     let first = stage.init(ID, "", None).unwrap();
     stage.add(first, 1).unwrap();
     stage.ids.abort_all_after(1);
-    assert_eq!(stage.end(first, EpochForEach, Commit), Err(InvalidState));
+    assert_eq!(stage.end(first, EpochForEach, Commit), Err(Fenced));
 
     let next = stage.end(first, EpochForEach, Abort).unwrap();
     stage.add(next, 1).unwrap();
     stage.ids.abort_all_after(1);
     assert!(stage.end(next, EpochForEach, Commit).is_ok());
+}
+
+#[test]
+fn a_commit_that_comes_after_the_timeout_is_fenced_in_either_protocol() {
+    for protocol in [Classic, EpochForEach] {
+        let mut stage = Stage::default();
+        let instance = stage.init(ID, "", None).unwrap();
+        stage.add(instance, 1).unwrap();
+        stage.time_out(1);
+        assert_eq!(stage.end(instance, protocol, Commit), Err(Fenced));
+    }
 }

@@ -48,6 +48,7 @@ use crate::produce::{Checking, Producing};
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::routing::route;
+use crate::transactions::newest_connections::Purpose;
 use crate::{Backend, Closed, Kernel, Wire};
 use backlog::Backlog;
 use inbox::Inbox;
@@ -314,7 +315,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             && !self.machine.waits_for_a_flow()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
-            self.check(*checking, turn_is_over);
+            self.check(*checking, turn_is_over)?;
             busy = true;
         }
         while self.machine.takes_more() && self.stays_for_the_next() {
@@ -353,7 +354,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let (thread, timeout) = (self.wire.thread, checking.timeout());
             let waited = || self.backlog.as_ref().map_or(Duration::ZERO, Backlog::age);
             self.throttled = self.client.account().throttle_produce(thread, bytes, timeout, waited);
-            self.check(checking, turn_is_over);
+            self.check(checking, turn_is_over)?;
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
@@ -380,13 +381,21 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
-    fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
+    fn check(
+        &mut self,
+        mut checking: Checking,
+        turn_is_over: &impl Fn() -> bool,
+    ) -> Result<(), Closed> {
         let account = self.client.account();
         let standing = account.standing(Direction::Writing);
         if self.throttled.is_none()
             && checking.advance(self.wire, self.client, turn_is_over)
             && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, standing)
         {
+            if let Some(producer) = checking.classic_producer() {
+                let newest = &self.wire.config.newest_connections;
+                newest.admit(producer, Purpose::Records, self.client.connection)?;
+            }
             account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
             let waited = self.backlog.as_ref().map(Backlog::age);
@@ -397,6 +406,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.machine.hold(checking.bytes());
             self.checking = Some(Box::new(checking));
         }
+        Ok(())
     }
 
     fn date(&self, frame: &mut Frame) {
@@ -460,6 +470,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             self.note_progress();
             busy = true;
+        }
+        // Those responses may deny or leave out what its user has a right to.
+        if let Some(pass) = self.client.pass.as_ref().filter(|_| busy) {
+            pass.check_incarnation(&self.wire.backend.view().catalog)?;
         }
         Ok(busy)
     }

@@ -28,8 +28,8 @@ use weir_group::KnownTopics;
 use weir_node::{Refusal, Reply, Request, View};
 use weir_types::timing::clients;
 use weir_types::{
-    BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, Sequence, Timestamp, TopicId,
-    prefetch, prefetch_whole,
+    BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, ProducerEpoch, Sequence, Timestamp,
+    TopicId, TransactionProtocol, prefetch, prefetch_whole,
 };
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
@@ -321,6 +321,12 @@ impl Checking {
         let (timestamp_type, is_from_kafkajs) = (topic.settings.timestamp_type, reuse.is_some());
         self.request.is_from_kafkajs |= is_from_kafkajs;
         Ok(Valid { topic: topic.id, timestamp_type, is_from_kafkajs })
+    }
+
+    /// Known once its batches have been validated.
+    pub fn classic_producer(&self) -> Option<ProducerEpoch> {
+        let transactor = self.request.transactional.as_ref()?.transactor.as_ref()?;
+        (transactor.protocol == TransactionProtocol::Classic).then_some(transactor.instance)
     }
 
     pub fn usage(&self) -> Usage<u64> {

@@ -10,6 +10,7 @@ use kafka_protocol::messages::txn_offset_commit_response::{
 use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use weir_group::Commit;
 
+use super::newest_connections::{Purpose, admit};
 use super::transactor;
 use crate::call::Call;
 use crate::groups::commits::commit_topics;
@@ -22,6 +23,7 @@ pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> 
     let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
     let _turn = turns.turns(&user, call.frame.bytes.len()).await;
     let request: TxnOffsetCommitRequest = call.decode().await?;
+    admit(call, Purpose::Offsets, request.producer_id.0, request.producer_epoch)?;
     let mut codes = commit_each(call, &request).await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {

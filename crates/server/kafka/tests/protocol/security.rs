@@ -7,15 +7,15 @@ use weir_access::Operation::{self, *};
 use weir_access::{
     AccessChange, Acl, Gate, Mechanism, Pattern, Permission, ResourceKind, Secret, Verifier,
 };
-use weir_catalog::Command;
+use weir_catalog::{Body, Command};
 use weir_group::{Deleter, GroupRefusal, GroupReply, REPEATS_WITHIN};
 use weir_kafka::{Closed, Listener, Security, Wire, WireConfig};
 use weir_node::Reply;
-use weir_types::Timestamp;
+use weir_types::{BootId, Timestamp};
 
 use crate::backlogs::{batch_at, pass_over};
 use crate::client::{Client, fetch, frame, name, produce, sized};
-use crate::fake::{Fake, batch};
+use crate::fake::{Fake, batch, tail};
 use crate::tables::with_another_thread;
 use crate::versions::Tour;
 
@@ -289,4 +289,33 @@ async fn what_was_read_ahead_is_not_given_to_a_user_who_may_no_longer_read() {
     let response = client.call(&fetch(&[(1, 60)]), 12).await;
     let said = &response.responses[0].partitions[0];
     assert_eq!((said.error_code, said.records.clone().unwrap()), (29, Bytes::new()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_that_has_waited_gets_no_records_that_its_user_may_no_longer_read() {
+    let fake = Fake::by_hand();
+    add(&fake, Permission::Allow, (ResourceKind::Topic, Read));
+    let mut client = logged_in(&fake, "van").await;
+    client.send(&fetch(&[(1, 60)]), 12).await;
+    let (_, reply) = fake.next().await;
+    add(&fake, Permission::Deny, (ResourceKind::Topic, Read));
+    reply.send(Reply::Fetched(vec![tail(&[batch_at(60, 100)])])).unwrap();
+    let response: FetchResponse = client.receive().await;
+    let said = &response.responses[0].partitions[0];
+    assert_eq!((said.error_code, said.records.clone().unwrap()), (29, Bytes::new()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_request_that_outlasts_its_catalogs_incarnation_gets_no_answer() {
+    let fake = Fake::by_hand();
+    let mut client = logged_in(&fake, "boss").await;
+    client.send(&fetch(&[(1, 60)]), 12).await;
+    let (_, reply) = fake.next().await;
+    fake.edit(|view| {
+        let catalog = Arc::make_mut(&mut view.catalog);
+        let revival = Body::Revival { up: [].into(), by: BootId(1) };
+        catalog.replay(catalog.next_segment(revival)).unwrap();
+    });
+    reply.send(Reply::Fetched(vec![tail(&[batch_at(60, 100)])])).unwrap();
+    assert!(client.read_frame().await.is_err());
 }

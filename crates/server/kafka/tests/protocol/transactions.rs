@@ -15,7 +15,7 @@ use weir_transaction::{TransactionReply, TransactionRequest, limits};
 use weir_types::*;
 
 use crate::client::{Client, fetch, name, produce};
-use crate::fake::{FOUND, Fake, batch};
+use crate::fake::{FOUND, Fake, batch, settle};
 use crate::groups::offset_fetch;
 use crate::offsets::list_offsets;
 use crate::security::{add, gate, log_in};
@@ -358,4 +358,29 @@ async fn only_librdkafka_is_hung_up_on_and_only_if_no_end_follows_the_offsets_it
             _ => client.assert_silence().await,
         }
     }
+}
+
+/// The first copy of the request comes only after its client has sent it again, on a new connection.
+async fn assert_late_copy_is_dropped<R: kafka_protocol::protocol::Request>(
+    request: &R,
+    version: i16,
+) {
+    let fake = Fake::by_hand();
+    let wire = Wire::new(fake.clone(), WireConfig::default());
+    let listener = Listener { has_transactions: true, ..Listener::default() };
+    let [mut old, mut new] = [(); 2].map(|()| Client::through(listener.clone(), &wire));
+    new.send(request, version).await;
+    let _asked = fake.next().await;
+    old.send(request, version).await;
+    settle().await;
+    assert!(fake.asked.borrow().is_empty());
+    assert!(old.read_frame().await.is_err());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_classic_producers_request_on_a_connection_that_it_has_replaced_reaches_no_shard() {
+    assert_late_copy_is_dropped(&write(&[("scans", 0, record(3, 0))]), 11).await;
+    assert_late_copy_is_dropped(&add_partitions(&[0]), 3).await;
+    assert_late_copy_is_dropped(&commit(), 4).await;
+    assert_late_copy_is_dropped(&end(3), 4).await;
 }
