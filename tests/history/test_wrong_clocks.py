@@ -129,14 +129,11 @@ def test_a_lone_broker_dates_no_record_by_a_time_that_the_bucket_refuses(clocks,
     cluster = start_cluster(brokers=1, settings=QUICK)
     stamped = Topic(cluster, config={"retention.ms": "3600000", "message.timestamp.type": "LogAppendTime"})
     clocks.restart_shifted(cluster.brokers, -DAY)
-    # So the time that it has noted is as wrong.
     cluster.wait_for_trouble("clock")
-    time.sleep(2)
-    clocks.restart_shifted(cluster.brokers, -DAY)
-    cluster.wait_for_trouble("clock")
+    time.sleep(3)  # Its look for a roll call has been refused too.
     producer = stamped.producer()
     stamped.send(producer, 1000)
-    producer.flush(3)
+    assert producer.flush(3) >= 1000
 
     clocks.restart_shifted(cluster.brokers, 0)
     stamped.settle(producer)

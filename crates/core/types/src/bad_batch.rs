@@ -36,4 +36,6 @@ pub enum BadBatch {
     TooNew(Timestamp),
     #[error("the timestamp {} is more than message.timestamp.before.max.ms behind the broker's clock", .0.0)]
     TooOld(Timestamp),
+    #[error("the batch needs the broker's time, and the bucket refuses that")]
+    CannotBeDated,
 }

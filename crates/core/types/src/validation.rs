@@ -20,6 +20,8 @@ pub struct BatchRules {
     pub max_bytes: usize,
     /// Whether its records carry the broker's time instead of the producer's.
     pub append_time: bool,
+    /// The broker has a time that it may give to records.
+    pub knows_time: bool,
     pub needs_keys: bool,
     /// Its request has a transactional id.
     pub in_transaction: bool,
@@ -33,6 +35,7 @@ impl BatchRules {
     pub const LAX: Self = Self {
         max_bytes: usize::MAX,
         append_time: false,
+        knows_time: true,
         needs_keys: false,
         in_transaction: false,
         most_before: Duration::MAX,
@@ -109,6 +112,9 @@ impl Batch {
             }
         })?;
         fault.map_or(Ok(()), Err)?;
+        if (rules.append_time || ages_from_arrival) && !rules.knows_time {
+            return Err(BadBatch::CannotBeDated);
+        }
         let fingerprint = batch.sequence().map(|_| Fingerprint::of(undated(&records)));
         let arrival = (ages_from_arrival && !rules.append_time).then(|| ArrivalTime::at(wall));
         let user = UserKey::default();

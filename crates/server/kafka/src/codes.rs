@@ -213,6 +213,7 @@ fn batch(bad: BadBatch) -> Code {
         BadBatch::WrongChecksum => Code::CorruptMessage,
         BadBatch::UnknownCompression => Code::UnsupportedCompressionType,
         BadBatch::TooNew(_) | BadBatch::TooOld(_) => Code::InvalidTimestamp,
+        BadBatch::CannotBeDated => Code::NotLeaderOrFollower,
         BadBatch::NotOneBatch
         | BadBatch::Unreadable
         | BadBatch::LiesAboutRecords

@@ -189,10 +189,14 @@ impl TopicSettings {
         let inert = in_force(inert::RULES, version).map(|rule| (rule, false));
         honoured.chain(inert).map(|(rule, has_effect)| {
             let given = self.given.get(rule.name);
+            let default = match (rule.name, self.replication_factor) {
+                ("min.insync.replicas", Some(1)) => "1",
+                _ => rule.default,
+            };
             Setting {
                 name: rule.name,
-                value: given.map_or(rule.default, String::as_str),
-                default: rule.default,
+                value: given.map_or(default, String::as_str),
+                default,
                 is_default: given.is_none(),
                 kind: rule.kind,
                 allowed: rule.allowed,
@@ -211,6 +215,7 @@ impl TopicSettings {
         BatchRules {
             max_bytes: self.max_message_bytes,
             append_time: self.timestamp_type == TimestampType::LogAppendTime,
+            knows_time: true,
             needs_keys: self.is_compacted,
             in_transaction: false,
             most_before: self.timestamp_before_max,

@@ -295,10 +295,13 @@ impl Checking {
         };
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
-        let rules =
-            BatchRules { in_transaction: transactional.is_some(), ..topic.settings.batch_rules() };
+        let rules = BatchRules {
+            in_transaction: transactional.is_some(),
+            knows_time: !view.time.is_unknown,
+            ..topic.settings.batch_rules()
+        };
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
-        *is_wall_in_doubt |= view.time.is_uncompared;
+        *is_wall_in_doubt |= view.time.is_uncompared || view.time.is_unknown;
         let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
         let reuse =
