@@ -4,7 +4,9 @@ import json
 import os
 import pty
 import signal
+import socket
 import subprocess
+import threading
 import time
 import uuid
 from datetime import UTC, datetime, timedelta, timezone
@@ -12,7 +14,8 @@ from datetime import UTC, datetime, timedelta, timezone
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
-from cluster import SMALL_LOG, WEIR, wait_until, weir
+import raw_kafka as kafka
+from cluster import ROOT, SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
 
 
@@ -105,6 +108,103 @@ def test_an_offset_with_space_around_it_deletes_and_skips_no_more_than_a_clean_o
     run(f"topic trim {name}", f"--before={zero}")
     run(f"group advance {name} --topic={name}", f"--to={zero}")
     assert run(f"consume {name} --group={name}") == lines(range(10))
+
+
+def test_the_last_0_records_are_none(run):
+    name = run.topic()
+    run(f"produce {name}", input=lines(range(4)))
+    assert [run(f"consume {name} --from=-{count}") for count in (0, 1)] == ["", "3\n"]
+
+
+@pytest.mark.parametrize("line", ['["van-17"]', '{"value": "x", "headers": [{"key": "hub", "Value": "van-17"}]}'])
+def test_a_line_of_json_that_would_lose_a_part_is_refused(run, line):
+    name = run.topic()
+    run.refused(f"produce {name} --from-json", input=line)
+    assert run(f"consume {name}") == ""
+
+
+def test_a_group_is_advanced_in_partitions_that_have_no_commit_too(run):
+    name = run.topic(2)
+    for partition in 0, 1:
+        run(f"produce {name} -p{partition}", input=lines(range(10)))
+    run(f"consume {name} --group={name} -p0 --count=3")
+    run(f"group advance {name} --to=end")
+    assert run(f"consume {name} --group={name}") == ""
+
+
+def test_a_variable_turns_off_the_tls_of_a_profile(run, tmp_path):
+    (tmp_path / "profile.toml").write_text("tls = true\n")
+    listing = f"topic list --profile={tmp_path}/profile.toml"
+    run.refused(listing)
+    run(listing, env=os.environ | {"WEIR_TLS": "false"})
+    run.refused(f"{listing} --tls", env=os.environ | {"WEIR_TLS": "false"})
+
+
+def test_a_command_goes_on_to_the_next_broker_if_the_first_dies_after_its_greeting(run):
+    name, sound = run.topic(), run.cluster.brokers[0].kafka
+    with socket.create_server(("127.0.0.1", 0)) as dying:
+
+        def greet():
+            with dying.accept()[0] as client, client.makefile("rb") as requests:
+                dying.close()
+                client.sendall(kafka.sized(kafka.exchange(sound, kafka.sized(kafka.receive(requests)))))
+
+        bootstrap = f"--bootstrap=127.0.0.1:{dying.getsockname()[1]},{sound}"
+        threading.Thread(target=greet, daemon=True).start()
+        assert name in weir("topic", "describe", name, bootstrap)
+
+
+def test_a_follower_waits_out_the_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "1s"})
+    Commands(cluster)("produce scans", input="sealed")
+    cluster.wait_sealed()
+    cluster.stop()
+    cluster.start()
+    cluster.bucket.kill()
+    command = [WEIR, "consume", "scans", f"--bootstrap={cluster.bootstrap}", "--timeout=5s", "--follow", "--count=1"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                follower.wait(15)
+            cluster.bucket.restart()
+            assert follower.communicate(timeout=120)[0] == "sealed\n"
+        finally:
+            follower.kill()
+
+
+def test_the_status_names_two_brokers_that_advertise_one_address(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG)
+    first, _, last = cluster.brokers
+    last.kill()
+    last.command.append(f"--set=kafka.advertise={first.kafka}")
+    last.restart()
+    cluster.wait_for_trouble("brokers 0 and 2 both advertise")
+
+
+def test_a_single_broker_without_its_bucket_is_not_told_to_start_others(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+    (broker,) = cluster.brokers
+    Commands(cluster)("produce scans", input="a scan")
+    broker.kill(signal.SIGTERM)
+    cluster.bucket.kill()
+    broker.restart()
+    cluster.wait_for_trouble("shard 0: it cannot prove")
+    assert "start the other brokers" not in str(cluster.status()["troubles"])
+
+
+def test_verify_with_saved_progress_checks_the_topic_that_now_has_the_name(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "200ms"})
+    run = Commands(cluster)
+    verify = [WEIR, "verify", f"--config={cluster.dir}/broker-0.toml", "--topic=scans", f"--progress-file={tmp_path}/progress"]
+    for _ in range(2):
+        run("topic create scans")
+        run("produce scans", input="a scan")
+        cluster.wait_sealed()
+        for file in wait_until(cluster.bucket.files, "its object"):
+            file.unlink()
+        assert subprocess.run(verify, timeout=120).returncode == 1
+        run("topic delete scans")
+        run("topic purge scans")
 
 
 def test_an_alter_that_is_refused_changes_nothing(run):
@@ -371,3 +471,24 @@ def test_advance_skips_nothing_from_the_given_time_on_whatever_its_zone(start_cl
     subprocess.run([WEIR, "group", "advance", "billing", "-t", "scans", "--to", time_of_record_2, at], check=False)
     read = weir("consume", "scans", "--group=billing", at).split()
     assert {"2", "3", "4", "5"} <= set(read), f"--to {time_of_record_2} skipped later records, for good"
+
+
+# --- What Kafka's tools ask on an operator's behalf.
+
+
+def test_a_healthy_topic_of_one_replica_is_not_under_its_minimum(run):
+    address, name = run.cluster.brokers[0].kafka, f"scans-{uuid.uuid4().hex[:8]}"
+    new = {"Name": name, "NumPartitions": 1, "ReplicationFactor": 1}
+    asked = {"ResourceType": 2, "ResourceName": name, "ConfigurationKeys": ["min.insync.replicas"]}
+
+    def described():
+        wire.ask(address, "CreateTopics", 7, Topics=[new], timeoutMs=20_000)
+        return wire.ask(address, "DescribeConfigs", 4, Resources=[asked])["Results"][0]["Configs"]
+
+    assert [it["Value"] for it in wait_until(described, "the topic")] == ["1"]
+
+
+def test_users_are_described_where_nobody_logs_in(run):
+    describe = [ROOT / "scripts/kafka", "tool", "configs", "--bootstrap-server", run.cluster.bootstrap]
+    describe += ["--describe", "--entity-type", "users"]
+    assert subprocess.run(describe, timeout=300).returncode == 0

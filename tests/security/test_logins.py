@@ -233,6 +233,16 @@ def test_a_user_that_the_commands_make_may_do_just_what_they_allow(cluster, tmp_
     assert len(json.loads(admin("acl list van,=7 --json"))) == 2
 
 
+def test_a_certificate_and_a_key_may_be_saved_on_windows(tmp_path):
+    cluster = Secured(tmp_path, brokers=1)
+    for file in cluster.secrets.glob("*.pem"):
+        file.write_text(file.read_text(), encoding="utf-8-sig", newline="\r\n")
+    with cluster:
+        cluster.start()
+        weir("topic", "create", "scans", f"--dir={cluster.dir}")
+        assert "scans" in weir("topic", "list", f"--dir={cluster.dir}")
+
+
 def test_a_user_may_be_written_as_in_kafka_and_its_password_saved_on_windows(tmp_path):
     with Secured(tmp_path, **{"auth.super_users": "User:ops"}) as cluster:
         cluster.start()

@@ -14,7 +14,7 @@ pub enum Trouble {
     #[error("it cannot prove its disk current{}", wait(.0))]
     WaitingFor(Vec<BrokerId>),
     #[error(
-        "it cannot prove its disk current, which names no other voter; start the other brokers, on empty disks if theirs are lost"
+        "it cannot prove its disk current, which names no other voter; if the cluster has more brokers than this one, start them, on empty disks if theirs are lost"
     )]
     Alone,
     #[error(

@@ -97,10 +97,11 @@ apis! {
     ElectLeaders:            0..=2,   2,   MIB;
     AlterPartitionReassignments: 0..=1, 0, MIB;
     ShareGroupHeartbeat:     1..=1,   0,   MIB;
+    // `kafka-configs.sh` sends it with every description of users' quotas.
+    DescribeUserScramCredentials: 0..=0, 0, MIB;
     // From here on, advertised only where clients log in.
     SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
     SaslAuthenticate:        0..=2,   2,  64 * KIB;
-    DescribeUserScramCredentials: 0..=0, 0, MIB;
     AlterUserScramCredentials:    0..=0, 0, MIB;
 }
 

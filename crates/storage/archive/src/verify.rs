@@ -209,9 +209,10 @@ impl Verification {
                 let unknown = || format!("the archive has no topic {name}; see `weir topic list`");
                 catalog.topic(name).map(|topic| topic.id).ok_or_else(unknown)
             };
-            if plan.scope.topics.is_empty() {
-                plan.scope.topics =
-                    plan.topics.iter().map(|it| id(it)).collect::<Result<_, _>>()?;
+            let named = plan.topics.iter().map(|it| id(it)).collect::<Result<_, _>>()?;
+            if plan.scope.topics != named {
+                // What was checked was another topic of that name.
+                (plan.scope.topics, plan.checked) = (named, Default::default());
             }
             if !plan.topics.is_empty() {
                 let named = || catalog.topics().filter(|it| plan.scope.topics.contains(&it.id));

@@ -56,8 +56,18 @@ impl Client {
     /// Fails at once if no broker answers. From then on, each request is tried for `patience`.
     pub async fn connect(dialer: Dialer, bootstrap: &str, patience: Duration) -> Result<Self> {
         let candidates = Address::of_bootstrap(bootstrap)?;
+        let others = candidates.len().saturating_sub(1);
         let known = RefCell::new(Known { candidates, ..Known::default() });
         let client = Self { dialer, patience, isolation: 0, known };
+        for _ in 0..others {
+            match client.learn_brokers().await {
+                // That broker has gone since its greeting.
+                Err(error) if !is_final(&error) && client.known.borrow().responsive.is_some() => {
+                    client.doubt();
+                }
+                outcome => return outcome.map(|()| client),
+            }
+        }
         client.learn_brokers().await?;
         Ok(client)
     }

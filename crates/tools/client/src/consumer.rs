@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::partition::by_topic;
 use crate::record::{Batch, decode, drop_aborted};
-use crate::refusal::{Final, check};
+use crate::refusal::{Final, Refusal, check};
 use crate::{Client, Offsets, Partition, Position, Record, Topic};
 
 const BYTES_OF_A_PARTITION: i32 = 1 << 20;
@@ -62,7 +62,17 @@ impl<'a> Consumer<'a> {
             return Ok(None);
         }
         let (mut records, before) = (Vec::new(), self.positions.clone());
-        for (partition, batches) in self.client.persist(async |_| self.fetch().await).await? {
+        let is_unavailable = |it: &Refusal| it.code == ResponseError::NotLeaderOrFollower;
+        let fetched = match self.client.persist(async |_| self.fetch().await).await {
+            // A broker says that while its bucket is down, which a reader with no end waits out.
+            Err(error)
+                if self.ends.is_empty() && error.downcast_ref().is_some_and(is_unavailable) =>
+            {
+                BTreeMap::new()
+            }
+            fetched => fetched?,
+        };
+        for (partition, batches) in fetched {
             let Some(batches) = batches else {
                 self.skip_what_is_gone(partition).await?;
                 continue;

@@ -15,8 +15,7 @@ use rustls::{
 /// TLS that trusts the certificates in a PEM file, or else the machine's own authorities.
 pub fn trusting(file: Option<&Path>) -> Result<Arc<ClientConfig>> {
     let trusted = match file {
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
+        Some(file) => read_certificates(file)
             .with_context(|| format!("cannot read {}; check --tls-ca", file.display()))?,
         None => rustls_native_certs::load_native_certs().certs,
     };
@@ -25,6 +24,11 @@ pub fn trusting(file: Option<&Path>) -> Result<Arc<ClientConfig>> {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(Verifier::new(trusted)?));
     Ok(Arc::new(config.with_no_client_auth()))
+}
+
+fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let text = weir_input::text::read_file(file)?;
+    Ok(CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]

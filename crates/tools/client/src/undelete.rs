@@ -50,8 +50,13 @@ struct Answer {
 
 impl DeletedTopic {
     fn is(&self, topic: &Topic) -> bool {
-        self.topic_id == topic.id.to_string()
+        self.topic_id.parse().is_ok_and(|id| lasting_part(id) == lasting_part(topic.id))
     }
+}
+
+/// Under another name, a topic keeps only the first 64 bits of its id and the last 32.
+fn lasting_part(id: uuid::Uuid) -> (u64, u32) {
+    (id.as_u64_pair().0, id.as_u128() as u32)
 }
 
 impl Client {
@@ -148,5 +153,19 @@ impl Client {
         let answer: Answer = serde_json::from_slice(field)?;
         check_explained(answer.error_code, &Some(answer.error_message.clone().into()))?;
         Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use uuid::Uuid;
+
+    use super::*;
+
+    #[test]
+    fn a_deleted_topic_is_known_again_under_another_name() {
+        let id = |naming: u64, topic: u64| Uuid::from_u64_pair(7, naming << 32 | topic);
+        assert_eq!(lasting_part(id(0, 3)), lasting_part(id(9, 3)));
+        assert_ne!(lasting_part(id(0, 3)), lasting_part(id(0, 4)));
     }
 }

@@ -92,8 +92,7 @@ impl Client {
 
     async fn require_logins(&self) -> Result<()> {
         let has_logins = self.persist(async |_| {
-            self.serves::<DescribeUserScramCredentialsRequest>(&self.responsive().await?, None)
-                .await
+            self.serves::<AlterUserScramCredentialsRequest>(&self.responsive().await?, None).await
         });
         let advice = "this cluster has no logins; docs/security.md says how to turn them on";
         if has_logins.await? { Ok(()) } else { Err(Final(advice.into()).into()) }

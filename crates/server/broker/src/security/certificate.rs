@@ -119,7 +119,9 @@ async fn follow(
 impl Pem {
     fn read(files: &Files) -> Result<Self> {
         let read = |file: &Path| {
-            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+            weir_input::text::read_file(file)
+                .map(String::into_bytes)
+                .with_context(|| format!("cannot read {}", file.display()))
         };
         Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
     }

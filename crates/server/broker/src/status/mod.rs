@@ -230,6 +230,15 @@ impl Status {
         for broker in self.brokers.iter().filter(|broker| !broker.up) {
             troubles.push(format!("broker {} is down or cut off", broker.id));
         }
+        let mut advertised = std::collections::BTreeMap::new();
+        for BrokerStatus { id, kafka, .. } in self.brokers.iter().filter(|broker| broker.up) {
+            if let Some(other) = advertised.insert(kafka, id) {
+                troubles.push(format!(
+                    "brokers {other} and {id} both advertise {kafka}, so clients reach only one; \
+                     correct kafka.advertise"
+                ));
+            }
+        }
         if self.catalog.leader.is_some() && !self.shards.is_empty() && view.misses_half() {
             troubles.push(
                 "no replica is rebuilt while half of the brokers are missing: bring one back, add \

@@ -12,11 +12,11 @@ use kafka_protocol::messages::{
     DescribeUserScramCredentialsRequest, DescribeUserScramCredentialsResponse,
 };
 use tokio::time::Instant;
-use weir_access::{AccessChange, Mechanism, Operation, User, Verifier};
+use weir_access::{AccessChange, Mechanism, Operation, Resource, User, Verifier};
 use weir_catalog::Command;
 
 use super::submit::submit;
-use super::{Failure, LONGEST_WAIT, code_and_message, each, secured};
+use super::{Failure, LONGEST_WAIT, authorize, code_and_message, each, secured};
 use crate::Backend;
 use crate::call::{Call, text};
 use crate::codes::Code;
@@ -90,10 +90,13 @@ pub async fn describe<B: Backend>(
     let view = call.view();
     let asked = request.users.unwrap_or_default();
     let access = view.catalog.access();
-    let results = secured(call, Operation::Describe).map(|_| match asked.is_empty() {
-        true => access.users().map(|(name, user)| described(name, Some(user))).collect(),
-        false => asked.iter().map(|user| described(&user.name, access.user(&user.name))).collect(),
-    });
+    let results =
+        authorize(call, Operation::Describe, Resource::Cluster).map(|()| match asked.is_empty() {
+            true => access.users().map(|(name, user)| described(name, Some(user))).collect(),
+            false => {
+                asked.iter().map(|user| described(&user.name, access.user(&user.name))).collect()
+            }
+        });
     let (code, message) = code_and_message(&results);
     DescribeUserScramCredentialsResponse::default()
         .with_error_code(code)

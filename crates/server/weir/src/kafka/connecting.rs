@@ -41,7 +41,8 @@ struct Profile {
     bootstrap: Option<String>,
     /// Use TLS, and trust this machine's authorities
     #[arg(long, global = true, env = "WEIR_TLS", value_parser = clap::builder::BoolishValueParser::new())]
-    tls: bool,
+    #[arg(num_args = 0, default_missing_value = "true")]
+    tls: Option<bool>,
     /// Use TLS, and trust the certificates in this PEM file
     #[arg(long, global = true, value_name = "FILE", env = "WEIR_TLS_CA")]
     tls_ca: Option<PathBuf>,
@@ -110,8 +111,8 @@ impl Profile {
     fn or(self, other: Self) -> Self {
         Self {
             bootstrap: self.bootstrap.or(other.bootstrap),
-            tls: self.tls || other.tls,
-            tls_ca: self.tls_ca.or(other.tls_ca),
+            tls: self.tls.or(other.tls),
+            tls_ca: self.tls_ca.or(other.tls_ca.filter(|_| self.tls != Some(false))),
             user: self.user.or(other.user),
             password_file: self.password_file.or(other.password_file),
             mechanism: self.mechanism.or(other.mechanism),
@@ -130,7 +131,7 @@ impl Profile {
     }
 
     fn dialer(&self, password: Option<String>) -> Result<Dialer> {
-        let uses_tls = self.tls || self.tls_ca.is_some();
+        let uses_tls = self.tls == Some(true) || self.tls_ca.is_some();
         let tls = uses_tls.then(|| trusting(self.tls_ca.as_deref())).transpose()?;
         let is_named = |it: &Mechanism| {
             self.mechanism.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(it.name()))

@@ -200,7 +200,10 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
         None if before.is_empty() => {
             bail!("{name} has no offsets; check its name, or give --topic")
         }
-        None => before.keys().cloned().collect(),
+        None => {
+            let read = topics.iter().filter(|topic| before.keys().any(|it| it.topic == topic.name));
+            read.map(|topic| topic.select(&[])).collect::<Result<Vec<_>>>()?.concat()
+        }
     };
     let wanted = client.offsets_within_ends(&partitions, to).await?;
     let is_behind = |(it, to): &(Partition, i64)| before.get(it) < Some(to);

@@ -24,13 +24,14 @@ pub struct JsonRecord {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Header {
     key: String,
     value: Option<Data>,
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, deny_unknown_fields)]
 enum Data {
     Text(String),
     Binary { base64: String },

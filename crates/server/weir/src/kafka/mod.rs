@@ -29,7 +29,7 @@ fn position(text: &str) -> Result<Position, String> {
     Ok(match (text, text.parse::<i64>()) {
         ("start", _) => Position::Start,
         ("end", _) => Position::End,
-        (_, Ok(offset @ 0..)) => Position::Offset(offset),
+        (_, Ok(offset)) if !text.starts_with('-') => Position::Offset(offset),
         (_, Ok(back)) => Position::BeforeEnd(back.saturating_neg()),
         _ => {
             let advice = |why| format!("give start, end, an offset, -N for the last N, or {why}");

@@ -96,6 +96,11 @@ impl Args {
     fn parse(&self, mut line: Vec<u8>) -> Result<(Option<i32>, Record)> {
         if self.from_json {
             ensure!(!line.trim_ascii().is_empty(), "it is empty, where a record in JSON belongs");
+            // serde would take an array for the fields in their order.
+            ensure!(
+                !line.trim_ascii().starts_with(b"["),
+                "it is an array, where an object belongs"
+            );
             let record: JsonRecord = serde_json::from_slice(&line)?;
             return Ok((self.partition.or(record.partition), record.into_record()?));
         }
