@@ -14,6 +14,8 @@ use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
 const LINGERS_FOR: Duration = Duration::from_secs(9);
+/// So long between two looks for silent peers, this broker itself has stood still.
+const OWN_PAUSE_FROM: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct PeerTable {
@@ -33,7 +35,9 @@ pub(crate) struct PeerTable {
     pub has_met_a_single_broker: bool,
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
     pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
+    /// Moved on by this broker's own pauses, in which it could hear nobody.
     last_heard: BTreeMap<BrokerId, Moment>,
+    looked_at: Moment,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
@@ -90,6 +94,12 @@ impl PeerTable {
     }
 
     pub fn lose_the_silent(&mut self, now: Moment) {
+        let away = now - std::mem::replace(&mut self.looked_at, now);
+        if away >= OWN_PAUSE_FROM {
+            // Some of it counts, so that a broker which is starved for good still misses the dead.
+            let excused = away - OWN_PAUSE_FROM / 2;
+            self.last_heard.values_mut().for_each(|at| *at = now.min(*at + excused));
+        }
         let is_silent =
             |broker: &BrokerId| now - self.last_heard[broker] >= timing::BROKER_DOWN_AFTER;
         let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
