@@ -2,7 +2,7 @@
 //!
 //! Voters that all went back in time agree with each other, and a sole voter has nobody to ask. But
 //! whatever is archived was once committed. So a broker that starts without a proof of its disk reads
-//! the archive's newest segment, once.
+//! the archive's newest segment, once. One that has a proof does so when it is first elected to lead the catalog.
 //!
 //! Invariant (P9): from when the bucket has answered, such a broker serves no client and leads no
 //! catalog until its copy has that segment. It waits only so long for the answer (I3), unless it is the
