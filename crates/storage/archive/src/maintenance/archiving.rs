@@ -3,14 +3,14 @@
 //! No timer is involved: a command is archived as soon as the PUT before it has ended, together
 //! with whatever else arrived meanwhile. An idle cluster writes no segment.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_bucket::{probe, retry};
+use weir_bucket::{Bucket, probe, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
-use weir_index::BucketError;
+use weir_index::{BucketError, ObjectKey};
 use weir_types::ClusterVersion;
 
 use super::Maintenance;
@@ -23,7 +23,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
-const LOOKS_AT_ONCE: usize = 16;
+const LOOKS_AT_ONCE: usize = 64;
 
 /// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
 /// those, two leaders could both believe that they had filled a segment.
@@ -96,7 +96,7 @@ pub(super) async fn forestall_a_late_claim(maintenance: &Maintenance<'_>) {
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
-    let mut inherited = unarchived_objects(&maintenance.broker.catalog());
+    let mut found = BTreeSet::new();
     loop {
         let catalog = maintenance.broker.catalog();
         let Some(segment) = catalog.segment_to_write() else {
@@ -104,13 +104,8 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
             maintenance.broker.changed(catalog.version()).await;
             continue;
         };
-        if !inherited.is_empty() {
-            // What has been archived meanwhile may have been deleted since.
-            let unarchived = unarchived_objects(&catalog);
-            inherited.retain(|key| unarchived.contains(key));
-        }
         let archive = async {
-            look_for_inherited(maintenance, segment.number, &mut inherited).await?;
+            look_for_uploads(maintenance, &catalog, &mut found).await?;
             write(maintenance, &catalog, segment, at_head).await
         };
         match archive.await {
@@ -129,29 +124,24 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
     }
 }
 
-fn unarchived_objects(catalog: &Catalog) -> BTreeSet<String> {
-    let seals = catalog.unarchived_seals();
-    let objects = seals.flat_map(|seal| [seal.objects(), &[seal.checkpoint]].concat());
-    objects.map(|object| object.key.to_string()).collect()
-}
-
-/// Seals that were recorded before this maintenance began may have gone to another bucket, of which
-/// this one is a copy. Archiving them would drop their records from every log. Keys are struck off as
-/// they are found.
-async fn look_for_inherited(
+/// A seal's objects may have gone to another store, if only because an endpoint led there for a moment.
+/// Archiving it would drop its records from every log. `found` names the uploads that need no second
+/// look, by their checkpoints.
+async fn look_for_uploads(
     maintenance: &Maintenance<'_>,
-    next: ArchiveSegmentNumber,
-    keys: &mut BTreeSet<String>,
+    catalog: &Catalog,
+    found: &mut BTreeSet<ObjectKey>,
 ) -> Result<(), ArchiveError> {
-    let (bucket, archive) = (maintenance.bucket, maintenance.archive());
-    let look = |key: String| async move {
-        let error = retry(|| bucket.get(&key, Some(0..1))).await.err();
-        error.map(|error| (key, error))
-    };
-    let looks = stream::iter(std::mem::take(keys)).map(look).buffered(LOOKS_AT_ONCE);
-    let failed = Vec::from_iter(looks.collect::<Vec<_>>().await.into_iter().flatten());
-    keys.extend(failed.iter().map(|(key, _)| key.clone()));
-    match failed.into_iter().next() {
+    let (archive, next) = (maintenance.archive(), catalog.archive_end().next_segment);
+    let uploads = catalog
+        .unarchived_seals()
+        .map(|seal| (seal.checkpoint.key, Vec::from_iter(seal.objects().iter().map(|it| it.key))));
+    let mut uploads = BTreeMap::from_iter(uploads);
+    found.retain(|checkpoint| uploads.remove(checkpoint).is_some());
+    let look = |(checkpoint, data)| find_upload(maintenance.bucket, checkpoint, data);
+    let looks = stream::iter(uploads).map(look).buffered(LOOKS_AT_ONCE).collect::<Vec<_>>().await;
+    found.extend(looks.iter().flatten());
+    match looks.into_iter().find_map(Result::err) {
         None => Ok(()),
         // To read a segment that another leader wrote seals nothing new.
         Some(_) if archive.segment(next).await?.is_some() => Ok(()),
@@ -161,6 +151,24 @@ async fn look_for_inherited(
         }
         Some((_, error)) => Err(error.into()),
     }
+}
+
+/// Returns the checkpoint's key, or fails with the first key that it cannot find.
+async fn find_upload(
+    bucket: &dyn Bucket,
+    checkpoint: ObjectKey,
+    data: Vec<ObjectKey>,
+) -> Result<ObjectKey, (String, BucketError)> {
+    let prefix = checkpoint.upload_prefix();
+    let listed = retry(|| bucket.list(&prefix, None)).await.map_err(|it| (prefix.clone(), it))?;
+    for key in data.into_iter().chain([checkpoint]) {
+        let key = key.to_string();
+        // A listing may lag, or have more pages.
+        if !listed.iter().any(|it| it.key == key) {
+            retry(|| bucket.get(&key, Some(0..1))).await.map_err(|it| (key.clone(), it))?;
+        }
+    }
+    Ok(checkpoint)
 }
 
 /// Returns the `Archived` that is true afterwards.
@@ -178,7 +186,25 @@ async fn write(
     if !at_head {
         maintenance.archive().check_never_pruned(held.number).await?;
     }
+    check_continues(maintenance.archive(), held.number).await?;
     Ok(Command::Archived { segment: held.number, through: held.through() })
+}
+
+/// A create-only PUT succeeds in an empty store too. So a segment counts only once it is seen beside
+/// the one before it.
+async fn check_continues(
+    archive: Archive<'_>,
+    written: ArchiveSegmentNumber,
+) -> Result<(), ArchiveError> {
+    let Some(previous) = written.previous() else { return Ok(()) };
+    let listed = archive.segments(previous).await?;
+    for number in [previous, written] {
+        if !listed.contains(&number) {
+            archive.check_never_pruned(written).await?;
+            archive.existing_segment(number).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns what the segment holds. Once a restore has given notice, the segment is left free for its

@@ -370,3 +370,27 @@ async fn on_a_slow_bucket_a_catalog_does_not_take_its_own_snapshots_for_a_strang
     assert!(cluster.now().archive_end().next_segment.0 > 40);
     assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_leader_archives_no_seal_in_a_store_that_lacks_its_objects_or_the_archive() {
+    for lacking in [".data-", ".checkpoint", "archive/slots/"] {
+        let cluster = Cluster::found(1);
+        let _maintenance = cluster.maintenance();
+        settle().await;
+        cluster.topic("scans", 1, &[]);
+        settle().await;
+
+        let seal = cluster.upload(SHARD).await;
+        let key = cluster.keys(lacking).pop().unwrap();
+        let object = cluster.bucket.peek(&key);
+        cluster.bucket.replace(&key, None);
+        cluster.apply(Command::Seal(seal)).unwrap();
+        settle().await;
+        assert_eq!(cluster.now().unarchived_seals().count(), 1, "without {key}");
+        assert!(cluster.trouble("archive").contains(&key));
+
+        cluster.bucket.replace(&key, object);
+        settle().await;
+        assert_eq!(cluster.now().unarchived_seals().count(), 0);
+    }
+}
