@@ -7,9 +7,9 @@ use weir_log::{Checkpoint, Damage, Standing};
 use weir_types::{LogIndex, Moment, Position};
 
 use super::{Replica, Role};
-use crate::RaftEvent;
 use crate::raft_event::{MuteReason, StepDownReason, TransferReason};
 use crate::rejoin::{Copiers, Rejoin};
+use crate::{RaftEvent, Trouble};
 
 /// An entry counts as one part, and so does a checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,6 +97,19 @@ impl Replica {
     /// machine still has what it held, and a checkpoint beyond it would end the damage.
     pub fn damage_to_outlive(&self) -> Option<LogIndex> {
         self.repair.stuck_at(&self.raft).filter(|&index| index <= self.applied())
+    }
+
+    /// The first damaged entry, if every replica has answered that it has no good copy.
+    pub fn lost_entry(&self) -> Option<LogIndex> {
+        let index = self.repair.stuck_at(&self.raft)?;
+        matches!(self.repair.trouble(&self.raft)?, Trouble::NoGoodCopy { .. }).then_some(index)
+    }
+
+    /// The state machine cannot outlive the lost entry. A damaged replica does not campaign, so the
+    /// log has no leader until a good copy turns up.
+    pub fn step_down_for_damage(&mut self) {
+        self.step_down(StepDownReason::Damage);
+        self.is_stirred = true;
     }
 
     /// What has happened since the last call, if anything.

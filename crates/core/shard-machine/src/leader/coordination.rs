@@ -145,11 +145,11 @@ impl Coordination {
         }
     }
 
-    /// Changes are refused unless the log `is_assigned` as far as the catalog here can tell.
+    /// Changes are refused unless the log `takes_changes`.
     pub fn poll(
         &mut self,
         turn: &mut Turn,
-        is_assigned: bool,
+        takes_changes: bool,
         shard: &Shard,
         replica: &mut Replica,
     ) {
@@ -183,7 +183,7 @@ impl Coordination {
             && let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some())
         {
             let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
-            if is_assigned && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
+            if takes_changes && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
                 self.proposed.push_back(id);
             } else {
                 self.coordinator.applied(turn.now, id, None, &mut self.effects);

@@ -34,7 +34,7 @@ use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_machine::{Refusal, Reply, memory};
 use weir_raft::Replica;
 use weir_shard::{Applied, Room, Shard, Tail};
-use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
+use weir_types::{Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
 use self::assignment_proposer::AssignmentProposer;
 use self::coordination::{Coordination, can_read};
@@ -176,8 +176,8 @@ impl ShardLeader {
             self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
-        let is_assigned = self.is_assigned(turn);
-        self.coordination.poll(turn, is_assigned, shard, replica);
+        let takes_changes = self.is_assigned(turn) && sealing::lost_entry(shard, replica).is_none();
+        self.coordination.poll(turn, takes_changes, shard, replica);
         self.eviction.poll(turn, shard, replica);
         if self.tail.is_open_range_full() {
             self.sealing.sealer.cut_soon();
@@ -219,6 +219,12 @@ impl ShardLeader {
             return Moment::START;
         }
         self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
+    }
+
+    /// Whether it can seal this entry, which it has applied, without reading it from the disk.
+    pub fn can_seal_from_memory(&self, shard: &Shard, index: LogIndex) -> bool {
+        let cut = shard.unsealed().iter().map(|range| range.to.index).find(|&to| index <= to);
+        cut.is_none_or(|to| self.tail.memory_of(to).is_some() || self.sealing.sealer.has_begun(to))
     }
 
     /// The cut whose checkpoint the next upload waits for.

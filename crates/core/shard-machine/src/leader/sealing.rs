@@ -117,6 +117,12 @@ impl Sealing {
     }
 }
 
+/// An unsealed entry that no disk can give back. Whatever follows it would be lost with the leader's
+/// memory, so the shard takes no client's write meanwhile (P1).
+pub(crate) fn lost_entry(shard: &Shard, replica: &Replica) -> Option<LogIndex> {
+    replica.lost_entry().filter(|&index| index > shard.sealed_through())
+}
+
 /// Whether the bucket's history ends where this log has no cut, or after other entries than it has. It
 /// then came from another log, such as an old disk's. Nothing of this one can be sealed, and nothing of
 /// it may be dropped as sealed.

@@ -32,7 +32,7 @@ use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
 use self::restoring::Restoring;
 use crate::follower::ShardFollower;
-use crate::leader::sealing::has_diverged;
+use crate::leader::sealing::{has_diverged, lost_entry};
 use crate::leader::{Reader, ShardLeader};
 use crate::turn::Turn;
 use crate::uploader::Uploader;
@@ -211,6 +211,7 @@ impl ShardReplica {
             return self.refuse_the_overdue(turn);
         }
         self.step_down_if_outdated(turn);
+        self.step_down_if_beyond_repair(turn);
         self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
         if !self.has_diverged && !self.has_yet_to_compare(turn) {
             self.drop_sealed_ranges(turn);
@@ -323,6 +324,18 @@ impl ShardReplica {
             tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
             self.outdated_in =
                 self.raft.leading().map(|term| (term, self.raft.request_read_index()));
+            self.step_down(turn);
+        }
+    }
+
+    /// Only a revival gets past an entry that is on no disk and not in memory, and a leader rules that out.
+    fn step_down_if_beyond_repair(&mut self, turn: &mut Turn) {
+        if let Some(leader) = &self.leader
+            && let Some(index) = lost_entry(&self.shard, &self.raft)
+            && index > turn.catalog.recorded_end(self.id)
+            && !leader.can_seal_from_memory(&self.shard, index)
+        {
+            self.raft.step_down_for_damage();
             self.step_down(turn);
         }
     }

@@ -16,6 +16,7 @@ use weir_types::{Batch, Moment, PartitionId, Ticket, assert_ascending, timing};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
+use crate::leader::sealing::lost_entry;
 use crate::turn::Turn;
 
 /// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.
@@ -199,8 +200,12 @@ impl ShardReplica {
     pub(super) fn is_fit_for_writes(&self, turn: &Turn) -> bool {
         turn.view.own.fitness.may(Duty::Append).is_ok()
             && self.has_enough_voters(turn)
-            && !self.has_diverged
+            && self.can_keep_writes()
             && self.raft.takes_proposals()
+    }
+
+    fn can_keep_writes(&self) -> bool {
+        !self.has_diverged && lost_entry(&self.shard, &self.raft).is_none()
     }
 
     pub(super) fn refuse_the_overdue(&mut self, turn: &mut Turn) {
@@ -224,7 +229,7 @@ impl ShardReplica {
             Some(_) if may_append == Err(Hindrance::CatalogRevived) => {
                 (WAIT_FOR_A_LEADER, Refusal::NoMajority)
             }
-            Some(_) if self.has_diverged => (WAIT_FOR_ROOM, Refusal::NoMajority),
+            Some(_) if !self.can_keep_writes() => (WAIT_FOR_ROOM, Refusal::NoMajority),
             Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),

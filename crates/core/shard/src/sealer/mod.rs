@@ -323,7 +323,7 @@ impl Sealer {
         }
     }
 
-    fn has_begun(&self, to: LogIndex) -> bool {
+    pub fn has_begun(&self, to: LogIndex) -> bool {
         self.uploading.contains_key(&to) || self.uploaded.contains_key(&to)
     }
 

@@ -198,7 +198,7 @@ impl Tail {
         self.closed.iter().map(|range| range.to)
     }
 
-    pub(crate) fn memory_of(&self, to: LogIndex) -> Option<u64> {
+    pub fn memory_of(&self, to: LogIndex) -> Option<u64> {
         Some(self.closed.get(to)?.contents.memory())
     }
 
