@@ -1,5 +1,6 @@
 """One broker's bucket settings can cost its share of the work, and never a record (P2)."""
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -10,6 +11,8 @@ import pytest
 import raw_kafka
 from cluster import WEIR, http, wait_until
 from kits.bucket_objects import keys, s3
+from kits.settling import settle
+from relay import Relay, host_and_port
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -257,3 +260,50 @@ def test_a_rolling_move_to_a_copy_during_an_outage_leaves_one_bucket_whole(start
 
 def is_all_sealed(cluster):
     return all(shard["unsealed_bytes"] == 0 for shard in cluster.status()["shards"])
+
+
+# --- An endpoint leads to another store for a moment, as in a failover.
+
+
+@pytest.mark.parametrize("whose, other", [("the followers'", "a copy"), ("every broker's", "empty")])
+def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, ports, tmp_path, whose, other):
+    cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.interval": "500ms"})
+    with contextlib.ExitStack() as stack:
+        relays = [stack.enter_context(Relay(cluster.bucket.url)) for _ in cluster.brokers]
+        for broker, relay in zip(cluster.brokers, relays):
+            cluster.wait_in_sync()
+            restart(broker, f"bucket.endpoint={relay.url}")
+        settle(cluster)
+        cluster.wait_for_all(lambda it: len(set(leaders(it)) - {None}) > 1, "the leads to spread")
+        topic = Topic(cluster, partitions=3)
+        topic.write(300)
+        cluster.wait_sealed()
+
+        folder, address = tmp_path / "other", f"127.0.0.1:{next(ports)}"
+        if other == "a copy":
+            cluster.bucket.pause()
+            shutil.copytree(cluster.bucket.dir, folder)
+            cluster.bucket.resume()
+        (folder / "weir").mkdir(parents=True, exist_ok=True)
+        store = stack.enter_context(subprocess.Popen([WEIR, "bucket", f"--dir={folder}", f"--listen={address}"], stderr=subprocess.DEVNULL))
+        stack.callback(store.kill)
+
+        def lead_to(target):
+            for relay in moved:
+                relay.cut()
+                relay.target = host_and_port(target)
+                relay.mend()
+
+        leader = relays[wait_until(lambda: [it for it in leaders(cluster.status())[:1] if it is not None], "the catalog's leader")[0]]
+        moved = {"the followers'": set(relays) - {leader}, "the leader's": {leader}, "every broker's": relays}[whose]
+        before = set(folder.rglob("*.data-*"))
+        lead_to(address)
+        topic.write(300)
+        # On a busy machine, a broker's periodic check of its bucket may come first.
+        wait_until(lambda: set(folder.rglob("*.data-*")) - before or cluster.status()["troubles"], "an upload to the other store")
+        time.sleep(3)
+        lead_to(cluster.bucket.url)
+
+        topic.write(300)
+        cluster.wait_sealed()
+        assert cluster.verify()["records"] == 900

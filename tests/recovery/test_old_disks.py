@@ -101,6 +101,30 @@ def test_a_cluster_that_is_put_back_to_a_backup_reuses_no_sealed_offset(start_cl
     assert_reuses_no_offset(cluster.brokers, topic, seconds=10)
 
 
+def test_old_disks_that_have_their_marks_stop_once_they_have_seen_the_bucket(start_cluster, tmp_path):
+    """The brokers run on copies of their folders, and are later started with their former settings."""
+    cluster = start_cluster(shards=1, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.wait_sealed()
+    kill_at_once(*cluster.brokers)
+    for broker in cluster.brokers:
+        broker.command.append(f"--set=data_dir={image_of(broker, tmp_path / f'image-{broker.id}')}")
+        broker.restart()
+    for _ in range(5):
+        topic.write(200)
+        cluster.wait_sealed()
+
+    kill_at_once(*cluster.brokers)
+    for broker in cluster.brokers:
+        broker.command.pop()
+        broker.restart()
+    wait_until(lambda: all("old cop" in troubles_of(it) for it in cluster.brokers), "them to see the bucket")
+    takes_none = lambda: first_acknowledgement(cluster.brokers, topic.name, 0, b"another record", seconds=3) is None
+    wait_until(takes_none, "them to stop", seconds=30)
+    assert_reuses_no_offset(cluster.brokers, topic, seconds=10)
+
+
 def test_a_single_broker_whose_proof_is_spent_reuses_no_sealed_offset(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
     (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)

@@ -55,12 +55,26 @@ pub struct Upload {
     /// version may have risen, and do not compress them again.
     pub layout: Option<Layout>,
     pub progress: Progress,
+    /// The seal whose objects it puts back, if the catalog has recorded one that the bucket lacks.
+    pub recorded: Option<Seal>,
 }
 
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
-        let (log_digest, retries_after, base, rank, layout, progress) = Default::default();
-        Self { range, last_term, log_digest, retries_after, base, attempt, rank, layout, progress }
+        let (log_digest, retries_after, base, rank, layout, progress, recorded) =
+            Default::default();
+        Self {
+            range,
+            last_term,
+            log_digest,
+            retries_after,
+            base,
+            attempt,
+            rank,
+            layout,
+            progress,
+            recorded,
+        }
     }
 }
 

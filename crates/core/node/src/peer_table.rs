@@ -182,3 +182,22 @@ impl PeerTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_brokers_own_pause_is_not_the_silence_of_its_peers() {
+        let (mut table, peer) = (PeerTable::default(), BrokerId(1));
+        table.hear(Moment::START, peer, BrokerHeartbeat::default());
+        let woken = Moment::START + timing::BROKER_DOWN_AFTER * 2;
+        let mut looks = (0..100).map(|turn| Duration::from_millis(50) * turn);
+        let missed_after = looks.find(|&after| {
+            table.lose_the_silent(woken + after);
+            !table.brokers.contains_key(&peer)
+        });
+        let in_time = timing::BROKER_DOWN_AFTER / 2..=timing::BROKER_DOWN_AFTER;
+        assert!(in_time.contains(&missed_after.unwrap()), "{missed_after:?}");
+    }
+}

@@ -119,6 +119,7 @@ impl ShardFollower {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::MissingUpload(_) => unreachable!("a follower seals nothing"),
         }
     }
 

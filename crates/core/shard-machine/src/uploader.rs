@@ -4,7 +4,8 @@
 //! what becomes of the seal.
 //!
 //! Invariant (I6): no two uploads share their keys. One that failed keeps them for its owner's next
-//! run, so that what has landed counts.
+//! run, so that what has landed counts. One that puts a recorded seal's objects back takes their keys,
+//! and writes only the very same bytes.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +38,8 @@ pub(crate) struct LogSpan {
     pub retries_after: Option<LogIndex>,
     /// The ledger's time at `from`, if its checkpoint may be a delta on the one there.
     pub changes_since: Option<Uptime>,
+    /// Its recorded seal, if the bucket lacks that one's objects.
+    pub recorded: Option<Seal>,
 }
 
 #[derive(Default)]
@@ -74,13 +77,20 @@ impl Uploader {
             from: span.from,
             to: span.to.index,
         };
-        let upload = match unfinished.upload.take().filter(|it| it.range == range) {
-            Some(stuck) if unfinished.stall.gives_up(&stuck.progress) => {
+        let earlier =
+            unfinished.upload.take().filter(|it| it.range == range && it.recorded.is_none());
+        let upload = match (earlier, span.recorded) {
+            (_, Some(seal)) => Upload {
+                base: seal.base.zip(span.changes_since.map(|it| it.0)),
+                recorded: Some(seal.clone()),
+                ..Upload::new(seal.range, span.to.term, seal.checkpoint.key.attempt)
+            },
+            (Some(stuck), None) if unfinished.stall.gives_up(&stuck.progress) => {
                 let attempt = self.next_attempt(turn, owner);
                 Upload { attempt, progress: Progress::default(), ..stuck }
             }
-            Some(failed) => failed,
-            None => Upload {
+            (Some(failed), None) => failed,
+            (None, None) => Upload {
                 log_digest: span.log_digest,
                 retries_after: span.retries_after,
                 base: turn.catalog.history().base_for(range).zip(span.changes_since.map(|it| it.0)),

@@ -2,10 +2,13 @@
 //! bucket.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
 use weir_bucket::{Bucket, DownloadedFront, Front};
 use weir_catalog::{Catalog, Command, Outcome, Rejection};
@@ -13,6 +16,10 @@ use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
 use crate::node_handle::NodeHandle;
+
+/// Whenever another broker starts, this one writes nothing until it has found that one's marker.
+/// Maintenance stands still meanwhile, and keeps its progress for this long.
+const SUSPENDED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) async fn run(
     node: NodeHandle,
@@ -25,9 +32,17 @@ pub(crate) async fn run(
         node.wait_for(leads).await;
         let broker = Arc::new(ThisBroker::new(node.clone(), inflating.clone()));
         let config = MaintenanceConfig { seed: rand::random(), ..config.clone() };
-        tokio::select! {
-            () = maintain(bucket.clone(), broker, config) => {}
-            _ = node.wait_for(|view| !leads(view)) => {}
+        let mut maintenance = pin!(maintain(bucket.clone(), broker, config));
+        loop {
+            tokio::select! {
+                biased;
+                _ = node.wait_for(|view| !leads(view)) => {}
+                () = &mut maintenance => unreachable!("maintenance never ends"),
+            }
+            let settled = node.wait_for(|it| leads(it) || it.catalog_leader() != Some(node.me));
+            if !timeout(SUSPENDED_FOR, settled).await.is_ok_and(|view| leads(&view)) {
+                break;
+            }
         }
     }
 }

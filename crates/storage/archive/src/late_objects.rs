@@ -185,7 +185,7 @@ async fn missing(
     keys: BTreeSet<ObjectKey>,
 ) -> Result<BTreeSet<ObjectKey>, ArchiveError> {
     let look = |key| async move { Ok((!exists(bucket, key).await?).then_some(key)) };
-    let found = stream::iter(keys).map(look).buffered(PARALLEL_READS);
+    let found = stream::iter(keys).map(look).buffer_unordered(PARALLEL_READS);
     found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 

@@ -48,4 +48,4 @@ pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
 pub use read::{download_checkpoint, read_extent, read_once};
 pub use sweep::{Starts, Sweep, is_needed, sweep};
-pub use upload::{run_upload, upload};
+pub use upload::{find_upload, run_upload, upload};

@@ -11,10 +11,10 @@ use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 use weir_archive::revive;
-use weir_bucket::{Bucket, Pacer, UploadWindow, download_checkpoint, run_upload};
+use weir_bucket::{Bucket, Pacer, UploadWindow, download_checkpoint, find_upload, run_upload};
 use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
 use weir_node::job::{
-    BucketJob, Done, Finished, ForRevival, UploadContents, UploadOwner, Uploaded,
+    BucketJob, Done, Finished, ForRevival, ForTail, UploadContents, UploadOwner, Uploaded,
 };
 use weir_shard::{Shard, Uptime, delta_of};
 use weir_types::{LogId, ShardId, Timestamp};
@@ -110,6 +110,10 @@ impl AdmittedJob {
             BucketJob::HurryUploads(..) | BucketJob::AbandonUploads(_) => {
                 unreachable!("it is done when it is admitted")
             }
+            BucketJob::FindUploads { log, owner, seals } => {
+                let missing = first_missing(bucket, seals).await;
+                Done(log, Finished::ForTail(owner, ForTail::MissingUpload(missing)))
+            }
             BucketJob::ReviveCatalog { survivor, up, by } => {
                 let revived = revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
@@ -168,6 +172,15 @@ async fn send(
     let seal = run_upload(bucket, window, upload, layout.clone(), checkpoint).await;
     upload.layout = seal.is_err().then_some(layout);
     seal
+}
+
+async fn first_missing(bucket: &dyn Bucket, seals: Vec<Seal>) -> Option<Box<Seal>> {
+    for seal in seals {
+        if let Err((_, error)) = find_upload(bucket, &seal).await {
+            return (error == BucketError::NotFound).then(|| seal.into());
+        }
+    }
+    None
 }
 
 /// Packing a range can take a second, which the other jobs must not wait for. The simulator's

@@ -107,6 +107,12 @@ pub enum BucketJob {
     HurryUploads(ShardId, Duration),
     /// Makes the shard's uploads fail at once. It has no result of its own.
     AbandonUploads(ShardId),
+    /// Looks for the objects of seals that wait for the archive.
+    FindUploads {
+        log: LogId,
+        owner: TailOwner,
+        seals: Vec<Seal>,
+    },
     ReviveCatalog {
         survivor: Box<Catalog>,
         up: BTreeSet<BrokerId>,
@@ -186,8 +192,13 @@ pub enum TailOwner {
 
 /// A range is named by its cut, `to`.
 pub enum ForTail {
-    ReadBack { to: LogIndex, contents: Result<Option<Contents>, ReadBackError> },
+    ReadBack {
+        to: LogIndex,
+        contents: Result<Option<Contents>, ReadBackError>,
+    },
     Slab(Slab),
+    /// The first seal whose objects the bucket is known to lack.
+    MissingUpload(Option<Box<Seal>>),
 }
 
 /// Who has asked a replica for an upload, and gets its seal.

@@ -146,6 +146,9 @@ impl ShardLeader {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::MissingUpload(seal) => {
+                self.sealing.looked_for_uploads(now, seal.map(|it| *it))
+            }
         }
     }
 

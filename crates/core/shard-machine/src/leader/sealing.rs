@@ -6,26 +6,33 @@ use std::time::Duration;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_index::{BucketError, Seal};
 use weir_machine::duties::Duty;
-use weir_machine::interface::job::{BucketJob, UploadContents, UploadOwner};
+use weir_machine::interface::job::{BucketJob, TailOwner, UploadContents, UploadOwner};
 use weir_machine::interface::shard_event::Purpose;
 use weir_raft::Replica;
 use weir_shard::{Range, Room, SealStep, Sealer, Shard, Tail};
-use weir_types::{Incarnation, LogIndex, Moment, ShardId};
+use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
 
 use crate::turn::Turn;
 use crate::uploader::{LogSpan, Uploader};
+
+/// A seal that waits this long for the archive may name objects that went to another store.
+const LOOK_FOR_UPLOADS_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sealing {
     pub sealer: Sealer,
     pub owner: UploadOwner,
     /// Why the last upload failed, and the cut that ends its range.
     failure: Option<(LogIndex, BucketError)>,
+    /// While recorded seals wait for the archive. `NEVER` while a look is under way.
+    look_at: Option<Moment>,
+    /// A recorded seal whose objects the bucket lacks, so that its range goes up again.
+    missing: Option<Seal>,
 }
 
 impl Sealing {
     pub fn new(turn: &Turn, owner: UploadOwner, shard: &Shard) -> Self {
         let sealer = Sealer::new(turn.now, turn.config.seal, shard);
-        Self { sealer, owner, failure: None }
+        Self { sealer, owner, failure: None, look_at: None, missing: None }
     }
 
     pub fn cut_if_due(
@@ -65,6 +72,9 @@ impl Sealing {
         let Some(oldest) = shard.unsealed().front() else { return };
         // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
+        self.look_for_uploads(turn, id, recorded > oldest.from);
+        self.missing.take_if(|seal| shard.range(seal.range.to).is_none());
+        let recorded = self.missing.as_ref().map_or(recorded, |seal| recorded.min(seal.range.from));
         uploader.forget_through(self.owner, recorded);
         let class = |topic| turn.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(turn.now, shard, tail, recorded, class) {
@@ -76,12 +86,14 @@ impl Sealing {
                     // A base that is not archived could be lost with the catalog, and replaced by another.
                     let may_be_a_delta = range.from == shard.sealed_through()
                         && shard.has_many_producers(turn.config.seal.size);
+                    let missing = self.missing.clone().filter(|seal| seal.range.to == to);
                     let span = LogSpan {
                         from: range.from,
                         to: range.to,
                         log_digest: range.log_digest,
                         retries_after: range.retries_after,
-                        changes_since: may_be_a_delta.then_some(range.began),
+                        changes_since: (may_be_a_delta || missing.is_some()).then_some(range.began),
+                        recorded: missing,
                     };
                     let contents = UploadContents {
                         runs,
@@ -100,8 +112,42 @@ impl Sealing {
         }
     }
 
+    fn look_for_uploads(&mut self, turn: &mut Turn, id: ShardId, some_wait: bool) {
+        if !some_wait {
+            self.look_at.take_if(|at| *at != Moment::NEVER);
+        } else if turn.now >= *self.look_at.get_or_insert(turn.now + LOOK_FOR_UPLOADS_EVERY)
+            && self.missing.is_none()
+            && let UploadOwner::Leader(term) = self.owner
+        {
+            let seals = turn.catalog.unarchived_seals().filter(|seal| seal.range.shard == id);
+            let seals = Vec::from_iter(seals);
+            self.look_at = seals.first().map(|_| Moment::NEVER);
+            if let Some(log) = seals.last().map(|seal| LogId::Shard(id, seal.range.incarnation)) {
+                turn.out.transfer(BucketJob::FindUploads {
+                    log,
+                    owner: TailOwner::Leader(term),
+                    seals,
+                });
+            }
+        }
+    }
+
+    pub fn looked_for_uploads(&mut self, now: Moment, missing: Option<Seal>) {
+        // More may be missing after this one.
+        self.look_at = missing.as_ref().map(|_| now);
+        if let Some(seal) = &missing {
+            self.sealer.upload_again(seal.range.to);
+        }
+        self.missing = missing;
+    }
+
     pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
-        self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
+        if self.missing.take_if(|it| it.range.to == to).is_none() {
+            self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
+        } else if seal.is_err() {
+            // The catalog's leader names the missing object meanwhile.
+            self.look_at = None;
+        }
         self.sealer.uploaded(now, to, seal.ok());
     }
 

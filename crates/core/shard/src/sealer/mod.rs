@@ -323,6 +323,11 @@ impl Sealer {
         }
     }
 
+    /// The bucket has turned out to lack this range's objects.
+    pub fn upload_again(&mut self, to: LogIndex) {
+        self.uploaded.remove(&to);
+    }
+
     pub fn has_begun(&self, to: LogIndex) -> bool {
         self.uploading.contains_key(&to) || self.uploaded.contains_key(&to)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_bucket::{Bucket, probe, retry};
+use weir_bucket::{find_upload, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
 use weir_index::{BucketError, ObjectKey};
 use weir_types::ClusterVersion;
@@ -133,13 +133,13 @@ async fn look_for_uploads(
     found: &mut BTreeSet<ObjectKey>,
 ) -> Result<(), ArchiveError> {
     let (archive, next) = (maintenance.archive(), catalog.archive_end().next_segment);
-    let uploads = catalog
-        .unarchived_seals()
-        .map(|seal| (seal.checkpoint.key, Vec::from_iter(seal.objects().iter().map(|it| it.key))));
-    let mut uploads = BTreeMap::from_iter(uploads);
-    found.retain(|checkpoint| uploads.remove(checkpoint).is_some());
-    let look = |(checkpoint, data)| find_upload(maintenance.bucket, checkpoint, data);
-    let looks = stream::iter(uploads).map(look).buffered(LOOKS_AT_ONCE).collect::<Vec<_>>().await;
+    let seals = catalog.unarchived_seals().map(|seal| (seal.checkpoint.key, seal));
+    let mut seals = BTreeMap::from_iter(seals);
+    found.retain(|checkpoint| seals.remove(checkpoint).is_some());
+    let bucket = maintenance.bucket;
+    let look = |(key, seal)| async move { find_upload(bucket, &seal).await.map(|()| key) };
+    let looks: Vec<_> =
+        stream::iter(seals).map(look).buffer_unordered(LOOKS_AT_ONCE).collect().await;
     found.extend(looks.iter().flatten());
     match looks.into_iter().find_map(Result::err) {
         None => Ok(()),
@@ -147,28 +147,10 @@ async fn look_for_uploads(
         Some(_) if archive.segment(next).await?.is_some() => Ok(()),
         Some((key, BucketError::NotFound)) => {
             archive.check_never_pruned(next).await?;
-            Err(ArchiveError::Missing { key })
+            Err(ArchiveError::Missing { key: key.to_string() })
         }
         Some((_, error)) => Err(error.into()),
     }
-}
-
-/// Returns the checkpoint's key, or fails with the first key that it cannot find.
-async fn find_upload(
-    bucket: &dyn Bucket,
-    checkpoint: ObjectKey,
-    data: Vec<ObjectKey>,
-) -> Result<ObjectKey, (String, BucketError)> {
-    let prefix = checkpoint.upload_prefix();
-    let listed = retry(|| bucket.list(&prefix, None)).await.map_err(|it| (prefix.clone(), it))?;
-    for key in data.into_iter().chain([checkpoint]) {
-        let key = key.to_string();
-        // A listing may lag, or have more pages.
-        if !listed.iter().any(|it| it.key == key) {
-            retry(|| bucket.get(&key, Some(0..1))).await.map_err(|it| (key.clone(), it))?;
-        }
-    }
-    Ok(checkpoint)
 }
 
 /// Returns the `Archived` that is true afterwards.

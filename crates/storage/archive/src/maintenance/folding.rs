@@ -4,12 +4,13 @@
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use weir_bucket::fold;
-use weir_catalog::Command;
-use weir_index::Attempt;
+use weir_bucket::{fold, retry};
+use weir_catalog::{Catalog, Command};
+use weir_index::{Attempt, Kind, ObjectKey, RootName};
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
+use crate::check_holds_archive;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // The clock is mixed in so that even a seed that is used twice names different objects.
@@ -44,6 +45,16 @@ impl Folder<'_> {
         result
     }
 
+    /// The endpoint may have led to an empty store for a moment. If it still does, the archive is
+    /// missing, and if it no longer does, the object is.
+    async fn find(&self, catalog: &Catalog, name: RootName) -> Result<(), Trouble> {
+        let (bucket, RootName { range, level, attempt }) = (self.maintenance.bucket, name);
+        check_holds_archive(bucket, catalog).await?;
+        let key = ObjectKey { range, attempt, kind: Kind::Index(level) }.to_string();
+        retry(|| bucket.get(&key, Some(0..1))).await?;
+        Ok(())
+    }
+
     async fn fold_shard(&mut self, shard: ShardId) -> Result<(), Trouble> {
         let Maintenance { bucket, broker, config, .. } = self.maintenance;
         loop {
@@ -51,6 +62,7 @@ impl Folder<'_> {
             let (history, generation) = (catalog.history(), catalog.generation());
             let due = fold(*bucket, history, shard, config.fanout, generation, attempt).await?;
             let Some(due) = due else { return Ok(()) };
+            self.find(&catalog, due.root().name).await?;
             if !matches!(broker.propose(Command::Fold(due)).await, Some(Ok(_))) {
                 self.was_refused = true;
                 return Ok(());

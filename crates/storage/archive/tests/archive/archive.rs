@@ -10,7 +10,7 @@ use weir_types::{LogIndex, PartitionId};
 use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
 
 #[tokio::test(start_paused = true)]
-async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
+async fn a_range_is_sealed_one_put_and_two_listings_after_it_is_recorded_and_no_sooner() {
     let (cluster, put) = (Cluster::found(1), Duration::from_millis(100));
     let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
@@ -22,17 +22,23 @@ async fn a_range_is_sealed_one_put_after_it_is_recorded_and_no_sooner() {
     cluster.bucket.set_faults(Faults { latency_p50: put, latency_p99: put, ..Faults::default() });
     cluster.apply(Command::Seal(seal)).unwrap();
     let recorded = cluster.now().assignment(SHARD);
-    // The PUT takes effect halfway, which tells how long this one takes.
-    let (began, segments) = (Instant::now(), cluster.keys("archive/slots"));
-    while cluster.keys("archive/slots") == segments {
-        assert!(began.elapsed() <= put, "the PUT did not begin at once");
-        sleep(Duration::from_millis(1)).await;
+    let segments = cluster.keys("archive/slots");
+    let served = || {
+        let now = cluster.bucket.counts();
+        (now.lists - before.lists, now.puts - before.puts, now.gets - before.gets)
+    };
+    // Each request begins as soon as the one before has ended.
+    for next in [(1, 0, 0), (1, 1, 0), (2, 1, 0)] {
+        let began = Instant::now();
+        while served() != next {
+            assert!(began.elapsed() <= put * 2, "{:?} was not followed by {next:?}", served());
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
     }
-    sleep(began.elapsed() - Duration::from_millis(3)).await;
-    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
-    sleep(Duration::from_millis(8)).await;
-    let after = cluster.bucket.counts();
-    assert_eq!((after.puts, after.gets, after.lists), (before.puts + 1, before.gets, before.lists));
+    assert_ne!(cluster.keys("archive/slots"), segments);
+    sleep(put * 2).await;
+    assert_eq!(served(), (2, 1, 0));
     assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
     assert!(cluster.now().assignment_version(SHARD) > recorded.version);
 }

@@ -372,6 +372,23 @@ async fn on_a_slow_bucket_a_catalog_does_not_take_its_own_snapshots_for_a_strang
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_leader_reads_no_object_of_the_seals_that_it_inherits() {
+    const SEALS: u64 = 200;
+    let cluster = Cluster::found(1);
+    cluster.topic("scans", 1, &[]);
+    for _ in 0..SEALS {
+        cluster.apply(Command::Seal(cluster.upload(SHARD).await)).unwrap();
+    }
+    let (latency_p50, latency_p99) = (Duration::from_millis(50), Duration::from_secs(2));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _maintenance = cluster.maintenance();
+    while cluster.now().unarchived_seals().next().is_some() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(cluster.bucket.counts().gets < SEALS / 2, "{:?}", cluster.bucket.counts());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_running_leader_archives_no_seal_in_a_store_that_lacks_its_objects_or_the_archive() {
     for lacking in [".data-", ".checkpoint", "archive/slots/"] {
         let cluster = Cluster::found(1);
