@@ -1,12 +1,12 @@
 //! The archive as a witness against old disks.
 //!
 //! Voters that all went back in time agree with each other, and a sole voter has nobody to ask. But
-//! whatever is archived was once committed. So a broker that starts without a proof of its disk reads
-//! the archive's newest segment, once. One that has a proof does so when it is first elected to lead the catalog.
+//! whatever is archived was once committed. So a broker that starts reads the archive's newest segment,
+//! once. A proof is no excuse: it shows only that the disk is as this broker left it.
 //!
-//! Invariant (P9): from when the bucket has answered, such a broker serves no client and leads no
-//! catalog until its copy has that segment. It waits only so long for the answer (I3), unless it is the
-//! catalog's sole voter. That has no other witness, so it waits for good, or a single broker until a vouch.
+//! Invariant (P9): from when the bucket has answered, a broker serves no client and leads no catalog
+//! until its copy has that segment. With a proof it does not wait for the answer, and without one only
+//! so long (I3). A sole voter of the catalog then waits for good, or a single broker until a vouch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +20,6 @@ const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) enum ArchiveWitness {
-    /// The disk has a proof, so the archive is not asked.
-    Unasked,
     Unheard {
         ask_at: Moment,
         /// `None` until it has first been asked.
@@ -40,17 +38,13 @@ pub(crate) enum ArchiveWitness {
 
 impl ArchiveWitness {
     pub fn new(has_proof: bool) -> Self {
-        match has_proof {
-            true => Self::Unasked,
-            false => Self::Unheard { ask_at: Moment::START, awaited_until: None },
-        }
+        Self::Unheard { ask_at: Moment::START, awaited_until: has_proof.then_some(Moment::START) }
     }
 
-    /// A proof shows only that the disk is as this broker left it, perhaps after a false vouch. Nothing
-    /// waits for this answer.
-    pub fn ask_despite_the_proof(&mut self) {
-        if matches!(self, Self::Unasked) {
-            *self = Self::Unheard { ask_at: Moment::START, awaited_until: Some(Moment::START) };
+    /// The disk has been proved, so nothing waits for the answer any more.
+    pub fn stop_waiting(&mut self) {
+        if let Self::Unheard { awaited_until, .. } = self {
+            *awaited_until = Some(Moment::START);
         }
     }
 

@@ -211,8 +211,6 @@ impl CatalogCopy {
         if self.elected_in().is_some() {
             // Its first entry is committed, so all before it is durable.
             self.replaces = None;
-            // A true leader has all that is archived. One that old disks have elected may not.
-            self.witness.ask_despite_the_proof();
         }
         self.witness.compare(&self.catalog);
         let leading = self.elected_in().filter(|_| !self.witness.objects());

@@ -11,7 +11,6 @@ use weir_raft::Trouble;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
-use crate::archive_witness::ArchiveWitness;
 use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
@@ -140,7 +139,7 @@ impl Node {
         match claimed {
             Ok(true) => {
                 if self.copy.replica.awaits_claim_of(stop) {
-                    self.copy.witness = ArchiveWitness::new(true);
+                    self.copy.witness.stop_waiting();
                 }
                 self.copy.replica.claimed(stop);
                 self.tell_shards(|| ShardEvent::Claimed(stop));

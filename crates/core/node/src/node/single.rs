@@ -43,9 +43,6 @@ impl Node {
                 now,
                 Evidence::RunsAsSingle(copy.catalog.is_single() && self.is_sole_voter()),
             );
-            if self.disk.is_single() {
-                self.copy.witness.ask_despite_the_proof();
-            }
         }
     }
 

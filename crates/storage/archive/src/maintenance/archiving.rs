@@ -136,6 +136,10 @@ async fn look_for_uploads(
     let seals = catalog.unarchived_seals().map(|seal| (seal.checkpoint.key, seal));
     let mut seals = BTreeMap::from_iter(seals);
     found.retain(|checkpoint| seals.remove(checkpoint).is_some());
+    // The endpoint may still lead to the empty store that took the objects.
+    if let Some(last) = next.previous().filter(|_| !seals.is_empty()) {
+        find_segments(archive, &[last]).await?;
+    }
     let bucket = maintenance.bucket;
     let look = |(key, seal)| async move { find_upload(bucket, &seal).await.map(|()| key) };
     let looks: Vec<_> =
@@ -168,21 +172,23 @@ async fn write(
     if !at_head {
         maintenance.archive().check_never_pruned(held.number).await?;
     }
-    check_continues(maintenance.archive(), held.number).await?;
+    // A create-only PUT succeeds in an empty store too.
+    if let Some(previous) = held.number.previous() {
+        find_segments(maintenance.archive(), &[previous, held.number]).await?;
+    }
     Ok(Command::Archived { segment: held.number, through: held.through() })
 }
 
-/// A create-only PUT succeeds in an empty store too. So a segment counts only once it is seen beside
-/// the one before it.
-async fn check_continues(
+/// Fails unless one store has all these segments.
+async fn find_segments(
     archive: Archive<'_>,
-    written: ArchiveSegmentNumber,
+    numbers: &[ArchiveSegmentNumber],
 ) -> Result<(), ArchiveError> {
-    let Some(previous) = written.previous() else { return Ok(()) };
-    let listed = archive.segments(previous).await?;
-    for number in [previous, written] {
-        if !listed.contains(&number) {
-            archive.check_never_pruned(written).await?;
+    let listed = archive.segments(numbers[0]).await?;
+    if !numbers.iter().all(|number| listed.contains(number)) {
+        archive.check_never_pruned(numbers[0].next()).await?;
+        // A listing may lag.
+        for &number in numbers {
             archive.existing_segment(number).await?;
         }
     }

@@ -10,7 +10,7 @@ use weir_types::{LogIndex, PartitionId};
 use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
 
 #[tokio::test(start_paused = true)]
-async fn a_range_is_sealed_one_put_and_two_listings_after_it_is_recorded_and_no_sooner() {
+async fn a_range_is_sealed_one_put_and_three_listings_after_it_is_recorded_and_no_sooner() {
     let (cluster, put) = (Cluster::found(1), Duration::from_millis(100));
     let _maintenance = cluster.maintenance();
     cluster.topic("scans", 1, &[]);
@@ -28,7 +28,7 @@ async fn a_range_is_sealed_one_put_and_two_listings_after_it_is_recorded_and_no_
         (now.lists - before.lists, now.puts - before.puts, now.gets - before.gets)
     };
     // Each request begins as soon as the one before has ended.
-    for next in [(1, 0, 0), (1, 1, 0), (2, 1, 0)] {
+    for next in [(1, 0, 0), (2, 0, 0), (2, 1, 0), (3, 1, 0)] {
         let began = Instant::now();
         while served() != next {
             assert!(began.elapsed() <= put * 2, "{:?} was not followed by {next:?}", served());
@@ -38,7 +38,7 @@ async fn a_range_is_sealed_one_put_and_two_listings_after_it_is_recorded_and_no_
     }
     assert_ne!(cluster.keys("archive/slots"), segments);
     sleep(put * 2).await;
-    assert_eq!(served(), (2, 1, 0));
+    assert_eq!(served(), (3, 1, 0));
     assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
     assert!(cluster.now().assignment_version(SHARD) > recorded.version);
 }
