@@ -5,6 +5,7 @@ Weir compresses records in its log and in the bucket, and no client can tell.
 
 import contextlib
 import os
+import signal
 import struct
 import threading
 import time
@@ -16,6 +17,8 @@ from confluent_kafka.admin import NewTopic
 import raw_kafka as kafka
 from cluster import http, wait_until, weir
 from kits.restores import QUICK, assert_continues_past, ends, lose_every_disk_and_restore
+from kits.settling import restart_with
+from relay import Tap
 from test_deletion import alter
 from traffic import MB, TextTopic, Topic, scan_of
 
@@ -132,6 +135,30 @@ def test_thousands_of_small_topics_do_not_take_a_put_each(start_cluster, retenti
     assert len(new) < ranges * SMALL_TOPICS / 2
     assert max(Counter(it.stem for it in new).values()) < SMALL_TOPICS / 3
     assert cluster.verify()["records"] == 2 * SMALL_TOPICS
+
+
+def test_sealing_goes_on_through_restarts_over_a_slow_bucket(start_cluster):
+    """Whoever leads the catalog next must not read from each object of the seals that it inherits."""
+    cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.size": "64KiB"})
+    is_held = False
+    with Tap(cluster.bucket.url, before=lambda _, line: is_held and line.startswith("PUT") and "archive/slots/" in line) as tap:
+        restart_with(cluster, f"bucket.endpoint={tap.url}")
+        topic = Topic(cluster, partitions=3)
+        topic.write(3)
+        cluster.wait_sealed()
+        is_held = True
+        for _ in range(10):
+            topic.write(300)
+
+        cluster.bucket.set_faults(latency_ms={"p50": 50, "p99": 2000})
+        for broker in cluster.brokers:
+            broker.kill(signal.SIGTERM)
+            broker.restart()
+            cluster.wait_in_sync()
+            topic.write(300)
+        is_held = False
+        cluster.wait_sealed()
+        assert not [line for line in tap.seen if line.startswith("GET") and ".data-" in line]
 
 
 ROUNDS = int(os.environ.get("WEIR_CATALOG_ROUNDS", 4))

@@ -1,0 +1,13 @@
+# Old disks that had their marks acknowledged at sealed offsets
+
+**Who found it.** The independent tester of disks.
+
+**How it showed.** Three brokers were started on folders that they had left behind. With offsets up to 1099 sealed, a new record got 112, long after the status had said that the archive had gone on.
+
+**Cause.** A broker with a proof of its disk never asked the archive. But a proof shows only that the disk is as that broker left it.
+
+**Fix.** Every start asks the archive. The first attempt had only the catalog's elected leader ask. That one stopped, and the shard's leader went on.
+
+**Cost.** A GET and a listing at each start. A broker with a proof does not wait for the answer, so old disks still acknowledge until the bucket has given it.
+
+**Tests.** `test_old_disks_that_have_their_marks_stop_once_they_have_seen_the_bucket`.
