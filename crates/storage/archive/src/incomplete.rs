@@ -264,7 +264,9 @@ impl Stretch {
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
         catalog.release_as(latest);
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
-        let donors = find_donors(bucket, [&self.since, start], &catalog, &late.unfit).await?;
+        let donors =
+            find_donors(bucket, [&self.since, start], recent.seals(), &catalog, &late.unfit)
+                .await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
         Ok(Arrived { catalog, end, segments_given_up, missing: late.keys, stand_ins, donors_times })

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{
-    Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
+    Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD, Seal,
 };
 use weir_shard::{Shard, StandIn};
 use weir_types::format::Undecodable;
@@ -47,10 +47,11 @@ pub(crate) struct Donor {
 
 /// For each shard of `catalog` that needs a stand-in. None is looked for before those of the first of the `snapshots`.
 /// One whose seals are restored `in_part` does, since its checkpoint may count other records.
-/// That gives the checkpoint which it had before them.
+/// That gives the checkpoint which it had before them. The `seals` since that snapshot name the logs to search.
 pub(crate) async fn find_donors(
     bucket: &dyn Bucket,
     snapshots: [&Catalog; 2],
+    seals: &[Seal],
     catalog: &Catalog,
     in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
 ) -> Result<BTreeMap<ShardId, Option<Donor>>, ArchiveError> {
@@ -65,8 +66,17 @@ pub(crate) async fn find_donors(
         }
         let named = snapshots.map(|it| it.history().checkpoint(shard));
         let from = named[0].map_or(LogIndex(0), |it| it.key.range.from);
+        // After a growth, a revival or a restore, a shard's objects have another prefix.
+        let ranges = named.iter().flatten().map(|it| it.key.range);
+        let ranges = ranges.chain(seals.iter().map(|it| it.range).filter(|it| it.shard == shard));
+        let log_of = |it: RangeName| (it.generation, it.incarnation);
+        let logs = BTreeMap::from_iter(ranges.map(|it| (log_of(it), it)));
         let mut keys = list_checkpoints(bucket, RangeName { from, ..own.key.range }).await?;
-        // These may be of an earlier incarnation.
+        for (_, &last) in logs.range(..log_of(own.key.range)) {
+            let listed = list_checkpoints(bucket, RangeName { from, ..last }).await?;
+            // It may have uploaded more after the next log had taken its place.
+            keys.extend(listed.into_iter().filter(|it| it.range.to <= last.to));
+        }
         keys.extend(named.iter().flatten().map(|it| it.key));
         keys.extend(in_part.get(&shard).copied().flatten());
         keys.sort_by_key(|key| key.range.to);

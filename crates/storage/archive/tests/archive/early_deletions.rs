@@ -183,3 +183,38 @@ async fn a_late_first_seal_after_a_disaster_costs_no_group_the_checkpoint_before
         assert_eq!(stand_ins[&SHARD], Some(checkpoint), "restored: {is_restored}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_donor_is_found_in_the_log_before_a_disaster_but_not_beyond_that_logs_end() {
+    for is_restored in [false, true] {
+        let (mut old, _) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        let seal = old.upload(SHARD).await;
+        let (range, incarnation) = (seal.range, seal.range.incarnation);
+        let checkpoint_of = async |range| {
+            let (nothing, state) = (Layout::new(Vec::new(), None), Shard::first_checkpoint());
+            upload(&old.bucket, range, Attempt(1), nothing, state).await.unwrap().checkpoint
+        };
+        let checkpoint = checkpoint_of(range).await;
+        checkpoint_of(weir_index::RangeName { from: range.to, to: range.to + 5, ..range }).await;
+        old.apply(Command::Seal(Seal { checkpoint, ..seal })).unwrap();
+        let copied = old.keys(".checkpoint").into_iter().map(|key| (old.bucket.peek(&key), key));
+        let copied = Vec::from_iter(copied);
+        apply_and_archive(&old, Command::ReserveProducerIds).await;
+        let disaster = if is_restored {
+            old = old.restored().await;
+            old.config.segments_per_snapshot = 1000;
+            Command::Resume
+        } else {
+            Command::Revive { shard: SHARD, incarnation, among: [].into(), salvage: Box::default() }
+        };
+        apply_and_archive(&old, disaster).await;
+
+        let late = old.upload(SHARD).await;
+        apply_and_archive(&old, Command::Seal(late.clone())).await;
+        old.bucket.replace(&late.checkpoint.key.to_string(), None);
+        copied.into_iter().for_each(|(bytes, key)| old.bucket.replace(&key, bytes));
+        let stand_ins = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().stand_ins;
+        assert_eq!(stand_ins[&SHARD], Some(checkpoint), "restored: {is_restored}");
+    }
+}
