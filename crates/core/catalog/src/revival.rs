@@ -65,36 +65,45 @@ impl Catalog {
             return;
         }
         for applied in old.backlog.iter().filter(|applied| applied.version > archived) {
-            if let Ok(
-                command @ (Command::Access(_)
-                | Command::AlterQuotas { .. }
-                | Command::Register { .. }
-                | Command::Drain(_)
-                | Command::Undrain(_)
-                | Command::Upgrade { .. }
-                | Command::Resume
-                | Command::AddShards { .. }),
-            ) = format::decode(&applied.command).map(|it: Command| it.bare().clone())
+            if let Ok(command) = format::decode::<Command>(&applied.command)
+                && is_repeated(command.bare())
             {
-                let _ = self.apply(command);
+                let _ = self.apply(command.bare().clone());
             }
         }
         // Topics go by what they are now, since a command may name one that has been replaced.
+        for topic in old.stored_topics().filter(|it| !it.is_live()) {
+            self.carry_over_settings(topic, old.version);
+        }
         let topics = old.unarchived_topics();
         while self.lost_change(&topics, old.version).is_some_and(|lost| self.apply(lost).is_ok()) {}
         for topic in old.stored_topics() {
-            if let Some(own) = self.topic_by_id(topic.id).filter(|it| it.settings != topic.settings)
-            {
-                let (name, changes) = (own.name.clone(), topic.settings.as_changes());
-                let _ = self.apply(Command::AlterTopic {
-                    name,
-                    changes,
-                    replace: true,
-                    validate_only: false,
-                });
-            }
+            self.carry_over_settings(topic, old.version);
             let starts = topic.partitions().filter_map(|id| Some((id, old.start(id)?)));
             let _ = self.apply(Command::RaiseStart(starts.collect()));
+        }
+    }
+
+    /// Only a live topic can be altered. So one that is yet to be deleted again comes back first, as it once did.
+    fn carry_over_settings(&mut self, topic: &Topic, as_of: CatalogVersion) {
+        let (id, since) = (topic.id, topic.lifecycle.version());
+        let Some(own) = self.topics.get(id).filter(|it| it.settings != topic.settings) else {
+            return;
+        };
+        if !own.is_live() && own.lifecycle.version() < since {
+            let lifecycle =
+                Lifecycle::Undeleted { version: CatalogVersion(since.0 - 1), as_new_as: id };
+            let outline = Some(TopicOutline { lifecycle, ..TopicOutline::of(topic) });
+            let _ = self.apply(Command::RecoverTopic { id, outline, as_of: Some(as_of) });
+        }
+        if let Some(own) = self.topic_by_id(id) {
+            let (name, changes) = (own.name.clone(), topic.settings.as_changes());
+            let _ = self.apply(Command::AlterTopic {
+                name,
+                changes,
+                replace: true,
+                validate_only: false,
+            });
         }
     }
 
@@ -291,6 +300,61 @@ impl Catalog {
             (revival.first_lost..self.topics.next_id).contains(&id)
                 && !revival.deleted.contains(&id)
         })
+    }
+}
+
+/// Whether [`Catalog::carry_over`] applies the command again as it is.
+fn is_repeated(command: &Command) -> bool {
+    use Command::*;
+    match command {
+        Access(_)
+        | AlterQuotas { .. }
+        | Register { .. }
+        | Drain(_)
+        | Undrain(_)
+        | Upgrade { .. }
+        | Resume
+        | AddShards { .. } => true,
+        // Their results are carried over.
+        CreateTopic { .. }
+        | DeleteTopic { .. }
+        | DeleteTopicById(_)
+        | DeleteTopicOnce { .. }
+        | UndeleteTopic { .. }
+        | PurgeTopic(_)
+        | GrowTopic { .. }
+        | AlterTopic { .. }
+        | RaiseStart(_)
+        | Expire(_)
+        | RecoverTopic { .. } => false,
+        // A revival voids these.
+        ClaimSeed { .. }
+        | Revive { .. }
+        | CloseShard { .. }
+        | ReopenShard { .. }
+        | Move { .. }
+        | CancelMove { .. }
+        | HandOver(_)
+        | CarryProducers { .. }
+        | ReserveProducerIds
+        | Archived { .. }
+        | Fence { .. }
+        | Supersede { .. }
+        | GrowsIn(_) => false,
+        // Brokers propose these again if they are still due.
+        Place { .. }
+        | Seal(_)
+        | Fold(_)
+        | Swept(_)
+        | ChooseVoters(_)
+        | Retire(_)
+        | Arrived { .. }
+        | DateDeletions { .. }
+        | DeletionsAnswered(_)
+        | FreeNames { .. }
+        | SearchedForOrphans { .. }
+        | SplitGroups { .. } => false,
+        Requested { .. } => false,
     }
 }
 

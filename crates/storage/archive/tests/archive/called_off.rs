@@ -227,3 +227,28 @@ async fn survivors_of_two_incarnations_both_have_their_changes_carried_over() {
         assert_eq!((retention(&revived), revived.topics().count()), (None, 6));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_topic_that_was_altered_and_then_deleted_is_carried_over_with_its_new_settings() {
+    for was_deleted_before in [false, true] {
+        let old = Cluster::found(1);
+        old.topic("scans", 1, &[("retention.ms", "1000")]);
+        let delete = || old.apply_only(Command::DeleteTopic { name: "scans".into() }).unwrap();
+        was_deleted_before.then(delete);
+        archive(&old).await;
+        claim(&old, &old.now()).await;
+        if let Some((deletion, _)) = old.now().deleted_topics().next() {
+            old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+            old.apply(Command::UndeleteTopic { deletion, name: "scans".into() }).unwrap();
+        }
+        old.apply(keep_for("-1")).unwrap();
+        delete();
+
+        let revived = claim(&old, &old.now()).await;
+        for catalog in [archived_catalog(&old.bucket).await.unwrap(), revived] {
+            let deleted =
+                catalog.deleted_topics().map(|(_, it)| (&*it.name, it.settings.retention));
+            assert_eq!(Vec::from_iter(deleted), [("scans", None)]);
+        }
+    }
+}
