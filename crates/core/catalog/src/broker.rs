@@ -63,6 +63,8 @@ pub(crate) struct Roles {
     /// The last command that added a broker to a cluster that [may rest on
     /// one](crate::Catalog::may_rest_on_one_broker).
     pub grown_at: Option<weir_types::CatalogVersion>,
+    /// This generation began with a single broker's growth, and not with a restore. Since cluster version 6.
+    pub began_by_growing: bool,
     pub fork_evidence: ForkEvidence,
 }
 

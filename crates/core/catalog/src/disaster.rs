@@ -74,7 +74,15 @@ impl Catalog {
 
     /// Whether a restore has come after this checkpoint. A single broker's growth begins a generation too, but is none.
     pub fn is_restored_since(&self, checkpoint: &ObjectRef) -> bool {
-        checkpoint.key.range.generation + u32::from(self.roles.grown_at.is_some()) < self.generation
+        checkpoint.key.range.generation + u32::from(self.began_by_growing()) < self.generation
+    }
+
+    /// A shard's replicas ask at different times, so the answer must last for the whole generation.
+    fn began_by_growing(&self) -> bool {
+        match self.cluster_version.tells_growth_from_restore() {
+            true => self.roles.began_by_growing,
+            false => self.roles.grown_at.is_some(),
+        }
     }
 
     /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard
@@ -258,5 +266,46 @@ impl Catalog {
     pub(crate) fn sealed_end_past_holes(&self, partition: PartitionId) -> Offset {
         let end = self.history.sealed_end(partition);
         self.numbering(partition).map_or(end, |numbering| numbering.past_holes(end, self.version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::{ClusterId, ClusterVersion};
+
+    use super::*;
+    use crate::{Command, Founding};
+
+    fn grown(version: ClusterVersion) -> Catalog {
+        let cluster = ClusterId(1);
+        let mut catalog =
+            Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 3, version });
+        catalog.grow(3, BootId(1));
+        catalog
+    }
+
+    #[test]
+    fn a_broker_that_joins_a_revived_and_restored_catalog_does_not_make_its_restore_a_growth() {
+        let mut catalog = grown(ClusterVersion::NEWEST);
+        catalog.begin_incarnation(&BTreeSet::new());
+        assert!(catalog.began_by_growing());
+
+        catalog.begin_generation(3, BootId(2));
+        for broker in (0..5).map(BrokerId) {
+            catalog.apply(Command::Register { broker, info: Default::default() }).unwrap();
+            assert!(!catalog.began_by_growing(), "broker {broker} has joined");
+        }
+        assert!(catalog.is_growth_unarchived());
+
+        catalog.begin_generation(1, BootId(3));
+        catalog.grow(3, BootId(4));
+        assert!(catalog.began_by_growing());
+    }
+
+    #[test]
+    fn a_growth_at_version_5_is_still_one_after_the_upgrade_and_a_restart() {
+        let mut catalog = grown(ClusterVersion::FIFTH);
+        catalog.upgrade(ClusterVersion::SIXTH, catalog.version).unwrap();
+        assert!(Catalog::decode(&catalog.encode()).unwrap().began_by_growing());
     }
 }

@@ -70,6 +70,8 @@ impl Catalog {
         self.forget_changes(version);
         (self.generation, self.restored_by) = (self.generation.next(), Some(by));
         self.founding.brokers = brokers;
-        Arc::make_mut(&mut self.roles).grown_at = Some(version);
+        let roles = Arc::make_mut(&mut self.roles);
+        roles.grown_at = Some(version);
+        roles.began_by_growing = self.cluster_version.tells_growth_from_restore();
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
 
+use std::sync::Arc;
+
 use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 
 use crate::command::Accepted;
@@ -37,6 +39,9 @@ impl Catalog {
         if to.has_producer_table() {
             // Each shard must hear of it.
             self.assignments_version = version;
+        }
+        if to.tells_growth_from_restore() && !self.cluster_version.tells_growth_from_restore() {
+            Arc::make_mut(&mut self.roles).began_by_growing = self.roles.grown_at.is_some();
         }
         self.cluster_version = to;
         self.forget_changes(version);

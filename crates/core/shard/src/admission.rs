@@ -94,12 +94,16 @@ pub struct Timekeeper {
     /// As the ledger will have it, once all that was proposed is applied.
     logged: Clock,
     unlogged: Duration,
+    /// No entry bears an earlier time.
+    first: Uptime,
     polled_at: Moment,
 }
 
 impl Timekeeper {
     pub fn new(now: Moment, shard: &Shard) -> Self {
-        Self { logged: shard.clock(), unlogged: Duration::ZERO, polled_at: now }
+        // At version 5, replicas can disagree about a row that two leaders wrote within one second.
+        let first = Uptime(shard.clock().now.0 + u32::from(!shard.is_at_version_6()));
+        Self { logged: shard.clock(), unlogged: Duration::ZERO, first, polled_at: now }
     }
 
     pub fn tick(&mut self, now: Moment, could_take_writes: bool) {
@@ -116,7 +120,7 @@ impl Timekeeper {
     }
 
     pub fn now(&self) -> Uptime {
-        Uptime(self.logged.now.0.saturating_add(self.unlogged.as_secs() as u32))
+        Uptime(self.logged.now.0.saturating_add(self.unlogged.as_secs() as u32)).max(self.first)
     }
 
     /// An entry that bears [`now`](Self::now) has been proposed.

@@ -418,6 +418,11 @@ impl Shard {
         self.ledger.has_producer_table
     }
 
+    /// Whether its log is applied by the rules of cluster version 6.
+    pub fn is_at_version_6(&self) -> bool {
+        self.ledger.is_at_version_6
+    }
+
     pub fn census(&self) -> &Census {
         &self.ledger.census
     }

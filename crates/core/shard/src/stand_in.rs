@@ -48,11 +48,43 @@ impl StandIn {
     ) -> Result<Self, Undecodable> {
         let mut donor: Ledger = donor.map(format::decode).transpose()?.unwrap_or_default();
         assignment.has_producer_table |= donor.has_producer_table;
-        let (groups, topics) =
-            (std::mem::take(&mut donor.groups), std::mem::take(&mut donor.topics));
-        let mut ledger = Ledger { groups, topics, clock: donor.clock, ..Ledger::default() };
-        let Transactions { ids, parts: donated_parts, fallbacks } =
-            std::mem::take(&mut donor.transactions);
+        let Ledger {
+            // The assignment is held against these lists, to set offsets aside or bring them back.
+            groups,
+            topics,
+            deleted_topics,
+            clock,
+            transactions,
+            // Only their producers are taken, further down.
+            partitions: _,
+            // The assignment brings these.
+            adopted: _,
+            writable: _,
+            has_producer_table: _,
+            is_at_version_6: _,
+            outgoing_moves: _,
+            last_undeletion: _,
+            unarchived: _,
+            // These follow from the partitions.
+            census: _,
+            sweep: _,
+            producer_rows: _,
+            evicted_rows: _,
+            arriving: _,
+            // These hold only at the donor's place in its log.
+            dated_cuts: _,
+            odd_millis: _,
+            allowance: _,
+            log_digest: _,
+        } = &mut donor;
+        let mut ledger = Ledger {
+            groups: std::mem::take(groups),
+            topics: std::mem::take(topics),
+            deleted_topics: std::mem::take(deleted_topics),
+            clock: *clock,
+            ..Ledger::default()
+        };
+        let Transactions { ids, parts: donated_parts, fallbacks } = std::mem::take(transactions);
         (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
         for partition in &mut assignment.partitions {
             partition.floor = partition.floor.max(sealed_end(partition.id));

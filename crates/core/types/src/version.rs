@@ -108,6 +108,16 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether the catalog records that its generation began with a single broker's growth.
+    pub fn tells_growth_from_restore(self) -> bool {
+        self >= Self::SIXTH
+    }
+
+    /// Whether assignments tell shards to apply their logs by the rules of version 6.
+    pub fn has_sixth_ledger_rules(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether shards coordinate transactions, and take part in them.
     pub fn has_transactions(self) -> bool {
         self >= Self::FIFTH

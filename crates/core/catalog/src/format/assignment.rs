@@ -34,6 +34,7 @@ impl Format for ShardAssignment {
             may_shift_epochs,
             keeps_log_digest,
             has_producer_table,
+            is_at_version_6,
             amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
@@ -60,6 +61,7 @@ impl Format for ShardAssignment {
             may_shift_epochs: *may_shift_epochs,
             keeps_log_digest: *keeps_log_digest,
             has_producer_table: *has_producer_table,
+            is_at_version_6: *is_at_version_6,
             amends: amends.to_proto(),
         }
     }
@@ -93,6 +95,7 @@ impl Format for ShardAssignment {
             may_shift_epochs: proto.may_shift_epochs,
             keeps_log_digest: proto.keeps_log_digest,
             has_producer_table: proto.has_producer_table,
+            is_at_version_6: proto.is_at_version_6,
             amends: live(proto.amends)?,
         })
     }

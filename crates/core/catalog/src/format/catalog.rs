@@ -339,7 +339,7 @@ impl Format for Roles {
     type Proto = proto::Roles;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { voters, draining, retired, grown_at, fork_evidence } = self;
+        let Self { voters, draining, retired, grown_at, began_by_growing, fork_evidence } = self;
         let ForkEvidence { grown_in, shrunk_at } = fork_evidence;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
         let (grown_at_version, grown_in_boot) = (grown_at.to_proto(), grown_in.to_proto());
@@ -349,6 +349,7 @@ impl Format for Roles {
             retired: retired.to_proto(),
             grown_at_version,
             grown_in_boot,
+            began_by_growing: *began_by_growing,
             shrunk_at_version: shrunk_at.to_proto(),
         }
     }
@@ -358,7 +359,14 @@ impl Format for Roles {
         let (grown_at, grown_in) = (live(proto.grown_at_version)?, live(proto.grown_in_boot)?);
         let shrunk_at = live(proto.shrunk_at_version)?;
         let fork_evidence = ForkEvidence { grown_in, shrunk_at };
-        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, fork_evidence })
+        Ok(Self {
+            voters,
+            draining,
+            retired: live(proto.retired)?,
+            grown_at,
+            began_by_growing: proto.began_by_growing,
+            fork_evidence,
+        })
     }
 }
 

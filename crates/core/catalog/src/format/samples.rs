@@ -189,6 +189,7 @@ fn catalog() -> Catalog {
             draining: brokers([7]),
             retired,
             grown_at: Some(CatalogVersion(21)),
+            began_by_growing: false,
             fork_evidence: crate::broker::ForkEvidence {
                 grown_in: Some(BootId(3)),
                 shrunk_at: Some(CatalogVersion(23)),
@@ -447,6 +448,7 @@ fn an_assignment_keeps_its_encoding() {
         may_shift_epochs: true,
         keeps_log_digest: true,
         has_producer_table: false,
+        is_at_version_6: false,
         amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);

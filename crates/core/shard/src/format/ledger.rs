@@ -35,6 +35,7 @@ impl Format for Ledger {
             unarchived,
             partitions,
             has_producer_table,
+            is_at_version_6,
             clock,
             census: _,
             arriving: _,
@@ -62,6 +63,7 @@ impl Format for Ledger {
             transactions: Some(transactions.to_proto()).filter(|it| *it != Default::default()),
             uptime_millis: u64::from(clock.now.0) * 1000 + u64::from(*odd_millis),
             retry_window_seconds: has_producer_table.then_some(clock.retry_window),
+            is_at_version_6: *is_at_version_6,
             horizon_seconds: clock.horizon.0,
             dated_cuts: dated_cuts
                 .iter()
@@ -110,6 +112,7 @@ impl Ledger {
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             partitions,
             has_producer_table,
+            is_at_version_6: proto.is_at_version_6,
             clock,
             census,
             sweep,

@@ -50,6 +50,8 @@ pub(crate) struct Ledger {
     pub transactions: Transactions,
     /// From the first assignment that says so. Until then, `version_4` has the producers.
     pub has_producer_table: bool,
+    /// Likewise. Until then a replica of an older build may apply the same log, so its rules hold.
+    pub is_at_version_6: bool,
     pub clock: Clock,
     /// Oldest first: the latest cut whose batches are past their retry window, and a few since.
     pub dated_cuts: VecDeque<(LogIndex, Uptime)>,
@@ -184,7 +186,9 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         let content = Content::new(count, fingerprint, batch.append_time());
-        let continues = |it| partition.producers.continue_steadily(it, content, base, clock);
+        let may_drift = !self.is_at_version_6;
+        let continues =
+            |it| partition.producers.continue_steadily((it, content), base, clock, may_drift);
         if !batch.sequence().is_none_or(continues) {
             match partition.admit(batch, (fingerprint, user), clock, rows, census) {
                 SequenceCheck::New => {}
@@ -308,6 +312,7 @@ impl Ledger {
         if assignment.has_producer_table || roles.any(|it| last_chunk(Some(it)).is_some()) {
             self.leave_version_4();
         }
+        self.is_at_version_6 |= assignment.is_at_version_6;
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
         self.adopt_partitions(&assignment);

@@ -87,16 +87,17 @@ impl Producers {
     #[inline(always)]
     pub fn continue_steadily(
         &mut self,
-        batch: Sequence,
-        content: Content,
+        (batch, content): (Sequence, Content),
         base: Offset,
         clock: Clock,
+        may_drift: bool,
     ) -> bool {
         let at = self.circumstances(base, clock.now);
         let steady = Steady {
             base: self.known_from.max(at.leader_began.unwrap_or_default()),
             changed: clock.horizon,
             earlier: clock.earliest_retry(),
+            may_drift,
         };
         let Some(words) = self.table.get_mut(batch.producer) else { return false };
         row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
@@ -110,9 +111,6 @@ impl Producers {
         clock: Clock,
         census: &mut Census,
     ) -> SequenceCheck {
-        if self.continue_steadily(batch, content, base, clock) {
-            return SequenceCheck::New;
-        }
         let at = self.circumstances(base, clock.now);
         let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
         let gap = row.gap;

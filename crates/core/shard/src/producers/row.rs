@@ -26,6 +26,8 @@ pub(crate) const MOST_LEADERS: usize = 32;
 const KNOWN: u64 = 1 << 56;
 const HAS_GAP: u64 = 1 << 57;
 const HAS_EARLIER: u64 = 1 << 58;
+/// Some batches under an earlier leader have no time of their own, because it is the row's.
+const SHARES_TIME: u64 = 1 << 59;
 
 /// These share a word with a producer's next sequence number and its epoch.
 const BATCH_COUNT_AT: u32 = 48;
@@ -85,7 +87,8 @@ impl Row {
     pub fn to_words(&self, id: ProducerId) -> Buffer {
         let flags = flag(self.known.is_some(), KNOWN)
             | flag(self.gap.is_some(), HAS_GAP)
-            | flag(!self.earlier.is_empty(), HAS_EARLIER);
+            | flag(!self.earlier.is_empty(), HAS_EARLIER)
+            | flag(self.earlier.iter().any(|it| it.last_seen == self.changed), SHARES_TIME);
         let mut out = Buffer::from_slice(&[id.0, join(self.changed.0, self.user.bits()) | flags]);
         self.known.iter().for_each(|producer| put_producer(producer, self.changed, &mut out));
         if let Some((round, gap)) = self.gap {
@@ -142,6 +145,9 @@ pub(super) struct Steady {
     pub changed: Uptime,
     /// It holds no batches of an earlier leader from before this.
     pub earlier: Uptime,
+    /// Those may share its time, and so grow younger with it. That is a fault of cluster version 5, which
+    /// every replica must repeat while some may run that build.
+    pub may_drift: bool,
 }
 
 /// Remembers a batch that continues five others, as nearly all do. Returns false, and changes nothing,
@@ -161,6 +167,7 @@ pub(super) fn continue_in_place(
         && *producer & !WIDE == expected
         && *last_base >= steady.base.0
         && *head as u32 >= steady.changed.0
+        && (*head & SHARES_TIME == 0 || *head as u32 == now.0 || steady.may_drift)
         && (*head & HAS_EARLIER == 0 || rest[rest.len() - 1] >= steady.earlier.0.into());
     let (true, Ok(step)) = (is_steady, u32::try_from(base.0.wrapping_sub(*last_base))) else {
         return false;

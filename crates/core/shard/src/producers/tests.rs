@@ -25,6 +25,7 @@ struct Partition {
     census: Census,
     id: u64,
     epoch: i16,
+    is_at_version_5: bool,
 }
 
 impl Partition {
@@ -35,7 +36,15 @@ impl Partition {
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let sent = (batch, content, UserKey::default());
-        let check = self.producers.admit(sent, self.end, self.clock, &mut self.census);
+        let check = match self.producers.continue_steadily(
+            (batch, content),
+            self.end,
+            self.clock,
+            self.is_at_version_5,
+        ) {
+            true => New,
+            false => self.producers.admit(sent, self.end, self.clock, &mut self.census),
+        };
         self.end = self.end + if check == New { content.count.into() } else { 0 };
         check
     }
@@ -131,6 +140,40 @@ fn the_last_five_under_each_of_several_leaders_are_duplicates_for_ten_minutes() 
     partition.write(40..41);
     assert_eq!(partition.send(9, 1), STALE);
     assert_eq!(partition.census.bytes(), 86, "only its last five batches are left");
+}
+
+/// A producer writes once a second under a new leader, whose first batch comes so many seconds after the old one's last.
+fn check_that_restarts_change_no_row(is_at_version_5: bool, failover: u32) {
+    let mut replicas = [(); 2].map(|()| Partition { is_at_version_5, ..Partition::default() });
+    for replica in &mut replicas {
+        replica.write(0..10);
+        replica.change_leader();
+        replica.wait(failover);
+    }
+    for next in 10..4 * RETRIES_LAST.cast_signed() {
+        if next % 100 == 0 {
+            replicas[1].restart();
+        }
+        let [steady, restarted] = replicas.each_mut().map(|replica| {
+            replica.write(next..next + 1);
+            replica.wait(1);
+            (replica.send(9, 1), pack_table(&replica.producers, replica.clock.horizon))
+        });
+        assert_eq!(steady, restarted, "after batch {next}");
+    }
+}
+
+#[test]
+fn a_replica_that_restarts_forgets_an_earlier_leaders_batches_when_the_others_do() {
+    check_that_restarts_change_no_row(false, 0);
+}
+
+#[test]
+fn at_version_5_a_new_leader_dates_its_batches_so_that_restarts_change_no_row() {
+    let shard =
+        crate::Shard::restore(Default::default(), crate::Shard::first_checkpoint()).unwrap();
+    let new_leader = crate::Timekeeper::new(weir_types::Moment::START, &shard);
+    check_that_restarts_change_no_row(true, new_leader.now().0);
 }
 
 #[test]

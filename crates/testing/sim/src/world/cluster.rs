@@ -11,6 +11,7 @@ use weir_catalog::Catalog;
 use weir_node::{LogReport, View, first_changes};
 use weir_types::{BrokerId, LogId};
 
+use super::agreement::Agreement;
 use super::losses::Losses;
 use super::network::Network;
 use super::{Duplicate, Machine, Process, Trap, Victim, World};
@@ -23,6 +24,7 @@ pub struct Cluster {
     pub duplicate: RefCell<Option<Duplicate>>,
     pub trap: Cell<Option<Trap>>,
     pub losses: Losses,
+    pub agreement: Agreement,
     pub is_destroyed: Cell<bool>,
 }
 

@@ -281,3 +281,19 @@ fn a_stand_in_holds_open_just_the_transactions_whose_markers_are_not_restored() 
         assert_eq!(ledger.transactions.parts.open_from(SCANS), Some(Offset(open_from)));
     }
 }
+
+#[test]
+fn a_stand_in_has_the_offsets_in_a_topic_that_was_brought_back_after_its_donor() {
+    let mut donor = with_scans();
+    donor.change_groups(&GroupChange::Commit {
+        group: "g".into(),
+        charge: Default::default(),
+        from_member: true,
+        offsets: vec![(SCANS, Committed::default())],
+    });
+    donor.adopt(ShardAssignment { deleted_topics: vec![SCANS.topic], ..assignment(2, &[]) });
+
+    let donor = format::encode(&donor);
+    let stand_in = StandIn::new(assignment(3, &[0]), |_| Offset(0), |_, _| false, Some(&donor));
+    assert!(stand_in.unwrap().groups_mut().committed("g", SCANS).is_some());
+}

@@ -1,0 +1,37 @@
+//! Compares the whole state of each log's replicas, whenever one of them encodes it.
+//!
+//! Invariant (I1): a replica's state follows from its log alone. So it is the same whether the replica has
+//! run all along, has restarted from a checkpoint, or has rebuilt the state from its disk.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use weir_node::job::{Done, Finished};
+use weir_types::{BrokerId, LogId, Position};
+
+#[derive(Default)]
+pub struct Agreement {
+    /// The first broker to reach each place, and the hash of its state.
+    states: RefCell<BTreeMap<Place, (BrokerId, u64)>>,
+}
+
+/// A log's seed has no position.
+type Place = (LogId, Option<Position>);
+
+impl Agreement {
+    pub fn check(&self, broker: BrokerId, Done(log, finished): &Done) {
+        let (at, state) = match finished {
+            Finished::CheckpointEncoded(at, state)
+            | Finished::CheckpointRebuilt(at, Ok(state))
+            | Finished::CatalogEncoded(at, state) => (Some(*at), state),
+            Finished::SeedDownloaded(Ok(state)) => (None, state),
+            _ => return,
+        };
+        let mut hasher = DefaultHasher::new();
+        state.hash(&mut hasher);
+        let own = hasher.finish();
+        let (first, theirs) = *self.states.borrow_mut().entry((*log, at)).or_insert((broker, own));
+        assert!(own == theirs, "I1: brokers {first} and {broker} differ in {log} at {at:?}");
+    }
+}
