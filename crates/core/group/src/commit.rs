@@ -58,6 +58,7 @@ impl Commit {
     pub(crate) fn screen(
         &mut self,
         topics: &dyn KnownTopics,
+        is_a_members: bool,
         is_fenced: impl Fn(PartitionId) -> bool,
     ) -> Screened {
         let ends = &self.ends;
@@ -73,8 +74,13 @@ impl Commit {
                 results.push(checked.map(|committed| offsets.push((partition, committed))));
             }
         }
-        let has_recreated_topics = self.caller.is_some() && !in_doubt.is_empty();
+        let has_recreated_topics = is_a_members && !in_doubt.is_empty();
         if has_recreated_topics {
+            // Its transaction must abort, which would take the following along.
+            if self.transactor.take().is_some() {
+                results.fill(Err(GroupRefusal::UnknownMember));
+                offsets.clear();
+            }
             // Told "nowhere", or an offset that is out of range, it might start at the end, past
             // records that it has not read.
             let start = |it| Committed { offset: topics.log_start(it), ..Committed::default() };

@@ -22,6 +22,7 @@ pub(crate) struct LiveGroups {
     /// A heartbeat does not move one: it goes off early and is set again.
     timers: BTreeSet<(Moment, Arc<str>)>,
     weights: Shares,
+    with_unread_partitions: BTreeSet<Arc<str>>,
 }
 
 pub(crate) enum LiveGroup {
@@ -138,8 +139,13 @@ impl LiveGroups {
         self.weights.users().map(percent).max_by_key(|&(_, percent)| percent)
     }
 
+    pub fn with_unread_partitions(&self) -> Option<&str> {
+        self.with_unread_partitions.first().map(|name| &**name)
+    }
+
     pub fn take(&mut self, name: &str) -> Option<LiveGroup> {
         let (name, filed) = self.groups.remove_entry(name)?;
+        self.with_unread_partitions.remove(&name);
         self.timers.remove(&(filed.wake, name));
         self.weights.replace(filed.group.owner(), filed.weight, 0);
         Some(filed.group)
@@ -152,6 +158,9 @@ impl LiveGroups {
         }
         let (name, wake, weight) =
             either!(&group, it => (it.name.clone(), it.next_wake(), it.weight()));
+        if matches!(&group, LiveGroup::Classic(it) if it.leaves_partitions_unread()) {
+            self.with_unread_partitions.insert(name.clone());
+        }
         if wake != Moment::NEVER {
             self.timers.insert((wake, name.clone()));
         }

@@ -7,6 +7,9 @@ use crate::limits::TOPIC_WEIGHT;
 /// The protocol type whose metadata is a subscription.
 pub(crate) const CONSUMER: &str = "consumer";
 
+/// Each is big-endian.
+type Indexes = [[u8; 4]];
+
 /// `None` if these bytes are no subscription.
 pub(crate) fn topics(metadata: &[u8]) -> Option<Vec<&[u8]>> {
     let (count, mut rest) = list(metadata)?;
@@ -18,14 +21,14 @@ pub(crate) fn assigned_topics(assignment: &[u8]) -> Option<Vec<&str>> {
     Some(assigned(assignment)?.into_iter().map(|(topic, _)| topic).collect())
 }
 
-/// Likewise, each with the number of its partitions that are assigned.
-pub(crate) fn assigned(assignment: &[u8]) -> Option<Vec<(&str, usize)>> {
+/// Likewise, each with the indexes of its partitions that are assigned.
+pub(crate) fn assigned(assignment: &[u8]) -> Option<Vec<(&str, &Indexes)>> {
     let (topics, mut rest) = list(assignment)?;
     let topics = (0..topics).map(|_| {
         let topic = name(&mut rest)?;
         let partitions = count(&mut rest)?;
-        rest.split_off(..partitions.checked_mul(size_of::<i32>())?)?;
-        Some((str::from_utf8(topic).ok()?, partitions))
+        let indexes = rest.split_off(..partitions.checked_mul(size_of::<i32>())?)?;
+        Some((str::from_utf8(topic).ok()?, indexes.as_chunks().0))
     });
     topics.collect()
 }

@@ -47,12 +47,14 @@ impl ClassicGroup {
             && old.is_some_and(|old| self.changes_nothing(&id, has_restarted, &old, &profile));
         // If it leads, it has yet to assign.
         let delay = self.members.get(&id).map(|member| member.delay_in_assigning.earlier);
+        let lacks_topic_since = self.members.get(&id).and_then(|it| it.lacks_topic_since);
         if let Some(former) = &former {
             self.supersede(now, former, &id, out);
         }
         self.agreement.protocol_type.clone_from(&join.protocol_type);
         let mut member = Member::new(profile.into(), fence, now);
         member.delay_in_assigning.earlier = delay.unwrap_or_default();
+        member.lacks_topic_since = lacks_topic_since;
 
         if changes_nothing {
             self.insert(id.clone(), member);

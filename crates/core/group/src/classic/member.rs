@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::{Moment, Ticket};
+use weir_types::{Moment, Ticket, TopicId};
 
 use crate::delay::Delay;
 use crate::group_metadata::Profile;
@@ -19,6 +19,8 @@ pub(crate) struct Member {
     /// The profile's, since every join adds up all members'.
     pub weight: usize,
     pub fence: TopicIdFence,
+    /// It was assigned a topic that did not exist, when this was the next topic id.
+    pub lacks_topic_since: Option<TopicId>,
     /// It was loaded from the log, and has not been heard since.
     pub is_absent: bool,
     pub session_ends: Moment,
@@ -37,6 +39,7 @@ impl Member {
             weight,
             profile,
             fence,
+            lacks_topic_since: None,
             is_absent: false,
             session_ends,
             delay: Delay::default(),

@@ -17,11 +17,11 @@ pub(crate) mod member_id;
 mod rebalance;
 mod unread;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{Moment, Ticket, TopicId};
+use weir_types::{Moment, PartitionId, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
@@ -29,9 +29,11 @@ use self::unread::LastLook;
 use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
+use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, Leaver, limits,
+    Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, KnownTopics, Leaver,
+    limits,
 };
 
 pub(crate) struct ClassicGroup {
@@ -177,10 +179,30 @@ impl ClassicGroup {
     }
 
     /// An outsider is taken at its word, unless it may be a member that has just been expelled.
-    pub fn fence(&self, caller: Option<&Caller>) -> TopicIdFence {
-        let member = caller.and_then(|caller| self.members.get(&caller.member));
+    pub fn fence(&self, member: Option<&str>) -> TopicIdFence {
+        let member = member.and_then(|id| self.members.get(id));
         let outsiders = self.expelled.map_or(TopicIdFence::NONE, |(fence, _)| fence);
         member.map_or(outsiders, |member| member.fence)
+    }
+
+    /// A member that holds one of these partitions by its topic's name, though the topic is beyond its fence.
+    pub fn stale_holder(
+        &self,
+        partitions: impl Iterator<Item = PartitionId>,
+        topics: &dyn KnownTopics,
+    ) -> Option<&str> {
+        let partitions = BTreeSet::from_iter(partitions);
+        let newest = partitions.iter().map(|it| it.topic).max_by_key(|&it| topics.named_at(it))?;
+        let holds_one = |member: &Member| {
+            let mut held = subscription::assigned(&member.profile.assignment).into_iter().flatten();
+            held.any(|(name, indexes)| {
+                let topic = topics.named(name).filter(|&it| member.fence.excludes(it, topics));
+                let id = |index| Some(PartitionId::new(topic?, u32::from_be_bytes(index)));
+                indexes.iter().copied().map_while(id).any(|it| partitions.contains(&it))
+            })
+        };
+        let mut older = self.members.iter().filter(|(_, it)| it.fence.excludes(newest, topics));
+        older.find(|(_, member)| holds_one(member)).map(|(id, _)| &**id)
     }
 
     /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.

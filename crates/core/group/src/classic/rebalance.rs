@@ -260,6 +260,7 @@ impl ClassicGroup {
                 _ => TopicIdFence::NONE,
             };
             member.assign(Bytes::copy_from_slice(assigned));
+            member.note_missing_topics(topics);
         }
         Ok(())
     }

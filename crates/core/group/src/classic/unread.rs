@@ -4,23 +4,26 @@
 //! and a restarted static member takes today's partitions for those that were assigned.
 //!
 //! Invariant: the same finding twice in a row costs one rebalance, since an assignor may leave
-//! partitions out on purpose.
+//! partitions out on purpose. If it outlasts that rebalance, the status names the group.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::BTreeMap;
 
 use weir_types::{CatalogVersion, Moment, TopicId};
 
+use super::member::Member;
 use super::{ClassicGroup, Phase};
 use crate::outbox::Outbox;
-use crate::subscription;
 use crate::topic_id_fence::KnownTopics;
+use crate::{GroupGeneration, GroupRefusal, subscription};
 
-#[derive(Clone, Copy)]
+/// How many partitions of each topic have no owner.
+type Finding = BTreeMap<TopicId, usize>;
+
 pub(super) struct LastLook {
     topics_version: CatalogVersion,
-    /// A hash of what was unread.
-    finding: u64,
+    generation: GroupGeneration,
+    finding: Finding,
+    has_outlasted_rebalance: bool,
 }
 
 impl ClassicGroup {
@@ -39,7 +42,10 @@ impl ClassicGroup {
     /// Whether [`Self::notice_unread_partitions`] is due. Only the leader's own heartbeats pay for it.
     pub fn has_topics_to_notice(&self, member: &str, topics: &dyn KnownTopics) -> bool {
         self.phase == Phase::Stable
-            && self.last_look.is_none_or(|it| it.topics_version != topics.topics_version())
+            && self.last_look.as_ref().is_none_or(|it| {
+                it.topics_version != topics.topics_version()
+                    || (!it.finding.is_empty() && it.generation != self.agreement.generation)
+            })
             && self.agreement.leader == member
             && self.agreement.protocol_type == subscription::CONSUMER
     }
@@ -50,26 +56,52 @@ impl ClassicGroup {
         topics: &dyn KnownTopics,
         out: &mut Outbox,
     ) {
-        let (unread, mut hasher) = (self.unread(topics).unwrap_or_default(), DefaultHasher::new());
-        unread.hash(&mut hasher);
-        let look = LastLook { topics_version: topics.topics_version(), finding: hasher.finish() };
-        let is_news = self.last_look.replace(look).is_none_or(|it| it.finding != look.finding);
+        let (finding, topics_version) =
+            (self.unread(topics).unwrap_or_default(), topics.topics_version());
+        let last = self.last_look.take();
+        let is_news = last
+            .as_ref()
+            .is_none_or(|it| it.topics_version != topics_version && it.finding != finding);
+        if is_news && !finding.is_empty() {
+            self.rebalance(now, out);
+        }
+        let (generation, has_outlasted_rebalance) =
+            (self.agreement.generation, !is_news && !finding.is_empty());
+        self.last_look =
+            Some(LastLook { topics_version, generation, finding, has_outlasted_rebalance });
         self.next_topic = Some(topics.next_id());
-        if is_news && !unread.is_empty() {
+
+        let mut stranded = Vec::new();
+        for (id, member) in &mut self.members {
+            if member.was_given_what_is_back(topics) {
+                stranded.push(id.clone());
+            } else if last.is_none() || member.lacks_topic_since.is_some() {
+                // The first look cannot tell when a member was given its partitions.
+                member.note_missing_topics(topics);
+            }
+        }
+        for id in stranded {
+            // A mere rebalance would leave a cooperative member as it is.
+            self.remove(now, &id, GroupRefusal::UnknownMember, out);
             self.rebalance(now, out);
         }
     }
 
-    /// How many partitions of each topic have no owner. A topic of which nobody has any counts only
-    /// while it is new. `None` if some assignment is in a format of the clients' own.
-    fn unread(&self, topics: &dyn KnownTopics) -> Option<BTreeSet<(TopicId, usize)>> {
+    pub fn leaves_partitions_unread(&self) -> bool {
+        self.phase == Phase::Stable
+            && self.last_look.as_ref().is_some_and(|it| it.has_outlasted_rebalance)
+    }
+
+    /// A topic of which nobody has any partition counts only if that was so when it was new. `None` if
+    /// some assignment is in a format of the clients' own.
+    fn unread(&self, topics: &dyn KnownTopics) -> Option<Finding> {
         let mut owned = BTreeMap::<&str, usize>::new();
         for member in self.members.values().filter(|it| !it.profile.assignment.is_empty()) {
             for (name, partitions) in subscription::assigned(&member.profile.assignment)? {
-                *owned.entry(name).or_default() += partitions;
+                *owned.entry(name).or_default() += partitions.len();
             }
         }
-        let mut unread = BTreeSet::new();
+        let mut unread = Finding::new();
         for member in self.members.values() {
             // A fence only stands in for the last look. It may never move on, or pass a topic that was
             // created while the leader assigned.
@@ -81,10 +113,36 @@ impl ClassicGroup {
                 let (id, owned) = (topics.named(name)?, owned.get(name).copied().unwrap_or(0));
                 let (age, partitions) =
                     (topics.as_new_as(id), topics.partition_count(id)? as usize);
-                let counts = owned > 0 || first_new.is_some_and(|first| age >= first);
+                let counts = owned > 0
+                    || first_new.is_some_and(|first| age >= first)
+                    || self.last_look.as_ref().is_some_and(|it| it.finding.contains_key(&age));
                 (counts && owned < partitions).then(|| (age, partitions - owned))
             }));
         }
         Some(unread)
+    }
+}
+
+/// franz-go gives up for good on a partition that it is given while its topic is deleted, since in Kafka
+/// no id returns.
+impl Member {
+    pub(super) fn note_missing_topics(&mut self, topics: &dyn KnownTopics) {
+        if !self.was_given_what_is_back(topics) {
+            let lacks_one = self.assigned_topics(topics).any(|it| it.is_none());
+            self.lacks_topic_since = lacks_one.then(|| topics.next_id());
+        }
+    }
+
+    fn was_given_what_is_back(&self, topics: &dyn KnownTopics) -> bool {
+        self.lacks_topic_since.is_some_and(|since| {
+            self.assigned_topics(topics)
+                .flatten()
+                .any(|it| it < since && since <= topics.as_new_as(it))
+        })
+    }
+
+    fn assigned_topics(&self, topics: &dyn KnownTopics) -> impl Iterator<Item = Option<TopicId>> {
+        let names = subscription::assigned_topics(&self.profile.assignment);
+        names.into_iter().flatten().map(|name| topics.named(name))
     }
 }

@@ -75,6 +75,17 @@ impl ConsumerGroup {
         Ok(())
     }
 
+    /// What a classic joiner is told. If all members have stopped, it takes out its predecessor and waits.
+    pub fn make_way(&mut self, instance: Option<&str>, out: &mut Outbox) -> GroupRefusal {
+        if !self.consumers().all(|it| it.is_away) {
+            return GroupRefusal::InconsistentProtocol;
+        }
+        if let Some(id) = self.holder(instance).filter(|id| !self.busy.contains(*id)) {
+            self.remove(vec![id.clone()], None, out);
+        }
+        GroupRefusal::Busy
+    }
+
     /// An operator removes members, with the classic protocol's LeaveGroup.
     pub fn dismiss(
         &mut self,

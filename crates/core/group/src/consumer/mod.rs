@@ -29,12 +29,14 @@ use crate::stored_consumers::{Consumer, Consumers, Progress};
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, ChangeId, ConsumerDescription, ConsumerHeartbeat, DescribedConsumer, GroupRefusal,
-    GroupState, MemberEpoch, PartitionSet, Targets, TopicsSeen, limits,
+    GroupState, KnownTopics, MemberEpoch, PartitionSet, Targets, TopicsSeen, limits,
 };
 
 /// Members that fall silent one after another are put out together, since each look walks them all.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const PUT_OUT_AT_ONCE: usize = 512;
+/// A commit is seldom under way for even one move of its member's fence.
+const EARLIER_FENCES: usize = 8;
 
 pub(crate) struct ConsumerGroup {
     pub name: Arc<str>,
@@ -82,6 +84,10 @@ struct Member {
     revoke_by: Moment,
     delay: Delay,
     tenure: Tenure,
+    /// Each with the epoch from which it held, oldest first. The log does not have them.
+    earlier_fences: Vec<(MemberEpoch, TopicIdFence)>,
+    /// The topics of which it last said that it has a partition, if this coordinator has heard that.
+    reported_topics: Option<BTreeSet<TopicId>>,
 }
 
 impl ConsumerGroup {
@@ -113,7 +119,7 @@ impl ConsumerGroup {
         for (id, consumer) in &stored.members {
             group.insert(now, id.clone(), consumer.clone(), None);
         }
-        group.members.values_mut().for_each(|member| member.is_absent = true);
+        group.members.values_mut().for_each(|it| (it.is_absent, it.reported_topics) = (true, None));
         group
     }
 
@@ -124,10 +130,15 @@ impl ConsumerGroup {
         now: Moment,
         caller: Option<&Caller>,
         mut partitions: impl Iterator<Item = PartitionId>,
+        topics: &dyn KnownTopics,
     ) -> Result<TopicIdFence, GroupRefusal> {
         let caller = caller.ok_or(GroupRefusal::UnknownMember)?;
-        let member = self.check_epoch(caller)?;
-        if member.epoch.0 != caller.generation.0 && !partitions.all(|it| member.owns(it)) {
+        let (member, fence) = self.check_epoch(caller)?;
+        // A request from before the member's fence moved may be about an earlier topic of the same name.
+        let is_kept = |it: PartitionId| {
+            member.owns(it) && (fence == member.fence || !fence.excludes(it.topic, topics))
+        };
+        if member.epoch.0 != caller.generation.0 && !partitions.all(is_kept) {
             return Err(GroupRefusal::StaleEpoch);
         }
         let member = self.members.get_mut(caller.member.as_str()).expect("it was identified");
@@ -148,13 +159,33 @@ impl ConsumerGroup {
         if is_unbroken { Ok(()) } else { Err(GroupRefusal::StaleEpoch) }
     }
 
-    /// A request from before the member's fence moved may be about an earlier topic of the same name.
-    pub fn check_epoch(&self, caller: &Caller) -> Result<&Consumer, GroupRefusal> {
-        let member = &self.identify(&caller.member, caller.instance.as_deref())?.saved;
+    /// The member, and the fence that it had at the caller's epoch.
+    pub fn check_epoch(&self, caller: &Caller) -> Result<(&Consumer, TopicIdFence), GroupRefusal> {
+        let Member { saved, earlier_fences, .. } =
+            self.identify(&caller.member, caller.instance.as_deref())?;
         let epoch = MemberEpoch(caller.generation.0);
-        let is_recent =
-            epoch == member.epoch || (member.fence_epoch..member.epoch).contains(&epoch);
-        if is_recent && !member.is_away { Ok(member) } else { Err(GroupRefusal::StaleEpoch) }
+        let fence = if epoch == saved.epoch || (saved.fence_epoch..saved.epoch).contains(&epoch) {
+            Some(saved.fence)
+        } else {
+            let then = earlier_fences
+                .iter()
+                .rfind(|(since, _)| (*since..saved.fence_epoch).contains(&epoch));
+            then.map(|(_, fence)| *fence)
+        };
+        Ok((saved, fence.filter(|_| !saved.is_away).ok_or(GroupRefusal::StaleEpoch)?))
+    }
+
+    /// For a transaction that does not say which member it works for. Unless its partitions have been
+    /// given out, it may be any.
+    pub fn fence_of_unnamed_member(
+        &self,
+        mut partitions: impl Iterator<Item = PartitionId>,
+        topics: &dyn KnownTopics,
+    ) -> TopicIdFence {
+        let lowest = TopicIdFence(self.consumers().filter_map(|it| it.fence.0).min());
+        let is_in_doubt =
+            |it: PartitionId| lowest.excludes(it.topic, topics) && !self.taken.contains(it);
+        if partitions.any(is_in_doubt) { lowest } else { TopicIdFence::NONE }
     }
 
     /// Puts out the members that are silent, or too slow to give up partitions.
@@ -299,7 +330,13 @@ impl ConsumerGroup {
     }
 
     /// `earlier` is what it was before this change.
-    fn insert(&mut self, now: Moment, id: Arc<str>, saved: Arc<Consumer>, earlier: Option<Member>) {
+    fn insert(
+        &mut self,
+        now: Moment,
+        id: Arc<str>,
+        saved: Arc<Consumer>,
+        mut earlier: Option<Member>,
+    ) {
         let revoke_by = match &earlier {
             _ if saved.revoking.is_empty() => Moment::NEVER,
             // With a new epoch it has given up what it had to, and this is the next revocation.
@@ -312,6 +349,13 @@ impl ConsumerGroup {
         let delay = earlier.as_ref().filter(goes_on).map_or_else(Delay::default, |it| it.delay);
         let tenure =
             earlier.as_ref().map_or(Tenure::new(&saved), |it| it.tenure.after(&it.saved, &saved));
+        let (earlier_fences, reported_topics) = match &mut earlier {
+            Some(it) if it.saved.epoch == saved.epoch || it.saved.epoch == saved.previous_epoch => {
+                (it.fences_before(&saved), it.reported_topics.take())
+            }
+            // It has joined, and so owns nothing.
+            _ => (Vec::new(), Some(BTreeSet::new())),
+        };
         let (subscribed_by, target, matched) = earlier
             .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));
         self.holders.extend(saved.instance.clone().map(|instance| (instance, id.clone())));
@@ -328,6 +372,8 @@ impl ConsumerGroup {
             revoke_by,
             delay,
             tenure,
+            earlier_fences,
+            reported_topics,
         };
         member.settle();
         self.members_weight += member.weight;
@@ -352,6 +398,14 @@ impl Member {
     /// Its target and its pattern's matches were for what it subscribed to before this change.
     fn resubscribed(self, change: ChangeId) -> Self {
         Self { subscribed_by: change, target: None, matched: None, ..self }
+    }
+
+    fn fences_before(&mut self, next: &Consumer) -> Vec<(MemberEpoch, TopicIdFence)> {
+        let mut fences = std::mem::take(&mut self.earlier_fences);
+        if self.saved.fence_epoch != next.fence_epoch {
+            fences.push((self.saved.fence_epoch, self.saved.fence));
+        }
+        fences.split_off(fences.len().saturating_sub(EARLIER_FENCES))
     }
 
     fn settle(&mut self) {

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use weir_types::{Moment, Ticket};
+use weir_types::{Moment, Ticket, TopicId};
 
 use super::ConsumerGroup;
 use super::saving::Step;
@@ -131,6 +131,15 @@ impl ConsumerGroup {
     fn hear(&mut self, now: Moment, heartbeat: &mut ConsumerHeartbeat) -> Result<(), GroupRefusal> {
         let member = self.members.get_mut(heartbeat.member.as_str()).expect("it was identified");
         (member.is_absent, member.session_ends) = (false, now + self.session_timeout);
+        if let Some(owned) = &heartbeat.owned {
+            let (saved, reported) = (&member.saved, owned.runs());
+            let given =
+                saved.assigned.runs().iter().chain(saved.revoking.runs()).map(|it| it.topic);
+            let is_reported =
+                |topic: &TopicId| reported.binary_search_by_key(topic, |it| it.topic).is_ok();
+            member.reported_topics =
+                Some(given.take_while(|_| !reported.is_empty()).filter(is_reported).collect());
+        }
         if !member.saved.revoking.is_empty() && member.delay.tell(now) {
             let deadline = member.delay.deadline(member.saved.rebalance_timeout);
             member.revoke_by = member.revoke_by.min(deadline);
@@ -178,7 +187,19 @@ impl ConsumerGroup {
             // Only one that has really joined again knows the epoch of that join, and it then owned
             // nothing. It need not say so a second time.
             let has_joined = consumer.previous_epoch == consumer.epoch;
-            if heartbeat.owned.as_ref().map_or(!has_joined, |it| consumer.revoking.intersects(it)) {
+            // Nor does it speak of a topic that was deleted before it could take it up.
+            let never_had = |topic| {
+                member.reported_topics.as_ref().is_some_and(|it| !it.contains(&topic))
+                    && (topics.partition_count(topic).is_none()
+                        || Some(topics.as_new_as(topic)) >= consumer.fence.0)
+            };
+            let still_owns = match &heartbeat.owned {
+                Some(owned) => consumer.revoking.intersects(owned),
+                None => {
+                    !has_joined && !consumer.revoking.runs().iter().all(|it| never_had(it.topic))
+                }
+            };
+            if still_owns {
                 return;
             }
             (consumer.revoking, step.changes_the_log) = (PartitionSet::default(), true);

@@ -24,7 +24,8 @@ impl Coordinator {
         let size = match request {
             GroupRequest::Heartbeat(_) => None,
             GroupRequest::ConsumerHeartbeat(heartbeat) => {
-                let walked = self.live.consumer(name).map_or(0, |group| group.cost_of(heartbeat));
+                let walked =
+                    self.live.consumer(name).map_or(weight, |group| group.cost_of(heartbeat));
                 unless_small((items + walked / limits::RUN_WEIGHT, bytes + walked))
             }
             // It sets off a roll call, as a leave does.

@@ -10,7 +10,7 @@ use crate::classic::ClassicGroup;
 use crate::live::LiveGroup;
 use crate::{
     ConsumerHeartbeat, GroupRefusal, GroupReply, Groups, Heartbeat, Join, KnownTopics, Leave,
-    MemberEpoch, SyncGroup, limits,
+    Leaver, MemberEpoch, SyncGroup, limits,
 };
 
 impl Coordinator {
@@ -34,7 +34,12 @@ impl Coordinator {
             group.note_known_topics(topics);
             group.join(now, ticket, join, &mut this.ids, room, &mut this.outbox)
         });
-        joined.unwrap_or(Err(GroupRefusal::InconsistentProtocol))
+        joined.unwrap_or_else(|| match self.live.get_mut(&join.group) {
+            Some(LiveGroup::Consumer(group)) => {
+                Err(group.make_way(join.instance.as_deref(), &mut self.outbox))
+            }
+            _ => unreachable!("only a consumer group is not classic"),
+        })
     }
 
     pub(super) fn sync(
@@ -126,7 +131,9 @@ impl Coordinator {
         match self.live.get(name) {
             Some(LiveGroup::Consumer(_)) => {}
             _ if *epoch != MemberEpoch::JOIN => return Err(GroupRefusal::UnknownMember),
-            Some(classic) if classic.has_members() => return Err(GroupRefusal::HasClassicMembers),
+            Some(classic) if classic.has_members() => {
+                return Err(self.make_way(now, groups, &heartbeat));
+            }
             Some(_) => return Err(GroupRefusal::Busy),
             None if groups.admits(name, user, self.outbox.limit) => {}
             None => return Err(GroupRefusal::Full),
@@ -143,6 +150,20 @@ impl Coordinator {
         }
         self.file(now, LiveGroup::Consumer(group));
         result
+    }
+
+    /// A static member does not leave when it stops. So its successor takes it out, whichever protocol
+    /// that speaks, and then waits for the other static members to go likewise.
+    fn make_way(&mut self, now: Moment, groups: &Groups, join: &ConsumerHeartbeat) -> GroupRefusal {
+        let may_wait = self.with_classic(now, groups, &join.group, "", |group, this| {
+            let predecessor = Leaver { member: None, instance: join.instance.clone() };
+            let are_static = group.members.values().all(|it| it.profile.instance.is_some());
+            if are_static {
+                _ = group.leave(now, &predecessor, &mut this.outbox);
+            }
+            are_static
+        });
+        if may_wait == Some(true) { GroupRefusal::Busy } else { GroupRefusal::HasClassicMembers }
     }
 
     /// Lets `event` and then the time act on a classic group. If there is no such group, `founder`

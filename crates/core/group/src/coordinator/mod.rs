@@ -179,8 +179,18 @@ impl Coordinator {
         self.outbox.limit
     }
 
-    /// Says so if some user's groups are near a limit.
     pub fn trouble(&self, groups: &Groups) -> Option<String> {
+        self.lack_of_room(groups).or_else(|| {
+            Some(format!(
+                "group {:?} has given some partitions of its topics to no member, even after a \
+                 rebalance; restart its members, or check their assignor and their ACLs",
+                self.live.with_unread_partitions()?
+            ))
+        })
+    }
+
+    /// Says so if some user's groups are near a limit.
+    fn lack_of_room(&self, groups: &Groups) -> Option<String> {
         if let Some((name, _)) = &self.outbox.short_of_room {
             return Some(format!(
                 "group {name:?} has no room for new topics or partitions, which may go unread; \

@@ -23,6 +23,8 @@ impl Coordinator {
     ) -> Result<Option<GroupReply>, GroupRefusal> {
         let caller = commit.caller.as_ref();
         let instance = commit.transactor.as_ref().map(|it| it.instance);
+        let member = caller.map(|it| &*it.member).or_else(|| self.stale_holder(&commit, topics));
+        let member = member.map(str::to_owned);
         let fence = match self.live.get_mut(&commit.group) {
             Some(LiveGroup::Classic(live)) => {
                 match live.permit_commit(now, caller) {
@@ -31,15 +33,15 @@ impl Coordinator {
                     Err(_) if instance.is_some() && caller.is_none() => {}
                     permit => permit?,
                 }
-                live.fence(caller)
+                live.fence(member.as_deref())
             }
-            Some(LiveGroup::Consumer(_)) if instance.is_some() && caller.is_none() => {
-                TopicIdFence::NONE
+            Some(LiveGroup::Consumer(live)) if instance.is_some() && caller.is_none() => {
+                live.fence_of_unnamed_member(commit.offsets.iter().map(|(it, _)| *it), topics)
             }
             Some(LiveGroup::Consumer(live)) => {
                 caller.filter(|_| instance.is_some()).map_or(Ok(()), |it| live.check_tenure(it))?;
                 let partitions = commit.offsets.iter().map(|(partition, _)| *partition);
-                live.permit_commit(now, caller, partitions)?
+                live.permit_commit(now, caller, partitions, topics)?
             }
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,
@@ -49,16 +51,18 @@ impl Coordinator {
         let consumer = consumer.and_then(|(live, caller)| live.check_epoch(caller).ok());
         let is_fenced = |it: PartitionId| {
             fence.excludes(it.topic, topics)
-                && (!consumer.is_some_and(|own| own.owns(it))
+                && (!consumer.is_some_and(|(own, _)| own.owns(it))
                     || fence.misses_rename(it.topic, topics))
         };
-        let Screened { results, offsets, has_recreated_topics } = commit.screen(topics, is_fenced);
-        let Commit { group, user, caller, .. } = commit;
+        let is_a_members = member.is_some() || self.live.consumer(&commit.group).is_some();
+        let Screened { results, offsets, has_recreated_topics } =
+            commit.screen(topics, is_a_members, is_fenced);
+        let Commit { group, user, caller, transactor, .. } = commit;
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
-        if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
+        if let Some(member) = member.filter(|_| has_recreated_topics) {
             self.with_live(now, &group, |live, out| {
                 if let LiveGroup::Classic(live) = live {
-                    live.expel(now, &caller.member, out);
+                    live.expel(now, &member, out);
                 }
             });
         }
@@ -74,7 +78,7 @@ impl Coordinator {
             Awaited::Items { ticket, screened: results }
         };
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
-        let change = match instance {
+        let change = match transactor.map(|it| it.instance) {
             Some(instance) => GroupChange::CommitInTransaction { group, charge, instance, offsets },
             None => GroupChange::Commit { group, charge, from_member, offsets },
         };
@@ -84,10 +88,24 @@ impl Coordinator {
 
     pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {
         let Some(LiveGroup::Classic(live)) = self.live.get(&commit.group) else { return false };
-        let fence = live.fence(commit.caller.as_ref());
+        let Some(caller) = &commit.caller else {
+            return self.stale_holder(commit, topics).is_some();
+        };
+        let fence = live.fence(Some(&caller.member));
         let given = commit.offsets.iter().map(|(partition, _)| partition);
         let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
-        commit.caller.is_some() && partitions.any(|it| fence.excludes(it.topic, topics))
+        partitions.any(|it| fence.excludes(it.topic, topics))
+    }
+
+    /// A transaction need not name its member. It is then taken to work for the one that holds its
+    /// partitions, which matters only if that one may have a position in an earlier topic of the same name.
+    fn stale_holder(&self, commit: &Commit, topics: &dyn KnownTopics) -> Option<&str> {
+        let (LiveGroup::Classic(live), Some(_)) =
+            (self.live.get(&commit.group)?, &commit.transactor)
+        else {
+            return None;
+        };
+        live.stale_holder(commit.offsets.iter().map(|(it, _)| *it), topics)
     }
 
     pub(super) fn delete_offsets(

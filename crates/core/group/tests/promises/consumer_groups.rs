@@ -390,3 +390,54 @@ fn a_change_of_subscription_does_not_put_off_a_revocation() {
     });
     assert!(is_put_out);
 }
+
+#[test]
+fn a_member_need_not_say_again_that_it_lacks_a_topic_which_was_deleted_as_it_restarted() {
+    let named =
+        |id| Client::new(id, &["routes", "scans"]).with(|it| it.instance = Some("van".into()));
+    let (mut stage, mut ann, mut bob) = (with_scans(1), named("ann"), named("bob"));
+    converge(&mut stage, [&mut ann]);
+    ann.stop(&mut stage, MemberEpoch::STEP_AWAY);
+    stage.topics.resize(ROUTES.topic, 0);
+    bob.ask(&mut stage).unwrap();
+    stage.wait(LULL);
+    bob.owned = [SCANS].into_iter().collect();
+    bob.ask(&mut stage).unwrap();
+    stage.topics.resize(SCANS.topic, 2);
+    for _ in 0..4 {
+        let brief = GroupRequest::ConsumerHeartbeat(Box::new(bob.heartbeat.clone()));
+        bob.hear(&stage.ask_in_turn(brief)).unwrap();
+        stage.wait(LULL);
+    }
+    assert!(bob.told.contains(scans(1)));
+}
+
+#[test]
+fn a_new_topic_fails_no_commit_in_a_partition_that_the_member_keeps() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["depots", "scans", "vans"]));
+    converge(&mut stage, [&mut ann]);
+    let mut kept = SCANS;
+    for name in ["depots", "vans"] {
+        let (earlier, new) = (ann.caller(), stage.topics.create(name));
+        converge(&mut stage, [&mut ann]);
+        assert_eq!(stage.ask(commit(Some(&earlier), &[(kept, 7)])), accepted());
+        assert_eq!(stage.ask(commit(Some(&earlier), &[(new, 7)])), refused(StaleEpoch));
+        kept = new;
+    }
+}
+
+#[test]
+fn static_members_that_were_stopped_start_with_the_other_protocol() {
+    let mut stage = with_scans(2);
+    stage.settle([instance("ann"), instance("bob")]);
+    let mut clients = ["ann", "bob"]
+        .map(|id| Client::new(id, &["scans"]).with(|it| it.instance = Some(id.into())));
+    clients.iter_mut().for_each(|it| assert_eq!(it.ask(&mut stage), Err(Busy)));
+    converge(&mut stage, &mut clients);
+
+    clients.iter_mut().for_each(|it| it.stop(&mut stage, MemberEpoch::STEP_AWAY));
+    for id in ["ann", "bob"] {
+        assert_eq!(stage.ask_in_turn(GroupRequest::Join(instance(id))), refused(Busy));
+    }
+    stage.settle([instance("ann"), instance("bob")]);
+}

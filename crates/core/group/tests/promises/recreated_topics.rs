@@ -360,3 +360,38 @@ fn a_member_of_a_consumer_group_is_given_a_renamed_topic_anew_before_it_commits_
     crate::consumer::converge(&mut stage, [&mut member]);
     assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
 }
+
+fn in_transaction(request: GroupRequest) -> GroupRequest {
+    let GroupRequest::Commit(commit) = request else { panic!("no commit") };
+    let (instance, protocol) = Default::default();
+    let transactor = Some(weir_types::Transactor { id: "copier".into(), instance, protocol });
+    GroupRequest::Commit(Commit { transactor, ..commit })
+}
+
+#[test]
+fn a_transaction_leaves_a_recreated_topic_at_its_start_whether_or_not_it_names_its_member() {
+    for is_named in [true, false] {
+        let mut stage = Stage::new();
+        let member = take(&mut stage, newcomer(), &["scans", "routes"]);
+        let recreated = stage.topics.create("scans");
+        let offsets = commit(is_named.then_some(&member), &[(recreated, 900), (ROUTES, 7)]);
+        assert_eq!(
+            stage.ask(in_transaction(offsets)),
+            GroupReply::Each(vec![Err(UnknownMember); 2])
+        );
+        assert_eq!((stage.committed(recreated), stage.committed(ROUTES)), (Some(0), None));
+        assert_eq!(stage.heartbeat(&member), refused(UnknownMember));
+    }
+}
+
+#[test]
+fn a_transaction_that_names_no_member_of_a_consumer_group_leaves_a_recreated_topic_at_its_start() {
+    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
+    crate::consumer::converge(&mut stage, [&mut member]);
+    let recreated = stage.topics.create("scans");
+    let reply = stage.ask(in_transaction(commit(None, &[(recreated, 900)])));
+    assert_eq!(
+        (reply, stage.committed(recreated)),
+        (GroupReply::Each(vec![Err(UnknownMember)]), Some(0))
+    );
+}

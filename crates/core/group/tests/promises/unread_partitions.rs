@@ -57,3 +57,42 @@ fn partitions_that_an_assignor_leaves_out_cost_one_rebalance() {
     stage.topics.create("depots");
     assert_eq!(stage.heartbeat(&member), GroupReply::Done);
 }
+
+#[test]
+fn the_status_names_a_group_whose_rebalance_left_partitions_unread() {
+    let mut stage = with_scans(4);
+    let mut member = take(&mut stage, newcomer(), 3);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    assert_eq!(stage.coordinator.trouble(&stage.groups), None);
+    for (taken, is_named) in [(3, true), (2, true), (4, false)] {
+        member = take(&mut stage, again(&member), taken);
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        assert_eq!(
+            stage.coordinator.trouble(&stage.groups).is_some_and(|it| it.contains(GROUP)),
+            is_named
+        );
+    }
+}
+
+#[test]
+fn only_a_member_that_was_given_a_topic_while_it_was_deleted_starts_over_when_it_is_back() {
+    for (is_given_anew, fails_over) in [(false, false), (true, false), (true, true)] {
+        let mut stage = with_scans(1);
+        let mut member = take(&mut stage, newcomer(), 1);
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        stage.topics.resize(SCANS.topic, 0);
+        if is_given_anew {
+            member = take(&mut stage, again(&member), 1);
+        }
+        if fails_over {
+            stage.fail_over();
+        }
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        stage.topics.undelete(SCANS.topic);
+        if is_given_anew {
+            assert_eq!(stage.heartbeat(&member), refused(GroupRefusal::UnknownMember));
+            member = take(&mut stage, newcomer(), 1);
+        }
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    }
+}

@@ -40,7 +40,8 @@ pub async fn heartbeat<B: Backend>(
             .with_member_id(Some(member))
             .with_member_epoch(epoch.0)
             .with_heartbeat_interval_ms(interval.as_millis() as i32)
-            .with_assignment(assignment.map(|it| listed(&view, &it))),
+            // The coordinator may have given it a topic under a newer id than `view` has.
+            .with_assignment(assignment.map(|it| listed(&call.view(), &it))),
         Err((code, message)) => {
             response.with_error_code(code.code()).with_error_message(message.map(text))
         }
