@@ -316,6 +316,16 @@ def test_a_transactions_offset_is_unstable_until_it_ends_and_counts_only_if_it_c
     assert producer.commit_offset(2, GenerationIdOrMemberEpoch=3, MemberId="gone") == 25
 
 
+@pytest.mark.weir_only
+@pytest.mark.parametrize("refused", [-1, 0, 1000], ids=["negative", "backward", "beyond_the_end"])
+def test_a_transaction_whose_offset_was_refused_can_only_abort(topic, refused):
+    producer = started(topic, kip_890=True)
+    assert (producer.write(), producer.commit_offset(1), producer.end(commit=True)) == (0, 0, 0)
+    assert producer.commit_offset(refused) == 120
+    assert producer.end(commit=True) != 0
+    assert producer.end(commit=False) == 0
+
+
 def test_a_timeout_beyond_the_limits_is_refused(topic):
     assert [RawProducer(topic).init(timeout) for timeout in [-1, 0, 900_001, 900_000]] == [50, 50, 50, 0]
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import struct
 import subprocess
 import time
 
@@ -261,23 +262,59 @@ def test_undeleting_takes_the_rights_to_delete_and_create_and_a_new_name_the_rig
         login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", "--user=clerk"]
         return weir(*line.split(), *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
 
+    def delete_with(kind, right):
+        """Rights count only if they are older than the deletion."""
+        admin(f"{kind} undelete {name}")
+        admin(f"acl create clerk --operation {right}")
+        cluster.settle()
+        admin(f"{kind} delete {name}")
+
     def needs(line, *rights):
         for right in rights:
             assert "no ACL allows" in clerk(line, succeeds=False), right
-            admin(f"acl create clerk --operation {right}")
+            delete_with(line.split()[0], right)
         clerk(line)
 
     name = cluster.create_topic()
     admin("user create clerk", input="ink")
     admin(f"group advance {name} --topic {name} --to end")
-    for kind in "group", "topic":
+    for kind, line, rights in (
+        ("group", f"group undelete {name}", [f"delete --group {name}", f"read --group {name}"]),
+        ("topic", f"topic undelete {name} --as {name}-own", [f"delete --topic {name}", f"create --topic {name}-own", f"read --topic {name}"]),
+    ):
         admin(f"{kind} delete {name}")
         assert name not in clerk(f"{kind} list --deleted")
-        admin(f"acl create clerk --operation describe --{kind} {name}")
+        delete_with(kind, f"describe --{kind} {name}")
         assert name in clerk(f"{kind} list --deleted")
         assert "no ACL allows" in clerk(f"{kind} purge {name}", succeeds=False)
-    needs(f"topic undelete {name} --as {name}-own", f"delete --topic {name}", f"create --topic {name}-own", f"read --topic {name}")
-    needs(f"group undelete {name}", f"delete --group {name}", f"read --group {name}")
+        needs(line, *rights)
+
+
+@pytest.mark.parametrize("kind, forbidden", [("topic", 29), ("group", 30)])
+def test_rights_that_are_granted_after_a_deletion_do_not_reach_what_was_deleted(cluster, kind, forbidden):
+    def admin(line):
+        return weir(*line.split(), f"--dir={cluster.dir}")
+
+    def ask(broker, asked):
+        field = json.dumps(asked).encode()
+        # A DeleteTopics v4 with no topic, and tagged field 120.
+        frame = struct.pack(">hhihBBiBBB", 20, 4, 1, -1, 0, 1, 20_000, 1, 120, len(field)) + field
+        with cluster.logged_in(broker.kafka, login) as connection:
+            connection.sendall(struct.pack(">i", len(frame)) + frame)
+            answer = raw_kafka.receive(connection.makefile("rb"))
+        return json.loads(answer[answer.index(b'{"') :])
+
+    name = cluster.create_topic()
+    admin(f"group advance {name} --topic {name} --to end")
+    admin(f"{kind} delete {name}")
+    (deletion,) = [it["id"] for it in json.loads(admin(f"{kind} list --deleted --json")) if it["name"] == name]
+    login = cluster.add_user(("ALL", kind.upper(), name))
+    named = {"id": deletion, "name": name}
+    for asked in {f"undelete_{kind}": named}, {f"purge_{kind}": named if kind == "group" else {"id": deletion}}:
+        final = wait_until(lambda: {ask(it, asked)["error_code"] for it in cluster.brokers} & {0, forbidden}, "an answer")
+        assert final == {forbidden}
+    assert not any(name in str(ask(it, f"list_{kind}s")) for it in cluster.brokers)
+    admin(f"{kind} undelete {name}")
 
 
 def test_an_open_connection_has_no_rights_in_a_topic_that_is_back_under_another_name(cluster):

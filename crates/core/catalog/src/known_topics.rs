@@ -18,6 +18,10 @@ impl KnownTopics for Catalog {
         self.assignments_version
     }
 
+    fn catalog_version(&self) -> CatalogVersion {
+        self.version
+    }
+
     /// After a revival, a shard may yet give back a topic that only the lost catalog knew.
     fn is_purged(&self, topic: TopicId) -> bool {
         topic < self.next_topic_id() && self.stored_topic(topic).is_none() && self.revival.is_none()

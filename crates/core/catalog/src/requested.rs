@@ -70,6 +70,13 @@ impl Catalog {
         }
     }
 
+    /// Whether the user's ACLs are known to be what they were at that version. A removal counts as a
+    /// change, since it may have been of a denial.
+    pub fn has_same_rights_as_at(&self, user: &str, version: CatalogVersion) -> bool {
+        let subjects = [user, EVERY].map(|it| [Subject::acls_added(it), Subject::acls_removed(it)]);
+        !self.recent_access_changes.any_since(version, subjects.as_flattened())
+    }
+
     /// The deletions of topics that have been made, and that their clients may still send again.
     pub fn unanswered(&self) -> &weir_group::Unanswered {
         &self.unanswered

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{PartitionId, ProducerEpoch, ShardId, Timestamp, TopicId};
+use weir_types::{CatalogVersion, PartitionId, ProducerEpoch, ShardId, Timestamp, TopicId};
 
 use crate::{
     Committed, ConsumersChange, Deletion, DeletionId, GroupMetadata, GroupRefusal, PersistentMap,
@@ -58,6 +58,8 @@ pub enum GroupChange {
         /// These two are as in `DeleteOnce`, for a client that may send it again by itself.
         once: Option<Deletion>,
         most: usize,
+        /// The leader's. It is 0 before cluster version 6.
+        catalog_version: CatalogVersion,
     },
     /// Keeps the group's offsets in a deleted topic until that is back, or is purged.
     SetAside {

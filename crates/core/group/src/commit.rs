@@ -21,6 +21,8 @@ pub struct Commit {
     pub caller: Option<Caller>,
     /// If there is one, the offsets are pending until its transaction ends.
     pub transactor: Option<Transactor>,
+    /// That transaction has had an offset refused, and so may only abort.
+    pub dooms: bool,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,

@@ -6,7 +6,7 @@
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
-use weir_types::{PartitionId, Timestamp, TopicId};
+use weir_types::{CatalogVersion, PartitionId, Timestamp, TopicId};
 
 use crate::shares::Shares;
 use crate::{Committed, PersistentMap, limits};
@@ -25,6 +25,8 @@ pub struct DeletedOffsets {
     pub(crate) topic: Option<TopicId>,
     /// The log has no clock, so its leader adds this a moment later. A topic's need none.
     pub at: Option<Timestamp>,
+    /// Rights that were granted after this do not reach them. It is 0 if unknown.
+    pub catalog_version: CatalogVersion,
     /// Sorted, and never empty.
     pub offsets: Arc<[(PartitionId, Committed)]>,
 }

@@ -66,9 +66,9 @@ impl Groups {
             GroupChange::DeleteOnce { group, partitions, deletion, most } => {
                 self.delete_once(group, partitions.as_deref(), Some(*deletion), *most)
             }
-            GroupChange::DeleteAndKeep { group, partitions, once, most } => {
+            GroupChange::DeleteAndKeep { group, partitions, once, most, catalog_version } => {
                 let partitions = partitions.as_deref();
-                self.keeping(group, partitions, None, |it| {
+                self.keeping(group, partitions, None, *catalog_version, |it| {
                     it.delete_once(group, partitions, *once, *most)
                 })
             }

@@ -70,7 +70,7 @@ pub enum GroupRefusal {
     UnknownGroup,
     #[error("those offsets have been brought back or purged; see `weir group list --deleted`")]
     UnknownDeletion,
-    #[error("the group has members; stop them first")]
+    #[error("the group has members, or an open transaction; stop them first")]
     NotEmpty,
     #[error("this client has deleted it before, and may not have heard so; ask again to confirm")]
     MayBeRepeated(Deletion),

@@ -20,6 +20,10 @@ pub trait KnownTopics {
     /// Rises whenever a topic is created, grown, deleted or brought back.
     fn topics_version(&self) -> CatalogVersion;
 
+    fn catalog_version(&self) -> CatalogVersion {
+        self.topics_version()
+    }
+
     /// Whether it is gone for good. False if in doubt.
     fn is_purged(&self, topic: TopicId) -> bool;
 

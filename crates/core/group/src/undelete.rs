@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 
-use weir_types::{PartitionId, Timestamp, TopicId};
+use weir_types::{CatalogVersion, PartitionId, Timestamp, TopicId};
 
 use crate::stored_group::Group;
 use crate::{
@@ -75,7 +75,9 @@ impl Groups {
         let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
         let partitions = Vec::from_iter(group.partitions_of(topic));
         let partitions = &partitions[..];
-        self.keeping(name, Some(partitions), Some(topic), |it| it.delete_offsets(name, partitions))
+        self.keeping(name, Some(partitions), Some(topic), CatalogVersion(0), |it| {
+            it.delete_offsets(name, partitions)
+        })
     }
 
     /// Runs `delete`, which takes these offsets, or without a list all, and keeps them if it succeeds.
@@ -84,6 +86,7 @@ impl Groups {
         name: &str,
         partitions: Option<&[PartitionId]>,
         topic: Option<TopicId>,
+        catalog_version: CatalogVersion,
         delete: impl FnOnce(&mut Self) -> Result<GroupOutcome, GroupRefusal>,
     ) -> Result<GroupOutcome, GroupRefusal> {
         let Group { owner, offsets, .. } = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
@@ -98,7 +101,15 @@ impl Groups {
         let (group, owner, id) = (name.into(), owner.clone(), DeletionId::default());
         let outcome = delete(self)?;
         if !taken.is_empty() {
-            self.keep(DeletedOffsets { id, group, owner, topic, at: None, offsets: taken.into() });
+            self.keep(DeletedOffsets {
+                id,
+                group,
+                owner,
+                topic,
+                at: None,
+                catalog_version,
+                offsets: taken.into(),
+            });
         }
         Ok(outcome)
     }

@@ -102,6 +102,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether deleted offsets bear the catalog's version, to tell older rights from later ones.
+    pub fn stamps_deleted_offsets(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether an undeleted topic is a new one to clients exactly if its name has changed, or has been
     /// another topic's meanwhile.
     pub fn tracks_topic_names(self) -> bool {

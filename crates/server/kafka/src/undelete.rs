@@ -2,6 +2,9 @@
 //!
 //! Kafka has no request for that, so it travels as JSON in a tagged field of a DeleteTopics that names
 //! no topic. A broker that does not know the field does nothing, and answers without it.
+//!
+//! Invariant: rights that were granted after a deletion do not reach what was deleted, unless they are a
+//! super user's. ACLs go by name, and a name may have passed to another team.
 
 use futures::future::try_join_all;
 use kafka_protocol::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
@@ -9,17 +12,20 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Rejection, TopicDeletion};
-use weir_group::{DeletedOffsets, DeletionId, GroupReply, GroupRequest, limits};
-use weir_types::ShardId;
+use weir_group::{DeletedOffsets, DeletionId, GroupRefusal, GroupReply, GroupRequest, limits};
+use weir_node::Refusal;
+use weir_types::{CatalogVersion, ShardId};
 
 use crate::admin::submit::submit;
 use crate::admin::{Failure, authorize, deadline, wait_until_topics_have_spread};
-use crate::call::Call;
+use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
 use crate::names::topic_uuid;
 use crate::{Backend, groups};
 
 const UNDELETE_TAG: i32 = 120;
+const HAS_LATER_RIGHTS: &str =
+    "this user's ACLs may have changed since the deletion; ask a super user";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -106,10 +112,12 @@ async fn carry_out<B: Backend>(
         }
         Asked::UndeleteGroup { id, name: group } => {
             authorize(call, Operation::Read, Resource::Group(&group))?;
+            check_reaches_group(call, &group, id).await?;
             let request = GroupRequest::Undelete { group, id: DeletionId(id) };
             groups::ask(call, request).await.map_err(unexplained)?;
         }
         Asked::PurgeGroup { id, name: group } => {
+            check_reaches_group(call, &group, id).await?;
             let request = GroupRequest::Purge { group, id: DeletionId(id) };
             groups::ask(call, request).await.map_err(unexplained)?;
         }
@@ -136,7 +144,45 @@ fn own_deletion<B: Backend>(call: &Call<B>, id: u64) -> Result<(TopicDeletion, S
     // The message leaves out the name, which whoever guessed an id may not be allowed to learn.
     let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
     call.may(Operation::Delete, Resource::Topic(&topic.name)).map_err(forbidden)?;
+    if !reaches(call, deletion.version) {
+        return Err(Failure::new(Code::TopicAuthorizationFailed, HAS_LATER_RIGHTS));
+    }
     Ok((deletion, topic.name.clone()))
+}
+
+fn reaches<B: Backend>(call: &Call<B>, deleted_at: CatalogVersion) -> bool {
+    call.client.pass.as_ref().map(|pass| pass.requester().principal).is_none_or(|it| {
+        it.is_super || call.view().catalog.has_same_rights_as_at(&it.user, deleted_at)
+    })
+}
+
+async fn check_reaches_group<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+    id: u64,
+) -> Result<(), Failure> {
+    authorize(call, Operation::Delete, Resource::Group(group))?;
+    if reaches(call, CatalogVersion(0)) {
+        return Ok(());
+    }
+    let request = GroupRequest::ListDeleted { after: DeletionId(id.saturating_sub(1)) };
+    let reply = match call.view().catalog.shard_of_group(group) {
+        Some(shard) => call.ask_shard(shard, request).await,
+        None => Err(Refusal::CatchingUp),
+    };
+    let refusal = match reply.map_err(|it| Failure::new(codes::coordinator(it), ""))? {
+        GroupReply::ListedDeleted(page) => match page
+            .first()
+            .filter(|it| it.id.0 == id && &*it.group == group)
+        {
+            Some(it) if reaches(call, it.catalog_version) => return Ok(()),
+            Some(_) => return Err(Failure::new(Code::GroupAuthorizationFailed, HAS_LATER_RIGHTS)),
+            None => GroupRefusal::UnknownDeletion,
+        },
+        GroupReply::Refused(refusal) => refusal,
+        other => mismatched(other),
+    };
+    Err(Failure::new(codes::group(&refusal), ""))
 }
 
 fn list_topics<B: Backend>(call: &Call<B>) -> Result<Answer, Failure> {
@@ -147,7 +193,7 @@ fn list_topics<B: Backend>(call: &Call<B>) -> Result<Answer, Failure> {
             "this broker is out of touch with the catalog",
         ));
     }
-    let all = view.catalog.deleted_topics();
+    let all = view.catalog.deleted_topics().filter(|(it, _)| reaches(call, it.version));
     let seen = all.filter(|(_, it)| call.can(Operation::Describe, Resource::Topic(&it.name)));
     let topics = seen.map(|(deletion, topic)| DeletedTopic {
         id: deletion.version.0,
@@ -184,7 +230,7 @@ async fn list_shard<B: Backend>(
             return Err(codes::LIST_INCOMPLETE);
         };
         next = page.get(limits::LISTED_AT_ONCE - 1).map(|last| last.id);
-        for deleted in page {
+        for deleted in page.into_iter().filter(|it| reaches(call, it.catalog_version)) {
             if may_see_all || call.can(Operation::Describe, Resource::Group(&deleted.group)) {
                 let group = describe(call, &deleted);
                 let names = group.topics.iter().chain([&group.name]);

@@ -46,7 +46,8 @@ fn advice(code: Code) -> &'static str {
         | Code::TransactionalIdAuthorizationFailed
         | Code::ClusterAuthorizationFailed => "no ACL allows this user that; see `weir acl list`",
         Code::GroupIdNotFound => "there is no such group; see `weir group list`",
-        Code::NonEmptyGroup | Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
+        Code::NonEmptyGroup => "the group has members, or an open transaction; stop them first",
+        Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
             "the group has members; stop them first"
         }
         Code::GroupMaxSizeReached | Code::InvalidCommitOffsetSize => {

@@ -306,11 +306,12 @@ impl Coordinator {
                 if self.live.get(&group).is_some_and(LiveGroup::has_members) {
                     return Err(GroupRefusal::NotEmpty);
                 }
-                self.outbox.propose(self.deletion(group, None, once), Awaited::Whole(ticket));
+                self.outbox
+                    .propose(self.deletion(topics, group, None, once), Awaited::Whole(ticket));
                 None
             }
             GroupRequest::DeleteOffsets { group, partitions, once } => {
-                self.delete_offsets(ticket, group, &partitions, once)?;
+                self.delete_offsets(topics, ticket, group, &partitions, once)?;
                 None
             }
             GroupRequest::ListDeleted { after } => {

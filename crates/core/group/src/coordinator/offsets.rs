@@ -110,6 +110,7 @@ impl Coordinator {
 
     pub(super) fn delete_offsets(
         &mut self,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         group: String,
         asked: &[(String, PartitionId)],
@@ -120,7 +121,7 @@ impl Coordinator {
         let result = |it| if is_free(it) { Ok(()) } else { Err(GroupRefusal::Subscribed) };
         let screened = asked.iter().map(|(_, partition)| result(partition)).collect();
         let partitions = asked.iter().map(|(_, partition)| *partition).filter(is_free).collect();
-        let change = self.deletion(group, Some(partitions), once);
+        let change = self.deletion(topics, group, Some(partitions), once);
         self.outbox.propose(change, Awaited::Items { ticket, screened });
         Ok(())
     }
@@ -128,6 +129,7 @@ impl Coordinator {
     /// Of these offsets, or without a list of the group.
     pub(super) fn deletion(
         &self,
+        topics: &dyn KnownTopics,
         group: String,
         partitions: Option<Vec<PartitionId>>,
         once: Option<Deletion>,
@@ -135,7 +137,14 @@ impl Coordinator {
         let most = limits::unanswered(self.outbox.limit);
         match (once, partitions) {
             (once, partitions) if self.version.can_undelete() => {
-                GroupChange::DeleteAndKeep { group, partitions, once, most }
+                let stamp = self.version.stamps_deleted_offsets().then(|| topics.catalog_version());
+                GroupChange::DeleteAndKeep {
+                    group,
+                    partitions,
+                    once,
+                    most,
+                    catalog_version: stamp.unwrap_or_default(),
+                }
             }
             (Some(deletion), partitions) => {
                 GroupChange::DeleteOnce { group, partitions, deletion, most }

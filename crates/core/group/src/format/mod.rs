@@ -190,14 +190,16 @@ impl Format for GroupChange {
                     partitions: partitions.to_proto().unwrap_or_default(),
                     deletion: Some(deletion.to_proto()),
                     most_unanswered: most.to_proto(),
+                    catalog_version: 0,
                 })
             }
-            Self::DeleteAndKeep { group, partitions, once, most } => {
+            Self::DeleteAndKeep { group, partitions, once, most, catalog_version } => {
                 Kind::DeleteAndKeep(DeleteOnce {
                     group: group.clone(),
                     whole_group: partitions.is_none(),
                     partitions: partitions.to_proto().unwrap_or_default(),
                     deletion: once.to_proto(),
+                    catalog_version: catalog_version.to_proto(),
                     most_unanswered: most.to_proto(),
                 })
             }
@@ -286,6 +288,7 @@ impl Format for GroupChange {
                 group: it.group,
                 partitions: live((!it.whole_group).then_some(it.partitions))?,
                 once: live(it.deletion)?,
+                catalog_version: live(it.catalog_version)?,
                 most: live(it.most_unanswered)?,
             },
             Kind::SetAside(it) => Self::SetAside { group: it.group, topic: live(it.topic)? },

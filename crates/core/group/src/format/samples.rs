@@ -231,7 +231,13 @@ fn deleted_offsets_are_read_as_they_were_written_and_weigh_what_they_did() {
     let changes = [
         (
             "delete-and-keep",
-            GroupChange::DeleteAndKeep { group: group(), partitions, once: None, most: 8 },
+            GroupChange::DeleteAndKeep {
+                group: group(),
+                partitions,
+                once: None,
+                most: 8,
+                catalog_version: Default::default(),
+            },
         ),
         ("set-aside", GroupChange::SetAside { group: group(), topic: TopicId(2) }),
         ("date-deletions", GroupChange::DateDeletions { through: id, at }),
@@ -245,5 +251,21 @@ fn deleted_offsets_are_read_as_they_were_written_and_weigh_what_they_did() {
     }
     assert_eq!(groups.deleted.weight(), 280);
     check_sample("group/groups-with-deleted-offsets", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
+fn deleted_offsets_keep_the_catalogs_version() {
+    let (mut groups, catalog_version) = (groups(), weir_types::CatalogVersion(45));
+    let change = GroupChange::DeleteAndKeep {
+        group: "billing".into(),
+        partitions: None,
+        once: None,
+        most: 8,
+        catalog_version,
+    };
+    check_sample("group/stamped-deletion", &change);
+    groups.apply(&change);
+    check_sample("group/groups-with-stamped-deletion", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
 }

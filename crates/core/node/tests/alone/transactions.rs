@@ -488,3 +488,24 @@ async fn a_batch_that_waits_for_room_goes_when_its_transaction_ends() {
     let Some(Reply::Produced(results)) = broker.unheard_reply() else { panic!("it waits on") };
     assert_eq!(results, [Err(Refusal::Transaction(Unavailable))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_offset_cannot_be_deleted_while_a_transaction_would_bring_it_back() {
+    let broker = &mut two_shards().await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    let (group, partitions) = (String::from(GROUP), vec![("scans".into(), SCANS)]);
+    for deletion in [
+        GroupRequest::Delete { group: group.clone(), once: None },
+        GroupRequest::DeleteOffsets { group, partitions, once: None },
+    ] {
+        commit_offset(broker, None, 0).await;
+        producer.commit_offset(broker, 0).await;
+        assert_eq!(
+            ask_group(broker, deletion.clone()).await,
+            GroupReply::Refused(GroupRefusal::NotEmpty)
+        );
+        assert_eq!(producer.end(broker, Committing).await, Ok(()));
+        ask_group(broker, deletion).await;
+        assert_eq!(group_offset(broker).await, (None, false));
+    }
+}

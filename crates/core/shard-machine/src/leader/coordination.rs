@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
-    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupReply,
-    GroupRequest,
+    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
+    GroupReply, GroupRequest,
 };
 use weir_log::footprint;
 use weir_machine::interface::job::{BlockingJob, ForGroups};
@@ -66,6 +66,10 @@ impl Coordination {
         {
             let unstable = shard.transactions().parts.unstable(group, partitions.as_deref());
             return self.effects.push(GroupEffect::Reply(ticket, GroupReply::Unstable(unstable)));
+        }
+        if deletes_what_is_pending(&call.request, shard) {
+            let refusal = GroupReply::Refused(GroupRefusal::NotEmpty);
+            return self.effects.push(GroupEffect::Reply(ticket, refusal));
         }
         if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
         {
@@ -227,6 +231,18 @@ impl Coordination {
             out.start(BlockingJob::Free(Box::new(self.coordinator)));
         }
     }
+}
+
+/// The transaction's commit would bring it back. An offset that is still on its way comes after the deletion.
+fn deletes_what_is_pending(request: &GroupRequest, shard: &Shard) -> bool {
+    let (group, among) = match request {
+        GroupRequest::Delete { group, .. } => (group, None),
+        GroupRequest::DeleteOffsets { group, partitions, .. } => {
+            (group, Some(Vec::from_iter(partitions.iter().map(|(_, id)| *id))))
+        }
+        _ => return false,
+    };
+    !shard.transactions().parts.unstable(group, among.as_deref()).is_empty()
 }
 
 /// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets

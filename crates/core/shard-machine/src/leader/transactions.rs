@@ -129,7 +129,8 @@ impl TransactionLead {
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
         // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
-        if matches!(&write, Write::Offsets(_, commit) if goes_backward(commit, shard)) {
+        if matches!(&write, Write::Offsets(_, commit) if commit.dooms || goes_backward(commit, shard))
+        {
             self.gate.arrive_doomed(now, shard, (from, participants), (user, write));
             return Ok(None);
         }

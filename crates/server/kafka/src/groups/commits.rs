@@ -108,6 +108,15 @@ pub async fn commit_topics<B: Backend>(
 ) -> Vec<i16> {
     let (mut codes, parts) = split(call, topics, false);
     commit_parts(call, head, parts, &mut codes, |_, _| {}).await;
+    let beyond_the_end = codes::group(&GroupRefusal::BeyondEnd).code();
+    // Its records must not be committed without the offset, or their input would be read again.
+    if head.transactor.is_some() && (codes.contains(&backward()) || codes.contains(&beyond_the_end))
+    {
+        let doom = Commit { dooms: true, caller: None, ..head.clone() };
+        if let Err(code) = ask_each(call, GroupRequest::Commit(doom)).await {
+            codes.fill(code.code());
+        }
+    }
     codes
 }
 

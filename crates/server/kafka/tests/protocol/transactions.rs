@@ -187,6 +187,9 @@ async fn a_transactions_offset_that_goes_backward_is_refused_with_a_code_that_on
     for version in 0..=5 {
         client.send(&commit(), version).await;
         fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;
+        let next = fake.answer(Reply::Group(Ok(GroupReply::Each(Vec::new())))).await;
+        let Request::Group(_, next) = next else { panic!() };
+        assert!(matches!(next.request, GroupRequest::Commit(it) if it.dooms));
         let response: TxnOffsetCommitResponse = client.receive().await;
         assert_eq!(response.topics[0].partitions[0].error_code, if version < 4 { 22 } else { 120 });
     }

@@ -25,7 +25,8 @@ impl Deleted {
         let with = id.map(|id| format!(" with the id {id}")).unwrap_or_default();
         ensure!(
             !all.is_empty(),
-            "no deleted {kind} {name}{with} is kept; see `weir {kind} list --deleted`"
+            "no deleted {kind} {name}{with} is kept; see `weir {kind} list --deleted`, as a \
+             super user if your ACLs have changed since the deletion"
         );
         Ok(all)
     }
