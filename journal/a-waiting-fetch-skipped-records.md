@@ -4,8 +4,8 @@
 
 **Cause.** A partition's records were taken back to make room, but the cold read that continued them went on.
 
-**Fix.** That read is dropped with the records. There is still no last check of offsets before a response is written.
+**Fix.** That read is dropped with the records. Before a response is written, each partition's batches are also held against the offset that was asked for and against each other. A mismatch is withheld and counted.
 
-**Test.** `test_a_fetch_skips_no_sealed_record_when_another_partition_takes_its_room`
+**Test.** `test_a_fetch_skips_no_sealed_record_when_another_partition_takes_its_room`, and `records_that_do_not_continue_the_offset_that_was_asked_for_are_withheld_and_counted`
 
-**Cost.** That partition waits for the next fetch.
+**Cost.** That partition waits for the next fetch. The check reads the header of every batch that is sent.

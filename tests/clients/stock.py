@@ -54,7 +54,7 @@ CLIENTS = [
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative racks"),
     Client("franz-go", go("franz-go"), lacks="recreated_topics", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
-    Client("kafka-go", go("kafka-go"), lacks="cooperative static patience replay idempotence racks"),
+    KAFKA_GO := Client("kafka-go", go("kafka-go"), lacks="cooperative static patience replay idempotence racks"),
     KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],

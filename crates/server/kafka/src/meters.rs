@@ -44,6 +44,8 @@ pub struct ClientTotals {
     pub errors: BTreeMap<String, BTreeMap<String, u64>>,
     /// By the kind of resource that the ACLs kept a user from.
     pub denials: BTreeMap<Cow<'static, str>, u64>,
+    /// The partitions of fetches whose records did not continue the offset that was asked for.
+    pub mismatches: u64,
     pub all_topics: TopicTotals,
     /// Only those that exist, and [`MOST_TOPICS`] at most.
     pub topics: BTreeMap<TopicId, TopicTotals>,
@@ -77,6 +79,7 @@ pub(crate) struct Tally {
     fetches: [Histogram; FetchSource::ALL.len()],
     errors: BTreeMap<(Api, i16), u64>,
     denials: [u64; RESOURCES.len()],
+    mismatches: u64,
     /// A topic's place is given by the low bits of its id. The one that had it goes to `displaced`.
     topics: Vec<(TopicId, TopicTotals)>,
     displaced: BTreeMap<TopicId, TopicTotals>,
@@ -106,7 +109,8 @@ impl Meters {
 
 impl ClientTotals {
     fn add(&mut self, tally: Tally, catalog: &Catalog) {
-        let Tally { requests, fetches, errors, denials, topics, displaced } = tally;
+        let Tally { requests, fetches, errors, denials, mismatches, topics, displaced } = tally;
+        self.mismatches += mismatches;
         for (api, histogram) in Api::ALL.iter().zip(requests) {
             self.requests.entry(format!("{api:?}")).or_default().add(histogram);
         }
@@ -144,6 +148,10 @@ impl ThreadMeters {
 impl Tally {
     pub fn answered(&mut self, api: Api, took: Duration) {
         self.requests[api as usize].record(took, 1);
+    }
+
+    pub fn withheld_a_mismatch(&mut self) {
+        self.mismatches += 1;
     }
 
     pub fn fetched(&mut self, source: FetchSource, took: Duration) {
@@ -184,6 +192,7 @@ impl Default for Tally {
             errors: BTreeMap::new(),
             denials: Default::default(),
             topics: (0..PLACES as u32).map(|id| (TopicId(id), TopicTotals::default())).collect(),
+            mismatches: 0,
             displaced: BTreeMap::new(),
         }
     }

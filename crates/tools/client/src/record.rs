@@ -38,6 +38,7 @@ pub(crate) struct Batch {
     /// Where to go on. That may be far beyond the last record, as at a hole.
     pub end: i64,
     producer: i64,
+    is_transactional: bool,
     is_marker: bool,
 }
 
@@ -121,7 +122,9 @@ fn decode_batch(base: i64, mut input: Input) -> Option<Batch> {
     let is_marker = attributes & CONTROL != 0;
     let count = if is_marker { 0 } else { count };
     let records = (0..count).map(|_| next()).collect::<Option<_>>()?;
-    Some(Batch { records, end: base.checked_add(i64::from(last) + 1)?, producer, is_marker })
+    let (end, is_transactional) =
+        (base.checked_add(i64::from(last) + 1)?, attributes & TRANSACTIONAL != 0);
+    Some(Batch { records, end, producer, is_transactional, is_marker })
 }
 
 /// Empties the batches of aborted transactions. Each of those is given by its first offset and its
@@ -135,7 +138,7 @@ pub(crate) fn drop_aborted(batches: &mut [Batch], mut aborted: Vec<(i64, i64)>) 
         }
         if batch.is_marker {
             aborting.remove(&batch.producer);
-        } else if aborting.contains(&batch.producer) {
+        } else if batch.is_transactional && aborting.contains(&batch.producer) {
             batch.records.clear();
         }
     }
@@ -161,6 +164,18 @@ fn field(input: &mut Input) -> Option<Option<Vec<u8>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_abort_takes_no_plain_batch_of_its_producer() {
+        let mut batches = [true, false].map(|is_transactional| {
+            let (record, sequence) = (Record::default(), Sequence::default());
+            let bytes = encode(&[&record], sequence, Compression::ALL[0], is_transactional);
+            decode(&bytes.unwrap()).unwrap().remove(0)
+        });
+        let aborted = vec![(0, batches[0].producer)];
+        drop_aborted(&mut batches, aborted);
+        assert_eq!(batches.map(|it| it.records.len()), [0, 1]);
+    }
 
     #[test]
     fn records_come_back_as_they_were_and_a_damaged_batch_never_does() {

@@ -32,7 +32,8 @@ var kafkaGoModes = modes{
 	},
 	"produce": kafkaGoProduce,
 	"consume": func() {
-		kafkaGoRead(kafka.NewReader(kafka.ReaderConfig{Brokers: brokers(), Topic: job.Topic, GroupID: job.Group}))
+		wait := time.Duration(job.Wait) * time.Millisecond // Zero means the default.
+		kafkaGoRead(kafka.NewReader(kafka.ReaderConfig{Brokers: brokers(), Topic: job.Topic, GroupID: job.Group, MaxWait: wait}))
 	},
 	"seek": func() {
 		reader := kafka.NewReader(kafka.ReaderConfig{Brokers: brokers(), Topic: job.Topic, Partition: int(job.Partition)})

@@ -14,7 +14,7 @@ import (
 
 var job struct {
 	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance, Rack, Pattern string
-	Partitions, Partition                                                         int32
+	Partitions, Partition, Wait                                                   int32
 	ID, Output                                                                    string
 	Idempotent                                                                    bool
 	Timestamp                                                                     int64

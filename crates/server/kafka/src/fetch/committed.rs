@@ -6,12 +6,13 @@
 //! Invariant: a response has no record from the last stable offset on, and names every aborted
 //! transaction among those that it has.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use weir_types::{Aborted, Offset, batches, batches_below};
+use weir_types::{Aborted, Offset, Sequence, batches_below};
 
 use super::{Part, Served};
 use crate::call::Call;
@@ -35,7 +36,7 @@ pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part])
 
 async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
     cut(served, served.stable);
-    if !served.records.iter().flat_map(|it| batches(it)).any(|it| it.is_transactional()) {
+    if !served.batches().any(|it| it.is_transactional()) {
         return Some(());
     }
     // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
@@ -55,15 +56,28 @@ fn cut(served: &mut Served, end: Offset) {
     }
 }
 
-/// What the response says of a part: by first offset, as clients expect.
+/// What the response says of a part, in the order in which a reader meets each one's first batch or marker.
+///
+/// KafkaJS takes only one entry off the list for each record, so in any other order it would learn of some too
+/// late. Other clients sort the list themselves, since Kafka's is in the order of the markers.
 pub(super) fn aborted_among(served: &Served) -> Vec<Aborted> {
     if served.aborted.is_empty() {
         return Vec::new();
     }
     let offsets: Range<_> = served.asked.offset..end_of(&served.records).unwrap_or_default();
-    let mut aborted =
-        Vec::from_iter(served.aborted.iter().copied().filter(|it| it.touches(&offsets)));
-    aborted.sort_unstable_by_key(|it| it.first);
-    aborted.dedup();
-    aborted
+    let touching = served.aborted.iter().filter(|it| it.touches(&offsets));
+    let mut unmet = BTreeMap::from_iter(touching.map(|&it| ((it.producer, it.marker), it)));
+    let mut in_order = Vec::with_capacity(unmet.len());
+    for batch in served.batches() {
+        let Some(Sequence { producer, .. }) = batch.sequence() else { continue };
+        let next_to_end = unmet.range((producer, batch.base_offset())..).next();
+        if let Some((&key, it)) = next_to_end
+            && it.producer == producer
+            && it.first < batch.end_offset()
+        {
+            in_order.extend(unmet.remove(&key));
+        }
+    }
+    in_order.extend(unmet.into_values());
+    in_order
 }

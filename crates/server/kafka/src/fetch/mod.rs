@@ -4,6 +4,7 @@
 //! `gather` collects the records, and `unready` says what a client hears of those that came too late.
 
 mod committed;
+mod continuity;
 mod gather;
 mod locating;
 mod memory;
@@ -87,6 +88,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts)).await;
     }
+    continuity::withhold_mismatches(call, &mut parts);
     let (taken, took) = (record_bytes(&parts), began.elapsed());
     let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());
@@ -96,7 +98,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
     locating::locate_again(call, judged_on, &mut parts);
-    parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+    if !profile.starts_again_at_an_empty_batch(call.version()) {
+        parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+    }
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());
     call.client.account().count(call.wire.thread, usage);

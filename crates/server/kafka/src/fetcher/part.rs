@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
-use weir_types::{Aborted, BrokerId, Offset, batches, empty_batch_before};
+use weir_types::{Aborted, BatchView, BrokerId, Offset, batches, empty_batch_before};
 
 use super::{Position, Wanted};
 use crate::codes::Code;
@@ -63,7 +63,7 @@ impl Part {
         let Ok(served) = &mut self.outcome else { return };
         let hole_end = served.asked.offset;
         let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
-        if is_in_a_hole && served.end == hole_end && self.preferred.is_none() {
+        if is_in_a_hole && served.readable_end == hole_end && self.preferred.is_none() {
             served.records = [empty_batch_before(hole_end)].into();
         }
     }
@@ -131,6 +131,10 @@ impl Served {
     #[inline]
     pub fn room(&self) -> usize {
         self.asked.max_bytes.saturating_sub(self.record_bytes())
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = BatchView<'_>> {
+        self.records.iter().flat_map(|records| batches(records))
     }
 
     /// Of those that it read last.

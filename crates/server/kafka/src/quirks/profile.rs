@@ -72,6 +72,11 @@ impl ClientProfile {
         self.is_librdkafka() || self.fetches_like_kafkajs(fetch_version, session_epoch)
     }
 
+    /// kafka-go does, if a response has no other batch. It can leave a hole only with a record.
+    pub fn starts_again_at_an_empty_batch(self, fetch_version: i16) -> bool {
+        self.0 == Library::GreetsInV0 && fetch_version == 10
+    }
+
     /// A FindCoordinator that is queued behind a fetch: see `awaited_coordinators`.
     pub fn keeps_asking_for_its_coordinator(self) -> bool {
         self.is_librdkafka()

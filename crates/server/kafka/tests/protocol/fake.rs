@@ -257,12 +257,26 @@ impl Backend for Fake {
     }
 
     fn ask(&self, request: Request) -> Self::Answer {
+        let asked = match &request {
+            Request::Fetch(fetch) => Vec::from_iter(fetch.partitions.iter().map(|it| it.offset)),
+            _ => Vec::new(),
+        };
+        let placed = move |mut reply| {
+            if let Reply::Fetched(answers) = &mut reply {
+                for (answer, offset) in answers.iter_mut().zip(asked) {
+                    if let Ok(Fetched { records: Records::Tail(records), .. }) = answer {
+                        place(records, offset);
+                    }
+                }
+            }
+            reply
+        };
         if !self.by_hand.get() {
-            return std::future::ready(self.agree(request)).boxed_local();
+            return std::future::ready(placed(self.agree(request))).boxed_local();
         }
         let (sender, receiver) = oneshot::channel();
         self.asked.borrow_mut().push_back((request, sender));
-        receiver.map(|reply| reply.expect("the test dropped a request")).boxed_local()
+        receiver.map(|reply| placed(reply.expect("the test dropped a request"))).boxed_local()
     }
 
     fn probed(&self, _silent: BrokerId) -> Probed {
@@ -286,10 +300,11 @@ impl Backend for Fake {
         _: &str,
         _: ConnectionId,
         _: PartitionId,
-        _: Offset,
+        offset: Offset,
         _: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
-        let (delay, records) = self.cold_read.borrow().clone();
+        let (delay, mut records) = self.cold_read.borrow().clone();
+        records.iter_mut().for_each(|records| place(records, offset));
         async move {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -335,7 +350,27 @@ pub async fn settle() {
     sleep(Duration::from_millis(1)).await;
 }
 
-/// A batch of one record of this many bytes.
+/// Moves what [`batch`] made to where it was asked for. A batch that a test has stamped stays as it is.
+fn place(records: &mut [Bytes], from: Offset) {
+    let mut offsets = from.0..;
+    records.iter_mut().for_each(|it| *it = renumbered(it, &mut offsets));
+}
+
+/// Gives these offsets to the batches that no test has stamped.
+pub fn renumbered(records: &Bytes, offsets: impl Iterator<Item = u64>) -> Bytes {
+    let unstamped = BatchView::first_of(&batch(0)).unwrap().leader_epoch();
+    if batches(records).any(|it| it.leader_epoch() != unstamped) {
+        return records.clone();
+    }
+    let (mut bytes, mut at) = (records.to_vec(), 0);
+    for (batch, offset) in batches(records).zip(offsets) {
+        stamp(&mut bytes[at..], Offset(offset), unstamped);
+        at += batch.bytes().len();
+    }
+    bytes.into()
+}
+
+/// A batch of one record of this many bytes. The fake serves it at whichever offset is asked for.
 pub fn batch(size: usize) -> Bytes {
     BatchBuilder::default().record(Timestamp(1), &vec![b'x'; size]).build().bytes().clone()
 }

@@ -7,12 +7,12 @@ use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
-use weir_node::{Fetched, Records, Refusal, Reply, Request};
+use weir_node::{Fetched, Isolation, Records, Refusal, Reply, Request};
 use weir_types::{BrokerId, LeaderEpoch, Offset, Term, UNSEALED_OFFSET_LIMIT, stamp};
 
 use crate::admin::metadata;
 use crate::client::{Client, fetch, name};
-use crate::fake::{Fake, batch, cold, tail};
+use crate::fake::{Fake, batch, cold, renumbered, tail};
 
 const SLOW: Duration = Duration::from_millis(200);
 const WAIT: Duration = Duration::from_millis(500);
@@ -25,7 +25,8 @@ fn partitions(response: &FetchResponse) -> Vec<&PartitionData> {
 /// The index, error code, high watermark and records of each partition.
 pub fn said(response: &FetchResponse) -> Vec<(i32, i16, i64, Bytes)> {
     let assignment = |p: &PartitionData| {
-        (p.partition_index, p.error_code, p.high_watermark, p.records.clone().unwrap())
+        let as_made = renumbered(p.records.as_ref().unwrap(), std::iter::repeat(0));
+        (p.partition_index, p.error_code, p.high_watermark, as_made)
     };
     partitions(response).into_iter().map(assignment).collect()
 }
@@ -64,7 +65,7 @@ async fn records_small_and_large_arrive_as_they_were_stored_at_every_version() {
 async fn a_consumer_that_stops_reading_does_not_keep_the_tails_memory_alive() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
-    let slab = Bytes::from([batch(200_000), batch(1_000_000)].concat());
+    let slab = Bytes::from([batch_at(60, 200_000), batch_at(61, 1_000_000)].concat());
     let wanted = ..batch(200_000).len();
     client.send(&fetch(&[(0, 60)]), 12).await;
     serve(&fake, vec![tail(&[slab.slice(wanted)])]).await;
@@ -397,12 +398,25 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
         records: Records::Tail(Default::default()),
         isolation: None,
     };
-    serve(&fake, vec![Ok(idle)]).await;
-    let response: FetchResponse = client.receive().await;
-    let records = response.responses[0].partitions[0].records.clone().unwrap();
+    serve(&fake, vec![Ok(idle.clone())]).await;
+    let records_in = |it: FetchResponse| it.responses[0].partitions[0].records.clone().unwrap();
+    let records = records_in(client.receive().await);
     let empty = weir_types::BatchView::first_of(&records).unwrap();
     assert_eq!((empty.base_offset(), empty.record_count()), (Offset(end - 1), 0));
     assert!(empty.checksum_holds());
+
+    // So it does for a committed reader, while all that follows is an open transaction.
+    client.send(&fetch(&[(0, 5)]).with_isolation_level(1), 12).await;
+    let open = Isolation { stable: Offset(end), sealed_end: Offset(end), aborted: Vec::new() };
+    let busy = Fetched { end: Offset(end + 3), isolation: Some(Box::new(open)), ..idle.clone() };
+    serve(&fake, vec![Ok(busy)]).await;
+    assert_eq!(records_in(client.receive().await), records);
+
+    let mut kafka_go = Client::of(&fake);
+    kafka_go.call(&ApiVersionsRequest::default(), 0).await;
+    kafka_go.send(&fetch(&[(0, 5)]), 10).await;
+    serve(&fake, vec![Ok(idle)]).await;
+    assert_eq!(records_in(kafka_go.receive().await), Bytes::new());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -504,5 +518,18 @@ async fn a_fetch_that_has_waited_gets_no_records_of_a_topic_that_has_lost_the_na
         let response: FetchResponse = client.receive().await;
         let said = &response.responses[0].partitions[0];
         assert_eq!((said.error_code, said.records.as_ref().unwrap().len()), (code, 0));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn records_that_do_not_continue_the_offset_that_was_asked_for_are_withheld_and_counted() {
+    let (fake, config) = (Fake::by_hand(), WireConfig::default());
+    let meters = config.meters.clone();
+    let mut client = Client::on(&Wire::new(fake.clone(), config));
+    for (offsets, count) in [[61, 62], [59, 60], [60, 62], [60, 60]].into_iter().zip(1..) {
+        client.send(&fetch(&[(0, 60), (1, 60)]), 12).await;
+        serve(&fake, vec![tail(&offsets.map(|it| batch_at(it, 1))), tail(&[batch(1)])]).await;
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new()), (1, 0, 90, batch(1))]);
+        assert_eq!(meters.totals(&fake.view().catalog).mismatches, count);
     }
 }

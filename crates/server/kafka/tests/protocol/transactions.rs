@@ -29,7 +29,11 @@ fn client(fake: &Fake) -> Client {
 
 /// One record, as it is stored at `offset`.
 fn record(epoch: i16, offset: u64) -> Bytes {
-    let sequence = Sequence { producer: PRODUCER.producer, epoch, first: 0 };
+    record_of(PRODUCER.producer, epoch, offset)
+}
+
+fn record_of(producer: weir_types::ProducerId, epoch: i16, offset: u64) -> Bytes {
+    let sequence = Sequence { producer, epoch, first: 0 };
     let builder = BatchBuilder::default().sequence(sequence).transactional();
     let mut batch = builder.record(Timestamp(1), b"x").build().bytes().to_vec();
     stamp(&mut batch, Offset(offset), LeaderEpoch(0));
@@ -221,7 +225,10 @@ async fn a_committed_reader_hears_of_aborts_and_of_a_stable_offset_that_moves_al
     let request = fetch(&[(0, 60)]).with_isolation_level(1);
     for version in 4..=17 {
         client.send(&request, version).await;
-        let aborts = vec![aborted(60, 64), aborted(55, 70)];
+        let aborts = vec![
+            Aborted { producer: weir_types::ProducerId(0), ..aborted(60, 64) },
+            aborted(55, 70),
+        ];
         let asked = fake.answer(fetched(Records::Tail([record(3, 60)].into()), 80, aborts)).await;
         assert!(matches!(asked, Request::Fetch(fetch) if fetch.committed_only));
         assert_eq!(read(&client.receive().await), (80, vec![60], vec![55, 60]));
@@ -235,6 +242,23 @@ async fn a_committed_reader_hears_of_aborts_and_of_a_stable_offset_that_moves_al
         assert_eq!(read(&response), (stable as i64, vec![], vec![]));
         session = response.session_id;
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn aborts_are_listed_in_the_order_in_which_a_reader_meets_them() {
+    let fake = Fake::by_hand();
+    let mut client = client(&fake);
+    let records = [3, 4, 2, 1]
+        .into_iter()
+        .zip(60..)
+        .map(|(id, at)| record_of(weir_types::ProducerId(id), 0, at));
+    let aborts = [(5, 40), (1, 41), (2, 42), (3, 43), (4, 61)].map(|(id, first)| Aborted {
+        producer: weir_types::ProducerId(id),
+        ..aborted(first, 70 + id)
+    });
+    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 11).await;
+    fake.answer(fetched(Records::Tail(records.collect()), 80, aborts.into())).await;
+    assert_eq!(read(&client.receive().await).2, [43, 61, 42, 41, 40]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -44,6 +44,8 @@ pub(super) fn requests(out: &mut Exposition, totals: &ClientTotals) {
     }
     out.family("weir_denials_total", "Times that a user asked for what its ACLs do not allow.")
         .by("resource", &totals.denials);
+    let help = "Times that a fetch's records were withheld for being at the wrong offsets: a bug.";
+    out.family("weir_fetch_mismatches_total", help).is(totals.mismatches);
 }
 
 pub(super) fn bytes(out: &mut Exposition, parts: &Parts, all: &TopicTotals) {

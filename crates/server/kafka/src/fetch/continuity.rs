@@ -1,0 +1,32 @@
+//! The last check of a response. Its records come from several places and rounds, and a client takes whatever it
+//! gets for what comes next.
+//!
+//! Invariant: a partition's first batch holds the offset that was asked for, and each other begins where the one
+//! before it ends. Only a hole may lie between.
+
+use weir_catalog::Catalog;
+
+use super::{Part, Served};
+use crate::Backend;
+use crate::call::Call;
+
+/// A mismatch is a bug in the broker. The partition is then as if its records were not ready.
+pub(super) fn withhold_mismatches<B: Backend>(call: &Call<B>, parts: &mut [Part]) {
+    let view = call.view();
+    for served in parts.iter_mut().flat_map(|part| &mut part.outcome) {
+        if !is_continuous(served, &view.catalog) {
+            served.records.clear();
+            call.wire.meters.tally().withheld_a_mismatch();
+        }
+    }
+}
+
+fn is_continuous(served: &Served, catalog: &Catalog) -> bool {
+    let mut next = served.asked.offset;
+    served.batches().enumerate().all(|(nth, batch)| {
+        let (base, due) = (batch.base_offset(), std::mem::replace(&mut next, batch.end_offset()));
+        base == due
+            || (nth == 0 && (base..next).contains(&due))
+            || base == catalog.past_holes(served.asked.partition, due)
+    })
+}
