@@ -4,6 +4,14 @@
 //! for changes of leader and of membership. Producers are stopped first, so that consumers can still
 //! commit what they have read.
 
+use std::time::Duration;
+
+/// In each second, slowed groups may take the room that is left below this share of the quota.
+const GROUPS_SETTLE_AT: f64 = 0.78;
+/// But always this share of the quota, and so many bytes.
+const LEAST_SHARE_OF_GROUPS: f64 = 0.01;
+const LEAST_BYTES_OF_GROUPS: f64 = 100e3;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Room {
     Records,
@@ -26,6 +34,17 @@ impl Room {
             Self::Assignments => 0.95,
         };
         (limit - fullness).max(0.0)
+    }
+
+    /// How long a shard's groups wait after an entry of this size. They may fill more of the log than
+    /// records, so a flood of commits would otherwise shut out every producer.
+    pub fn pause_of_groups(bytes: usize, fullness: f64, quota: u64) -> Duration {
+        if fullness <= Self::SLOW_FROM {
+            return Duration::ZERO;
+        }
+        let share = (GROUPS_SETTLE_AT - fullness).max(LEAST_SHARE_OF_GROUPS);
+        let rate = (share * quota as f64).max(LEAST_BYTES_OF_GROUPS);
+        Duration::from_secs_f64((bytes as f64 / rate).min(1.0))
     }
 
     /// `fullness` is a share of `quota`, which is the one that the log's leader goes by.

@@ -173,9 +173,13 @@ impl Client {
         let is_named = |it: &Arc<Account>| it.name.client_id.as_bytes() == frame.raw_client_id();
         if !self.account.borrow().as_ref().is_some_and(is_named) && self.accounts_left.get() > 0 {
             self.accounts_left.update(|left| left - 1);
-            let user =
-                self.pass.as_ref().filter(|it| !it.is_anonymous()).map(|it| it.user().into());
-            self.account.replace(Some(accounts.open(Name { user, client_id: frame.client_id() })));
+            let is_anonymous = self.pass.as_ref().is_some_and(|it| it.is_anonymous());
+            let user = self.pass.as_ref().filter(|_| !is_anonymous).map(|it| it.user().into());
+            self.account.replace(Some(accounts.open(Name {
+                user,
+                client_id: frame.client_id(),
+                is_anonymous,
+            })));
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_access::{Gate, Mechanism, Requester, Secret};
 use weir_catalog::{Catalog, Command, Founding};
+use weir_group::{Commit, Committed, GroupRequest};
 use weir_log::Space;
 use weir_node::*;
 use weir_types::sample::noise;
@@ -234,4 +235,30 @@ async fn a_log_that_stays_full_keeps_no_batch_of_a_pipelining_producer_waiting()
     broker.turn().await;
     let Some(Reply::Produced(results)) = broker.unheard_reply() else { panic!("it waits") };
     assert_eq!(results, [Err(Refusal::LogFull)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_commits_leaves_producers_their_room_for_seconds() {
+    let mut broker = Broker::found_with(16 << 20).await;
+    broker.held_uploads = Some(VecDeque::new());
+    let fullness = |broker: &Broker| {
+        broker.view.as_ref().unwrap().logs[&LogId::Shard(SHARD, Incarnation(0))].fullness
+    };
+    while fullness(&broker) < 0.75 {
+        broker.send(batch(400_000)).await.unwrap();
+    }
+    let until = broker.now + Duration::from_secs(5);
+    while broker.now < until {
+        for letter in ["a", "b"] {
+            let committed = Committed { metadata: letter.repeat(4000), ..Committed::default() };
+            let commit = Commit {
+                group: "readers".into(),
+                offsets: vec![(SCANS, committed)],
+                ..Commit::default()
+            };
+            broker.tell(Request::Group(SHARD, GroupRequest::Commit(commit).into()));
+        }
+        broker.turn().await;
+    }
+    assert!((0.8..0.87).contains(&fullness(&broker)), "{}", fullness(&broker));
 }

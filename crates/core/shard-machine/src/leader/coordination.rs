@@ -20,6 +20,8 @@ use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use crate::turn::Turn;
 
+/// Shorter ones add up first, so that small changes still share a write.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const KEEP_HOUSE_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Coordination {
@@ -37,6 +39,8 @@ pub(crate) struct Coordination {
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
+    /// While the log is filling.
+    slowed_until: Moment,
 }
 
 impl Coordination {
@@ -53,6 +57,7 @@ impl Coordination {
             deletions: BTreeSet::new(),
             keep_house_at: turn.now,
             paced_until: turn.now,
+            slowed_until: turn.now,
         }
     }
 
@@ -183,21 +188,29 @@ impl Coordination {
                 }
             }
         }
-        while turn.now >= self.paced_until
+        while turn.now >= self.may_propose_at()
             && let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some())
         {
-            let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
+            let (fullness, quota) = (replica.fullness(), replica.smallest_quota());
+            let room = Room::Groups.bytes_left(fullness, quota);
+            let pause = Room::pause_of_groups(entry.len(), fullness, quota);
             if takes_changes && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
                 self.proposed.push_back(id);
+                self.slowed_until = self.slowed_until.max(turn.now) + pause;
             } else {
                 self.coordinator.applied(turn.now, id, None, &mut self.effects);
             }
         }
     }
 
+    fn may_propose_at(&self) -> Moment {
+        let slowed_for = (self.slowed_until - Moment::START).saturating_sub(SHORTEST_PAUSE);
+        self.paced_until.max(Moment::START + slowed_for)
+    }
+
     pub fn next_wake(&self) -> Moment {
         let can_propose = matches!(self.unproposed.front(), Some((_, Some(_))));
-        let propose_at = if can_propose { self.paced_until } else { Moment::NEVER };
+        let propose_at = if can_propose { self.may_propose_at() } else { Moment::NEVER };
         if self.effects.is_empty() {
             self.coordinator.next_wake().min(propose_at)
         } else {

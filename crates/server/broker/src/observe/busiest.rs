@@ -32,7 +32,7 @@ impl Busiest {
             clients.push(Use { name: name.clone(), total, per_second });
         });
         let of_user = |&Use { ref name, total, per_second }: &Use<Name>| Use {
-            name: name.sharer().to_owned(),
+            name: name.sharer().into_owned(),
             total,
             per_second,
         };

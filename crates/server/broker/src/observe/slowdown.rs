@@ -23,6 +23,8 @@ const FEWEST_JUDGED: u64 = 100;
 const FILLING: f64 = 0.6;
 /// Whoever writes less than this many bytes a second is not what keeps a shard busy.
 const LEAST_FLOOD: f64 = 5e6;
+/// Whoever writes less is light, and so is not slowed first.
+const LEAST_HEAVY: f64 = 1e6;
 const MOST_NAMED: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ impl Slowdowns {
             let now = node.sample().await.metrics;
             let writers = |least| heaviest_writers(Busiest::here(&accounts).users, least);
             let slow = slow_acks(&before, &now, || writers(LEAST_FLOOD));
-            let found = [slow, filling(&node, || writers(1.0))];
+            let found = [slow, filling(&node, || writers(LEAST_HEAVY))];
             let here = |it: Slowdown| Slowdown {
                 words: format!("at broker {}, {}", node.me, it.words),
                 ..it

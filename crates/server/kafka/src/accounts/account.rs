@@ -2,6 +2,7 @@
 //!
 //! Invariant: counting takes no lock, and threads seldom share a cache line for it.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
@@ -12,6 +13,7 @@ use weir_catalog::QuotaKind;
 use weir_types::UserKey;
 
 use super::Usage;
+use super::directory::ANONYMOUS;
 use super::quota::{Quota, Quotas};
 
 const STRIPES: usize = 8;
@@ -21,6 +23,9 @@ pub struct Name {
     /// `None` if nobody has logged in.
     pub user: Option<String>,
     pub client_id: String,
+    /// It has not logged in, on a cluster where others do. Its id may then be any user's name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_anonymous: bool,
 }
 
 #[derive(Debug)]
@@ -58,8 +63,12 @@ pub enum Standing {
 
 impl Name {
     /// Whom shares go by.
-    pub fn sharer(&self) -> &str {
-        self.user.as_ref().unwrap_or(&self.client_id)
+    pub fn sharer(&self) -> Cow<'_, str> {
+        match &self.user {
+            Some(user) => user.into(),
+            None if self.is_anonymous => format!("{ANONYMOUS}/{}", self.client_id).into(),
+            None => self.client_id.as_str().into(),
+        }
     }
 }
 
@@ -127,7 +136,7 @@ impl Account {
     }
 
     pub(super) fn set_standing(&self, heavy: &HashMap<String, [Standing; 2]>) {
-        let standing = heavy.get(self.name.sharer()).copied().unwrap_or_default();
+        let standing = heavy.get(&*self.name.sharer()).copied().unwrap_or_default();
         self.standing.iter().zip(standing).for_each(|(it, new)| it.store(new as u8, Relaxed));
     }
 }

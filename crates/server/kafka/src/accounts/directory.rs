@@ -14,7 +14,7 @@ use super::{Account, Name, Standing};
 const MOST_ACCOUNTS: usize = 100_000;
 const OTHER_CLIENTS: &str = "(others)";
 /// Whom quotas take a client for that has not logged in, as in Kafka.
-const ANONYMOUS: &str = "ANONYMOUS";
+pub const ANONYMOUS: &str = "ANONYMOUS";
 
 /// By the name that shares go by, those who are not light both ways.
 pub type HeavyUsers = HashMap<String, [Standing; 2]>;
@@ -52,7 +52,7 @@ impl Directory {
 
     /// A quota that the account had already keeps its debt.
     pub fn apply_limits(&mut self, account: &Account) {
-        let Name { user, client_id } = &account.name;
+        let Name { user, client_id, .. } = &account.name;
         account.set_quotas(QuotaKind::ALL.map(|kind| {
             let (key, rate) =
                 self.limits.find(kind, user.as_deref().unwrap_or(ANONYMOUS), client_id)?;

@@ -196,7 +196,7 @@ fn take_report(quotas: impl Iterator<Item = Arc<quota::Quota>>) -> Vec<(QuotaKey
 fn heavy_users(entries: &[Entry]) -> HeavyUsers {
     let mut heavy = HeavyUsers::new();
     for direction in [Direction::Writing, Direction::Reading] {
-        let mut rates = HashMap::<&str, f64>::new();
+        let mut rates = HashMap::<_, f64>::new();
         for entry in entries.iter().filter(|it| it.active_at[direction as usize].is_some()) {
             *rates.entry(entry.account.name.sharer()).or_default() += entry.rate.weight(direction);
         }

@@ -319,3 +319,19 @@ async fn a_request_that_outlasts_its_catalogs_incarnation_gets_no_answer() {
     reply.send(Reply::Fetched(vec![tail(&[batch_at(60, 100)])])).unwrap();
     assert!(client.read_frame().await.is_err());
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_without_a_login_does_not_share_with_the_user_that_it_names() {
+    let security = Some(Arc::new(Security::new(gate(), Handle::current())));
+    let (fake, config) = (Fake::new(), WireConfig { security, ..WireConfig::default() });
+    let (accounts, wire) = (config.accounts.clone(), Wire::new(fake.clone(), config));
+    let user = Client::through(Listener { has_tls: true, ..Listener::default() }, &wire);
+    let stranger = Client::through(Listener { has_logins: false, ..Listener::default() }, &wire);
+    for mut client in [log_in(user, &fake, "van").await, stranger.named("van")] {
+        client.call(&produce(&[("scans", 0, batch(5))]), 9).await;
+    }
+    accounts.settle(&Arc::default());
+    let mut sharers = Vec::new();
+    accounts.for_each(|name, _, _| sharers.push(name.sharer().to_string()));
+    assert_eq!(sharers, ["van", "ANONYMOUS/van"]);
+}
