@@ -518,8 +518,8 @@ impl<T> ProposalQueue<T> {
         let Some(next) = self.queue.next() else { return Vec::new() };
         let is_light = next.flow().is_light();
         let kept = if is_light { 0.0 } else { self.kept_for_the_light(now) };
-        let room = (Room::Records.left(fullness) - kept) * quota as f64;
-        if footprint(next.size() + ENTRY_OVERHEAD) as f64 <= room
+        let room = Room::Records.bytes_left(fullness + kept, quota);
+        if footprint(next.size() + ENTRY_OVERHEAD) <= room
             || now - self.full.get_or_insert((now, fullness)).0 < patience
             || !std::mem::take(&mut self.has_new_batches)
         {
