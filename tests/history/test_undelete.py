@@ -2,10 +2,11 @@
 
 import contextlib
 import itertools
+import os
 import time
 
 import pytest
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import wait_until, weir
 from kits import any_request
@@ -198,3 +199,25 @@ def test_one_wrong_clock_purges_nothing(clocks, start_cluster, shift):  # noqa: 
         time.sleep(1)
         operator.run(f"{kind} undelete {name}")
     assert offsets(operator) == {"scans": 70}
+
+
+@pytest.mark.xfail(strict=False, reason="small topics share objects, and nothing rewrites one")
+def test_a_purged_topic_among_a_hundred_that_never_expire_leaves_the_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"seal.interval": "10s", "backup.window": "1s"})
+    values = {f"t{number}": os.urandom(2000) for number in range(100)} | {"personal": os.urandom(100)}
+    operator = Operator(cluster.brokers[0])
+    for name in values:
+        operator.run(f"topic create {name} --partitions 1 --set cleanup.policy=compact")
+    producer = Producer({"bootstrap.servers": cluster.bootstrap})
+    for name, value in values.items():
+        producer.produce(name, value, "key")
+    assert producer.flush(60) == 0
+    wait_until(lambda: cluster.verify()["records"] == len(values), "the seal")
+    operator.run("topic delete personal")
+    operator.run("topic purge personal")
+
+    def is_erased():
+        with contextlib.suppress(FileNotFoundError):
+            return not any(values["personal"] in file.read_bytes() for file in cluster.bucket.files())
+
+    wait_until(is_erased, "its record to leave the bucket", 30)
