@@ -173,6 +173,49 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [A backlog under a quota was never acknowledged](a-backlog-under-a-quota.md).
+- [A broker that died after its greeting](a-broker-that-died-after-its-greeting.md).
+- [A pause of one broker ended a Kafka Streams application](a-commit-after-the-timeout.md).
+- [A coordinator that missed an undeletion](a-coordinator-that-missed-an-undeletion.md).
+- [A waiting fetch followed its topic to another name](a-fetch-that-followed-a-rename.md).
+- [A waiting fetch outlived its ACL](a-fetch-that-outlived-its-acl.md).
+- [A fenced producer's flood caused elections](a-flood-at-the-gate.md).
+- [`weir consume --follow` in an outage of the bucket](a-follower-that-left-in-an-outage.md).
+- [An aborted batch that the broker held was committed with the next transaction](a-held-batch-in-the-next-transaction.md).
+- [A held produce was stored in the next topic of its name](a-held-produce-in-the-next-topic.md).
+- [A jump that a restart made count](a-jump-that-a-restart-made-count.md).
+- [A pause of one broker shut a user out of all](a-pause-charged-to-a-quota.md).
+- [A broker that had stalled said that running brokers were down](a-pause-is-not-silence.md).
+- [A purge that missed a rename](a-purge-that-missed-a-rename.md).
+- [A request quota that was far too low could not be taken back](a-quota-that-could-not-be-taken-back.md).
+- [A single broker that was told to start the others](a-single-broker-told-to-start-others.md).
+- [Produces that a throttled client had given up stopped other clients](abandoned-produces-that-kept-their-memory.md).
+- [An advance that left partitions out](an-advance-that-left-partitions-out.md).
+- [An endpoint that led to another store for seconds lost records](an-endpoint-that-leads-elsewhere.md).
+- [Certificates with a byte order mark](certificates-with-a-byte-order-mark.md).
+- [Clocks that reset to 2000](clocks-that-reset-to-2000.md).
+- [Dating by a clock that the bucket refuses](dating-by-a-refused-clock.md).
+- [A quota's debt was forgotten in three ways](debts-that-were-forgotten.md).
+- [Decoys under a new secret](decoys-under-a-new-secret.md).
+- [Describing users where nobody logs in](describing-users-without-logins.md).
+- [In a bucket outage librdkafka had records stored twice](duplicates-behind-a-held-batch.md).
+- [Lines of JSON that became nulls](json-that-became-nulls.md).
+- [A late copy of a request went into the next transaction](late-copies-in-the-next-transaction.md).
+- [A position of -0](minus-zero.md).
+- [`controller_mutation_rate` let topics through](mutations-that-were-charged-too-late.md).
+- ["No offset" in a topic that could come back](no-offset-in-a-deleted-topic.md).
+- [Old disks that had their marks acknowledged at sealed offsets](old-disks-with-marks.md).
+- [One clock that dated ahead](one-clock-that-dated-ahead.md).
+- [A topic of one replica that was under its minimum](one-replica-under-its-minimum.md).
+- [PLAIN and two passwords](plain-and-two-passwords.md).
+- [Restarts over a slow bucket stopped all sealing](restarts-over-a-slow-bucket.md).
+- [During a catalog's revival even `admin` was denied](rights-denied-in-a-revival.md).
+- [Two faults of the recipe for MirrorMaker](the-recipe-for-mirrormaker.md).
+- [Turning off a profile's TLS](turning-off-a-profiles-tls.md).
+- [Two brokers with one address](two-brokers-with-one-address.md).
+- [Two faults of Python producers](two-faults-of-python-producers.md).
+- [Verifying a former topic](verifying-a-former-topic.md).
+- [Records were acknowledged behind an entry that had no good copy](writes-behind-a-lost-entry.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).

@@ -189,15 +189,16 @@ def test_a_certificate_that_has_expired_or_soon_will_is_a_trouble(tmp_path):
         cluster.wait_for_all(lambda status: "certificate" not in str(status["troubles"]), "it to end")
 
 
-def test_a_scram_challenge_does_not_tell_whether_its_user_exists(tmp_path):
-    def challenge(user, mechanism):
-        with tls(cluster) as link, link.makefile("rb") as answers:
-            link.sendall(kafka.frame(SASL_HANDSHAKE, 1, kafka.string(mechanism)))
-            link.sendall(kafka.frame(36, 0, kafka.sized(f"n,,n={user},r=nonce".encode())))
-            *_, said = (kafka.receive(answers) for _ in range(2))
-        salt, iterations = re.search(rb",s=(.*),i=(\d+)", said).groups()
-        return base64.b64decode(salt), iterations
+def challenge(cluster, user, mechanism):
+    with tls(cluster) as link, link.makefile("rb") as answers:
+        link.sendall(kafka.frame(SASL_HANDSHAKE, 1, kafka.string(mechanism)))
+        link.sendall(kafka.frame(36, 0, kafka.sized(f"n,,n={user},r=nonce".encode())))
+        *_, said = (kafka.receive(answers) for _ in range(2))
+    salt, iterations = re.search(rb",s=(.*),i=(\d+)", said).groups()
+    return base64.b64decode(salt), iterations
 
+
+def test_a_scram_challenge_does_not_tell_whether_its_user_exists(tmp_path):
     def form(salt, iterations):
         return len(salt), salt.isalnum(), iterations
 
@@ -207,10 +208,23 @@ def test_a_scram_challenge_does_not_tell_whether_its_user_exists(tmp_path):
         salts = set()
         for mechanism in ["SCRAM-SHA-256", "SCRAM-SHA-512"]:
             for guess in ["nobody", "van-17"]:
-                assert form(*challenge(guess, mechanism)) == form(*challenge(real, mechanism))
-                assert challenge(guess, mechanism) == challenge(guess, mechanism)
-                salts.add(challenge(guess, mechanism))
+                assert form(*challenge(cluster, guess, mechanism)) == form(*challenge(cluster, real, mechanism))
+                assert challenge(cluster, guess, mechanism) == challenge(cluster, guess, mechanism)
+                salts.add(challenge(cluster, guess, mechanism))
         assert len(salts) == 4
+
+
+def test_a_change_of_the_secret_does_not_tell_which_users_exist(tmp_path):
+    with Secured(tmp_path, brokers=1) as cluster:
+        names = [cluster.start().add_user()["user"], "nobody"]
+        before = [challenge(cluster, name, "SCRAM-SHA-256") for name in names]
+        (tmp_path / "new").write_text(os.urandom(32).hex())
+        (broker,) = cluster.brokers
+        broker.kill(signal.SIGTERM)
+        broker.command += [f"--set=auth.secret_file={tmp_path}/new", f"--set=auth.old_secret_file={cluster.secrets}/secret"]
+        broker.restart()
+        wait_until(lambda: cluster.admits(None), "it to serve")
+        assert [challenge(cluster, name, "SCRAM-SHA-256") for name in names] == before
 
 
 def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own_cluster):

@@ -20,6 +20,9 @@ pub struct Access {
     pub(crate) users: ByUser<User>,
     pub(crate) acls: ByUser<BTreeSet<Acl>>,
     pub(crate) acl_count: usize,
+    /// Random bytes from which unknown users' salts are made, so that those outlive a change of the
+    /// secret as real ones do. While this is empty, they are made from the secret.
+    pub(crate) decoy_seed: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +40,13 @@ pub struct Credential {
     pub(crate) locked_keys: Vec<u8>,
     /// While the secret is being changed, the same keys under the old one. Otherwise empty.
     pub(crate) old_locked_keys: Vec<u8>,
+}
+
+impl Credential {
+    /// It is random, and no client is ever shown it.
+    fn nonce(&self) -> &[u8] {
+        self.locked_keys.get(..ring::aead::NONCE_LEN).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -93,6 +103,15 @@ impl Access {
 
     pub fn user(&self, name: &str) -> Option<&User> {
         self.users.get(name)
+    }
+
+    /// Call it after a change that leaves a stranger nothing to compare: the first user's password, or
+    /// a relock, at which the secret has just changed.
+    pub fn seed_decoys(&mut self) {
+        if self.decoy_seed.is_empty() {
+            let first = self.users().find_map(|(_, user)| user.credentials.values().next());
+            self.decoy_seed = first.map(|it| it.nonce().to_vec()).unwrap_or_default();
+        }
     }
 
     pub(crate) fn some_user(&self, dice: [u8; 32]) -> Option<&User> {

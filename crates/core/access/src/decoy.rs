@@ -4,8 +4,11 @@
 //! Java's tools 25 or 26 letters and digits, librdkafka 64 bytes. So any fixed form would stand out,
 //! and a decoy takes the form of some real user's instead.
 //!
-//! Invariant: it is the same on every broker and at every try, as a stored salt would be.
+//! Invariant: it is the same on every broker, at every try and under every secret, as a stored salt would be.
 
+use ring::hmac::{HMAC_SHA256, Key};
+
+use crate::secret::sign;
 use crate::{Access, Mechanism, Purpose, Secret, Verifier};
 
 const BASE_36: &[u8] = b"0123456789abcdefghijklmnopqrstuvwxyz";
@@ -19,7 +22,13 @@ pub(crate) fn decoy(
     user: &str,
     wanted: &[Mechanism],
 ) -> Verifier {
-    let draw = |what: &[u8]| secret.sign(Purpose::Salts, &[what, b"\0", user.as_bytes()].concat());
+    let draw = |what: &[u8]| {
+        let message = [what, b"\0", user.as_bytes()].concat();
+        match &access.decoy_seed[..] {
+            [] => secret.sign(Purpose::Salts, &message),
+            seed => sign(&Key::new(HMAC_SHA256, seed), Purpose::Salts, &message),
+        }
+    };
     let model = access.some_user(draw(b"model")).map(|model| &model.credentials);
     let of_wanted = wanted.iter().find_map(|it| Some((*it, model?.get(it)?)));
     // If the model lacks the mechanism, it would itself be given a decoy in the form of its other.

@@ -25,18 +25,24 @@ impl Format for Access {
     type Proto = proto::Access;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { version, users, acls, acl_count: _ } = self;
+        let Self { version, users, acls, acl_count: _, decoy_seed } = self;
         let users = users.iter().map(|(name, User { since, credentials })| proto::User {
             name: name.into(),
             created_at_version: *since,
             credentials: credentials.iter().map(credential_to_proto).collect(),
         });
         let acls = acls.iter().flat_map(|(_, acls)| acls).map(Acl::to_proto);
-        proto::Access { version: *version, users: users.collect(), acls: acls.collect() }
+        proto::Access {
+            version: *version,
+            users: users.collect(),
+            acls: acls.collect(),
+            decoy_seed: decoy_seed.clone().into(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let mut access = Self { version: proto.version, ..Self::default() };
+        let mut access =
+            Self { version: proto.version, decoy_seed: proto.decoy_seed.into(), ..Self::default() };
         for proto::User { name, created_at_version: since, credentials } in proto.users {
             let credentials = by_mechanism(credentials.into_iter().map(credential_from_proto))?;
             if credentials.is_empty() || access.user(&name).is_some() {

@@ -69,7 +69,7 @@ impl Secret {
     }
 }
 
-fn sign(secret: &Key, purpose: Purpose, message: &[u8]) -> [u8; 32] {
+pub(crate) fn sign(secret: &Key, purpose: Purpose, message: &[u8]) -> [u8; 32] {
     let key = Key::new(HMAC_SHA256, hmac::sign(secret, &[purpose as u8]).as_ref());
     hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }

@@ -31,6 +31,8 @@ impl Catalog {
             }
             (_, user) => user.map(Subject::user).into_iter().collect(),
         };
+        let seeds_decoys =
+            matches!(change, AccessChange::Relock(_)) || self.access.users().next().is_none();
         let removed = match change {
             AccessChange::AddAcl(acl) if acl.is_lockout() => {
                 Arc::make_mut(&mut self.access).lock_out(acl);
@@ -38,6 +40,9 @@ impl Catalog {
             }
             change => Arc::make_mut(&mut self.access).apply(change)?,
         };
+        if seeds_decoys && self.cluster_version >= weir_types::ClusterVersion::SIXTH {
+            Arc::make_mut(&mut self.access).seed_decoys();
+        }
         let allowances = removed.iter().filter(|acl| acl.permission == Permission::Allow);
         revoked.extend(allowances.map(|acl| Subject::user(&acl.user)));
         if revoked.len() > MOST_NAMED {
