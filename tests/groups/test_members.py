@@ -316,3 +316,30 @@ def test_lower_case_letters_match_no_capital_though_case_is_ignored(shared_clust
         return 1 in counts and counts
 
     assert wait_until(assigned, "the topic in lower case") == [1], "it has the capital's partitions too"
+
+
+# --- A member commits before it gives up a partition.
+
+
+def test_a_members_commit_in_a_deleted_topic_gets_an_answer_that_it_does_not_retry(shared_cluster):
+    address, name = shared_cluster.brokers[0].kafka, f"scans-{uuid.uuid4()}"
+    wire.create_topic(address, name, 1)
+    me = {"GroupId": name, "MemberId": "m", "MemberEpoch": 0}
+    wish = {"RebalanceTimeoutMs": 60_000, "TopicPartitions": [], "SubscribedTopicNames": [name]}
+
+    def assigned():
+        answer = wire.ask(wire.coordinator(address, name), "ConsumerGroupHeartbeat", 1, **me, **wish)
+        me["MemberEpoch"] = answer["MemberEpoch"]
+        return (answer["Assignment"] or {}).get("TopicPartitions")
+
+    topics = [{"TopicId": it["TopicId"], "Partitions": [{"CommittedOffset": 0}]} for it in wait_until(assigned, "the topic")]
+    Operator(shared_cluster.brokers[0]).run(f"topic delete {name}")
+
+    def refusal():
+        commit = {"GroupId": name, "MemberId": "m", "GenerationIdOrMemberEpoch": me["MemberEpoch"], "Topics": topics}
+        with contextlib.closing(wire.Link(wire.coordinator(address, name))) as connection:
+            connection.ask("ConsumerGroupHeartbeat", 1, **me, **wish)
+            code = connection.ask("OffsetCommit", 10, **commit)["Topics"][0]["Partitions"][0]["ErrorCode"]
+        return code not in (14, 15, 16) and code
+
+    assert wait_until(refusal, "the coordinator to hear of the deletion") == UNKNOWN_MEMBER

@@ -39,10 +39,6 @@ impl KnownTopics for Catalog {
         self.stored_topic(topic).map_or(topic, Topic::named_at)
     }
 
-    fn renamed_at(&self, topic: TopicId) -> Option<TopicId> {
-        self.stored_topic(topic)?.renamed_at
-    }
-
     fn log_start(&self, partition: PartitionId) -> Offset {
         self.start(partition).unwrap_or_default()
     }

@@ -37,14 +37,9 @@ pub trait KnownTopics {
         topic
     }
 
-    /// Its name has meant no other topic since this id was given out.
+    /// It has had its name, and that has meant no other topic, since this id was given out.
     fn named_at(&self, topic: TopicId) -> TopicId {
         self.as_new_as(topic)
-    }
-
-    /// The id that was used up when it last got another name. Clients have known it by a new id since.
-    fn renamed_at(&self, _topic: TopicId) -> Option<TopicId> {
-        None
     }
 
     fn log_start(&self, _partition: PartitionId) -> Offset {
@@ -65,11 +60,6 @@ impl TopicIdFence {
 
     pub fn excludes(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
         self.0.is_some_and(|first_unknown| topics.named_at(topic) >= first_unknown)
-    }
-
-    /// Whether the member may know the topic only by a name and an id that it no longer has.
-    pub fn misses_rename(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
-        self.0.is_some() && topics.renamed_at(topic) >= self.0
     }
 
     /// The fence of a consumer that goes from one assignment to the next.

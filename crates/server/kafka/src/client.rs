@@ -75,6 +75,8 @@ pub struct FetcherState {
 pub struct MemberState {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
+    /// A member has sent a heartbeat of KIP-848's protocol on it.
+    pub speaks_consumer_protocol: Cell<bool>,
     pub awaited_coordinators: AwaitedCoordinators,
     pub vain_lookups: VainLookups,
     pub readmission: Readmission,

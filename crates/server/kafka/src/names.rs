@@ -133,6 +133,15 @@ pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
     topic.filter(|it| uuid_of(view, it.id, it.renamed_at) == uuid)
 }
 
+/// Whether its topic is known to have been deleted or renamed. An id that is newer than the view is not.
+pub fn is_former_id(view: &View, uuid: Uuid) -> bool {
+    let renamed_at = TopicId(((uuid.as_u64_pair().1 ^ 1 << 63) >> 32) as u32);
+    let is_known = |id: TopicId| id.max(renamed_at) < view.catalog.next_topic_id();
+    topic_id(view, uuid).is_some_and(is_known)
+        && topic_by_uuid(view, uuid).is_none()
+        && !view.may_lack_topics()
+}
+
 /// `None` if it is another cluster's. The topic may have been deleted, or have another name and id by now.
 pub fn topic_id(view: &View, uuid: Uuid) -> Option<TopicId> {
     let (cluster, topic) = uuid.as_u64_pair();

@@ -154,6 +154,6 @@ fn an_undeleted_topic_is_new_to_clients_only_after_a_namesake_or_under_another_n
         let mut catalog = Catalog::decode(&catalog.encode()).unwrap();
         catalog.apply(undelete(again, name)).unwrap();
         assert_eq!(catalog.named_at(id) > id, has_namesake || name == "old");
-        assert_eq!(catalog.renamed_at(id).is_some(), name == "old");
+        assert_eq!(catalog.stored_topic(id).unwrap().renamed_at.is_some(), name == "old");
     }
 }

@@ -188,6 +188,13 @@ impl ConsumerGroup {
         if partitions.any(is_in_doubt) { lowest } else { TopicIdFence::NONE }
     }
 
+    /// What the member is about to be relieved of, in topics that are deleted and may come back.
+    pub fn interrupted(&self, id: &str, topics: &dyn KnownTopics) -> PartitionSet {
+        let member = self.members.get(id).filter(|it| !it.is_settled && !self.busy.contains(id));
+        let runs = member.into_iter().flat_map(|it| it.saved.assigned.runs());
+        runs.filter(|it| topics.can_be_undeleted(it.topic)).cloned().collect()
+    }
+
     /// Puts out the members that are silent, or too slow to give up partitions.
     pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
         if now < self.look_at {

@@ -10,6 +10,8 @@
 //! Invariant: the member's epoch changes with its assignment, and is never more than one change ahead
 //! of what the member knows. Kafka keeps the epoch while a member revokes. Then a deposed coordinator
 //! would take that member for up to date, and tell it to read again what it has given up.
+//! The epoch changes again once the member has given partitions up. So no epoch in which it had a
+//! partition is still its present one when another member has that.
 
 use std::time::Duration;
 
@@ -120,6 +122,11 @@ impl ConsumerGroup {
         };
         if heartbeat.epoch == saved.epoch {
             self.reconcile(now, heartbeat, topics, &mut step);
+            let consumer = &mut step.consumer;
+            let has_given_up = consumer.revoking.is_empty() && !saved.revoking.is_empty();
+            if has_given_up && consumer.epoch == saved.epoch {
+                (consumer.previous_epoch, consumer.epoch) = (consumer.epoch, self.next_epoch());
+            }
         }
         // A client says everything again after an error, and may have dropped an answer.
         let says_everything = heartbeat.rebalance_timeout.is_some();
@@ -160,8 +167,8 @@ impl ConsumerGroup {
         Ok(())
     }
 
-    /// Those that the member holds under an id which is no longer their topic's. It must give them up
-    /// before it can be told the new one.
+    /// Those whose topic has been renamed, or whose name has meant another topic meanwhile. The member
+    /// must give them up in order to forget the old id, and any position in the other topic.
     fn renamed_partitions(&mut self, id: &str, topics: &dyn KnownTopics) -> PartitionSet {
         let member = self.members.get_mut(id).expect("it was identified");
         if member.names_checked_at == Some(topics.next_id()) {
@@ -169,7 +176,7 @@ impl ConsumerGroup {
         }
         let (runs, fence) = (member.saved.assigned.runs().iter(), member.saved.fence);
         let renamed: PartitionSet =
-            runs.filter(|it| fence.misses_rename(it.topic, topics)).cloned().collect();
+            runs.filter(|it| fence.excludes(it.topic, topics)).cloned().collect();
         member.names_checked_at = renamed.is_empty().then(|| topics.next_id());
         renamed
     }

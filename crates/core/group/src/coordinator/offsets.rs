@@ -8,8 +8,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, KnownTopics, inspection,
-    limits,
+    Commit, Committed, ConsumerHeartbeat, Deletion, GroupChange, GroupRefusal, GroupReply, Groups,
+    KnownTopics, MemberEpoch, inspection, limits,
 };
 
 impl Coordinator {
@@ -46,14 +46,7 @@ impl Coordinator {
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,
         };
-        // A consumer group's member may have owned a partition all the while that its topic was deleted.
-        let consumer = self.live.consumer(&commit.group).zip(caller);
-        let consumer = consumer.and_then(|(live, caller)| live.check_epoch(caller).ok());
-        let is_fenced = |it: PartitionId| {
-            fence.excludes(it.topic, topics)
-                && (!consumer.is_some_and(|(own, _)| own.owns(it))
-                    || fence.misses_rename(it.topic, topics))
-        };
+        let is_fenced = |it: PartitionId| fence.excludes(it.topic, topics);
         let is_a_members = member.is_some() || self.live.consumer(&commit.group).is_some();
         let Screened { results, offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced);
@@ -84,6 +77,41 @@ impl Coordinator {
         };
         self.outbox.propose(change, awaited);
         Ok(None)
+    }
+
+    /// A member forgets its positions in a deleted topic when that is revoked. If the topic came back,
+    /// it might start at the end wherever its group has no offset. So those partitions get their start.
+    ///
+    /// Returns the bytes to book, after the revocation itself has had its turn.
+    pub(super) fn keep_places(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        ConsumerHeartbeat { group, member, epoch, .. }: &ConsumerHeartbeat,
+    ) -> Result<usize, GroupRefusal> {
+        let live = self.live.consumer(group).filter(|_| *epoch > MemberEpoch::JOIN);
+        let Some(live) = live else { return Ok(0) };
+        let interrupted = live.interrupted(member, topics);
+        let lacking =
+            Vec::from_iter(interrupted.iter().filter(|it| groups.position(group, *it).is_none()));
+        if !lacking.is_empty() && !self.outbox.metadata_pace.take(now, &live.owner, 0) {
+            return Err(GroupRefusal::Busy);
+        }
+        let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
+        for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
+            let start = |it| Committed { offset: topics.log_start(it), ..Committed::default() };
+            let commit = GroupChange::Commit {
+                group: group.clone(),
+                charge: self.outbox.charge(live.owner.to_string()),
+                from_member: false,
+                offsets: part.iter().map(|&it| (it, start(it))).collect(),
+            };
+            self.outbox.propose(commit, Awaited::Nobody);
+            let set_aside = GroupChange::SetAside { group: group.clone(), topic: part[0].topic };
+            self.outbox.propose(set_aside, Awaited::Nobody);
+        }
+        Ok(lacking.len() * Committed::default().weight())
     }
 
     pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {

@@ -441,3 +441,62 @@ fn static_members_that_were_stopped_start_with_the_other_protocol() {
     }
     stage.settle([instance("ann"), instance("bob")]);
 }
+
+#[test]
+fn an_epoch_in_which_a_member_still_had_a_partition_commits_nothing_there_once_it_has_moved() {
+    for fails_over in [false, true] {
+        let mut stage = with_scans(4);
+        let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+        converge(&mut stage, [&mut ann]);
+        bob.ask(&mut stage).unwrap();
+        stage.wait(LULL);
+        ann.ask(&mut stage).unwrap();
+        assert_eq!((ann.told.count(), ann.owned.count()), (2, 4));
+        let revoking = ann.caller();
+        assert_eq!(stage.ask(commit(Some(&revoking), &[(scans(3), 60)])), accepted());
+        converge(&mut stage, [&mut ann, &mut bob]);
+        if fails_over {
+            stage.fail_over();
+        }
+        let GroupRequest::Commit(late) = commit(Some(&revoking), &[(scans(3), 70)]) else {
+            unreachable!()
+        };
+        let (instance, protocol) = Default::default();
+        let transactor = Some(Transactor { id: "copier".into(), instance, protocol });
+        let late = GroupRequest::Commit(Commit { transactor, ..late });
+        assert_eq!(stage.ask(late), refused(StaleEpoch));
+        assert_eq!(stage.ask(commit(Some(&revoking), &[(scans(0), 70)])), accepted());
+    }
+}
+
+#[test]
+fn a_position_in_a_short_lived_namesake_is_never_stored_for_the_topic_that_is_back() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    stage.topics.create("scans");
+    stage.topics.undelete(SCANS.topic);
+    assert_ne!(stage.ask(commit(Some(&ann.caller()), &[(SCANS, 100)])), accepted());
+    ann.ask(&mut stage).unwrap();
+    assert!(ann.told.is_empty(), "it would keep its position");
+    converge(&mut stage, [&mut ann]);
+    assert_eq!((ann.indexes(), stage.committed(SCANS)), (vec![0], Some(0)));
+}
+
+#[test]
+fn a_partition_that_is_revoked_for_its_topics_deletion_has_an_offset_when_that_is_back() {
+    let (mut stage, mut ann) = (with_scans(3), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    stage.ask(commit(Some(&ann.caller()), &[(scans(0), 70)]));
+    stage.groups.set_topics_aside(|it| it == SCANS.topic);
+    stage.topics.resize(SCANS.topic, 0);
+    (stage.topics.kept, stage.topics.start.0) = (Some(SCANS.topic), 10);
+    converge(&mut stage, [&mut ann]);
+    assert!(ann.owned.is_empty());
+
+    stage.topics.undelete(SCANS.topic);
+    stage.topics.resize(SCANS.topic, 3);
+    stage.groups.undelete_topic(SCANS.topic);
+    stage.fail_over();
+    converge(&mut stage, [&mut ann]);
+    assert_eq!([0, 1, 2].map(|it| stage.committed(scans(it))), [70, 10, 10].map(Some));
+}

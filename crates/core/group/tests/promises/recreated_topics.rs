@@ -351,11 +351,9 @@ fn a_commit_that_is_in_doubt_leaves_the_group_at_an_offset_that_can_be_read() {
 
 #[test]
 fn a_member_of_a_consumer_group_is_given_a_renamed_topic_anew_before_it_commits_there() {
-    use weir_group::KnownTopics;
     let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
     crate::consumer::converge(&mut stage, [&mut member]);
     stage.topics.undelete(SCANS.topic);
-    stage.topics.renamed.insert(SCANS.topic, stage.topics.as_new_as(SCANS.topic));
     assert_ne!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
     crate::consumer::converge(&mut stage, [&mut member]);
     assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());

@@ -23,7 +23,8 @@ pub struct Created {
     version: CatalogVersion,
     /// The id that each topic used up as it was brought back.
     undeleted: BTreeMap<TopicId, TopicId>,
-    pub renamed: BTreeMap<TopicId, TopicId>,
+    /// Deleted, and not yet purged.
+    pub kept: Option<TopicId>,
     pub start: Offset,
 }
 
@@ -65,15 +66,15 @@ impl KnownTopics for Created {
     }
 
     fn is_purged(&self, topic: TopicId) -> bool {
-        topic < self.next_id() && self.partition_count(topic).is_none()
+        topic < self.next_id() && self.partition_count(topic).is_none() && self.kept != Some(topic)
+    }
+
+    fn can_be_undeleted(&self, topic: TopicId) -> bool {
+        self.kept == Some(topic) && self.partition_count(topic).is_none()
     }
 
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         self.undeleted.get(&topic).copied().unwrap_or(topic)
-    }
-
-    fn renamed_at(&self, topic: TopicId) -> Option<TopicId> {
-        self.renamed.get(&topic).copied()
     }
 
     fn log_start(&self, _: PartitionId) -> Offset {

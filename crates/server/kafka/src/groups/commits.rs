@@ -23,7 +23,7 @@ use super::{TOPIC_IDS_FROM, ask_each, code_for_member};
 use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::names::TopicKey;
+use crate::names::{TopicKey, is_former_id};
 use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
@@ -157,10 +157,18 @@ fn split<B: Backend>(
     let view = call.view();
     let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
     for topic in topics {
-        let named = match call.version() >= TOPIC_IDS_FROM {
+        let mut named = match call.version() >= TOPIC_IDS_FROM {
             true => call.topic_by_key(&view, Operation::Read, &TopicKey::Id(topic.topic_id)),
             false => call.topic(&view, Operation::Read, &topic.name),
         };
+        // A member commits before it gives up a partition. It would retry "unknown id" until its
+        // rebalance timeout, and hold up its group.
+        if call.version() >= TOPIC_IDS_FROM
+            && call.client.member.speaks_consumer_protocol.get()
+            && is_former_id(&view, topic.topic_id)
+        {
+            named.topic = Err(Code::UnknownMemberId);
+        }
         for asked in &topic.partitions {
             if part.is_full() {
                 parts.push(std::mem::take(&mut part));

@@ -28,6 +28,7 @@ pub async fn heartbeat<B: Backend>(
     call: &Call<'_, B>,
     mut request: ConsumerGroupHeartbeatRequest,
 ) -> ConsumerGroupHeartbeatResponse {
+    call.client.member.speaks_consumer_protocol.set(true);
     // From v1 on, clients choose their own.
     if call.version() == 0 && request.member_epoch == 0 && request.member_id.is_empty() {
         let random = || call.wire.backend.random();

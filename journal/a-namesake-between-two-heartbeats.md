@@ -1,0 +1,13 @@
+# A namesake that came and went between two heartbeats
+
+**Found by** the independent tester of clients.
+
+**How it showed.** A topic was deleted, created, deleted again and brought back within one heartbeat. A KIP-848 member of librdkafka committed its position from the namesake in the old topic, and skipped 20 of 40 records.
+
+**Cause.** A member's fence did not apply to partitions that it owned, unless their topic had been renamed. But librdkafka fetches by name.
+
+**Fix.** The exemption is gone. A member gives up whatever its fence excludes, and commits there only once it has been given it anew.
+
+**Tests.** `a_position_in_a_short_lived_namesake_is_never_stored_for_the_topic_that_is_back`.
+
+**Cost.** At cluster version 5 the catalog cannot tell whether there was a namesake, so every undeletion sends such members back to their group's offsets.
