@@ -83,6 +83,13 @@ impl KeptDeletions {
         self.by_group.range(all).map(|((_, topic, id), ())| &self.by_topic[&(*topic, *id)])
     }
 
+    pub fn all_of_group(
+        &self,
+        group: &str,
+    ) -> impl Iterator<Item = &Arc<DeletedOffsets>> + use<'_> {
+        self.of_group(group, None..=Some(TopicId(u32::MAX)))
+    }
+
     /// The group's that went with this topic or a later one, by topic.
     pub fn set_aside(
         &self,

@@ -15,7 +15,7 @@ use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
     ChangeCount, Charge, Committed, ConsumersChange, Deletion, GroupChange, GroupMetadata,
-    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Split, Unanswered, limits, split,
+    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Rules, Split, Unanswered, limits, split,
 };
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
@@ -44,20 +44,25 @@ pub struct Groups {
 }
 
 impl Groups {
+    /// By the newest rules, for groups that have no transactions beside them.
     pub fn apply(&mut self, change: &GroupChange) -> GroupOutcome {
+        self.apply_by(Rules::Version6(&Default::default()), change)
+    }
+
+    pub fn apply_by(&mut self, rules: Rules, change: &GroupChange) -> GroupOutcome {
         let outcome = match change {
             GroupChange::Commit { group, charge, from_member, offsets } => {
-                self.commit(group, charge, *from_member, offsets)
+                self.commit(rules, group, charge, *from_member, offsets)
             }
             // Whoever holds the transactions takes this one first.
             GroupChange::CommitInTransaction { .. } => {
                 Err(GroupRefusal::Transaction(TransactionRefusal::InvalidState))
             }
             GroupChange::GroupMetadata { group, charge, group_metadata } => {
-                self.set_metadata(group, charge, group_metadata)
+                self.set_metadata(rules, group, charge, group_metadata)
             }
             GroupChange::Consumers { group, charge, change } => {
-                self.change_consumers(group, charge, change)
+                self.change_consumers(rules, group, charge, change)
             }
             GroupChange::Delete { group } => self.delete(group),
             GroupChange::DeleteOffsets { group, partitions } => {
@@ -68,9 +73,13 @@ impl Groups {
             }
             GroupChange::DeleteAndKeep { group, partitions, once, most, catalog_version } => {
                 let partitions = partitions.as_deref();
-                self.keeping(group, partitions, None, *catalog_version, |it| {
-                    it.delete_once(group, partitions, *once, *most)
-                })
+                let delete = |it: &mut Self| it.delete_once(group, partitions, *once, *most);
+                match partitions {
+                    None if rules.are_version_6() => {
+                        self.keeping_all(group, *catalog_version, delete)
+                    }
+                    _ => self.keeping(group, partitions, None, *catalog_version, delete),
+                }
             }
             GroupChange::SetAside { group, topic } => self.set_aside(group, *topic),
             GroupChange::Undelete { group, id } => self.undelete(group, *id),
@@ -236,22 +245,27 @@ impl Groups {
     }
 
     pub(crate) fn admits(&self, group: &str, user: &str, limit: usize) -> bool {
-        self.get(group).is_some() || self.percent_used(user, limit) < 100
+        self.admits_by(Rules::Version5, group, user, limit)
+    }
+
+    pub(crate) fn admits_by(&self, rules: Rules, group: &str, user: &str, limit: usize) -> bool {
+        self.get(group).is_some() || self.percent_used(user, limit, rules.reserved(user)) < 100
     }
 
     /// The owner who is nearest to being refused new groups, and how near, in percent.
     pub(crate) fn fullest_owner(&self, limit: usize) -> Option<(&str, usize)> {
-        let owners = self.counts.users().map(|user| (user, self.percent_used(user, limit)));
+        let owners = self.counts.users().map(|user| (user, self.percent_used(user, limit, (0, 0))));
         owners.max_by_key(|&(_, percent)| percent)
     }
 
     /// The last third of a user's share is kept for its groups to grow in, so that a flood of new
     /// ones does not starve the old.
-    fn percent_used(&self, user: &str, limit: usize) -> usize {
+    fn percent_used(&self, user: &str, limit: usize, reserved: (usize, usize)) -> usize {
         let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
         let for_new_groups = self.weights.share(user, self.left_by_split(limit)) / 3 * 2;
-        let by_count = percent(self.counts.held(user), self.counts.share(user, limits::GROUPS));
-        percent(self.weights.held(user), for_new_groups).max(by_count)
+        let by_count =
+            percent(self.counts.held(user) + reserved.1, self.counts.share(user, limits::GROUPS));
+        percent(self.weights.held(user) + reserved.0, for_new_groups).max(by_count)
     }
 
     pub(crate) fn left_by_split(&self, limit: usize) -> usize {
@@ -269,12 +283,13 @@ impl Groups {
 
     fn commit(
         &mut self,
+        rules: Rules,
         name: &str,
         charge: &Charge,
         from_member: bool,
         offsets: &[(PartitionId, Committed)],
     ) -> Result<GroupOutcome, GroupRefusal> {
-        let results = self.grow(name, charge, |group, most| {
+        let results = self.grow(rules, name, charge, 0, |group, most| {
             Vec::from_iter(
                 offsets.iter().map(|(partition, new)| group.commit(*partition, new, most)),
             )
@@ -288,6 +303,7 @@ impl Groups {
 
     fn set_metadata(
         &mut self,
+        rules: Rules,
         name: &str,
         charge: &Charge,
         group_metadata: &Arc<GroupMetadata>,
@@ -297,19 +313,30 @@ impl Groups {
         if group_metadata.members.is_empty() && self.get(name).is_none() {
             return Ok(GroupOutcome::Done);
         }
-        self.grow(name, charge, |group, most| group.set_metadata(group_metadata, most))??;
+        let reserve = self.reserve_for_members(rules, name, charge);
+        self.grow(rules, name, charge, reserve, |group, most| {
+            group.set_metadata(group_metadata, most)
+        })??;
         Ok(GroupOutcome::Done)
     }
 
     fn change_consumers(
         &mut self,
+        rules: Rules,
         name: &str,
         charge: &Charge,
         change: &ConsumersChange,
     ) -> Result<GroupOutcome, GroupRefusal> {
         // Likewise, a removal is never refused.
         if change.saved.is_some() || self.get(name).is_some() {
-            self.grow(name, charge, |group, most| group.change_consumers(change, most))??;
+            let members = self.get(name).and_then(|it| it.consumers.as_ref());
+            let is_member = members
+                .zip(change.saved.as_ref())
+                .is_some_and(|(all, (id, _))| all.members.get(id).is_some());
+            let reserve = if is_member { self.reserve_for_members(rules, name, charge) } else { 0 };
+            self.grow(rules, name, charge, reserve, |group, most| {
+                group.change_consumers(change, most)
+            })??;
         }
         Ok(GroupOutcome::Done)
     }
@@ -385,14 +412,44 @@ impl Groups {
     /// Edits a group, which it first creates if need be. `edit` is told the most that it may weigh.
     fn grow<T>(
         &mut self,
+        rules: Rules,
         name: &str,
         Charge { user, limit }: &Charge,
+        reserve: usize,
         edit: impl FnOnce(&mut Group, usize) -> T,
     ) -> Result<T, GroupRefusal> {
-        if !self.admits(name, user, *limit) {
+        if !self.admits_by(rules, name, user, *limit) {
             return Err(GroupRefusal::Full);
         }
-        self.grow_within(name, user, self.left_by_split(*limit).max(self.kept_room), edit)
+        let room = self.room_for(rules, name, user, *limit, reserve);
+        self.grow_within(name, user, 0, |group, _| {
+            edit(group, limits::GROUP_BYTES.min(group.weight + room))
+        })
+    }
+
+    /// By how much this user may make the group grow, if its owner has so much beyond its share.
+    pub(crate) fn room_for(
+        &self,
+        rules: Rules,
+        name: &str,
+        user: &str,
+        limit: usize,
+        reserve: usize,
+    ) -> usize {
+        let owner = self.get(name).map_or(user, |it| &it.owner);
+        let share = self.weights.share(owner, self.left_by_split(limit).max(self.kept_room));
+        let bare = limits::GROUP_OVERHEAD + name.len() + user.len();
+        let new = if self.get(name).is_none() { bare } else { 0 };
+        let reserved = rules.reserved(owner).0.max(rules.reserved(user).0);
+        (share + reserve).saturating_sub(self.weights.held(owner) + new + reserved)
+    }
+
+    /// Offsets cannot take this, so a group that is running has room for new assignments. It is a quarter
+    /// of what its owner's share leaves to the other users.
+    fn reserve_for_members(&self, rules: Rules, name: &str, charge: &Charge) -> usize {
+        let running = self.get(name).filter(|it| rules.are_version_6() && it.member_count() > 0);
+        let limit = self.left_by_split(charge.limit).max(self.kept_room);
+        running.map_or(0, |it| self.weights.share(&it.owner, limit) / 12)
     }
 
     /// Likewise, but a new group may also take the room that is kept for its owner's old ones.

@@ -73,3 +73,5 @@ pub const LEAST_REBALANCE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const GATHERING_PAUSE: Duration = Duration::from_millis(300);
 pub const LONGEST_GATHERING: Duration = Duration::from_secs(3);
 pub const SAVE_RETRY: Duration = Duration::from_secs(1);
+/// The status names a group that lacked room for this long. By then it has tried again.
+pub const SHORTAGE_IS_NEWS_FOR: Duration = Duration::from_secs(40);

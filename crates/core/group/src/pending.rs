@@ -2,15 +2,18 @@
 //!
 //! Invariant: whatever was let in as pending can be published, or the transaction would be torn.
 
-use weir_types::PartitionId;
+use std::collections::BTreeMap;
+
+use weir_types::{Offset, PartitionId};
 
 use crate::stored_group::Group;
-use crate::{Charge, Committed, GroupRefusal, Groups, limits};
+use crate::{Charge, Committed, DeletedOffsets, GroupRefusal, Groups, Rules, limits};
 
 impl Groups {
     /// Judges them as a plain commit would be judged now, and changes nothing.
     pub fn screen_pending(
         &self,
+        rules: Rules,
         name: &str,
         Charge { user, limit }: &Charge,
         offsets: &[(PartitionId, Committed)],
@@ -19,12 +22,17 @@ impl Groups {
             return Err(GroupRefusal::OnAnotherShard);
         }
         let (owner, weight) = self.get(name).map_or((&**user, 0), |it| (&*it.owner, it.weight));
-        let room = self.weights.room(owner, self.left_by_split(*limit).max(self.kept_room));
+        let room = match rules {
+            Rules::Version5 => {
+                self.weights.room(owner, self.left_by_split(*limit).max(self.kept_room))
+            }
+            Rules::Version6(_) => self.room_for(rules, name, user, *limit, 0),
+        };
         let growth = offsets.iter().map(|(partition, new)| {
             new.weight()
                 .saturating_sub(self.committed(name, *partition).map_or(0, Committed::weight))
         });
-        if !self.admits(name, user, *limit)
+        if !self.admits_by(rules, name, user, *limit)
             || growth.sum::<usize>() > room.min(limits::GROUP_BYTES.saturating_sub(weight))
         {
             return Err(GroupRefusal::Full);
@@ -57,6 +65,32 @@ impl Groups {
                 was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
             };
             self.grow_within(name, "", 0, lower).expect("the group was just found");
+        }
+    }
+
+    /// The highest offsets that the group can get back, with itself or with their topics.
+    pub fn deleted_offsets(&self, name: &str) -> BTreeMap<PartitionId, Offset> {
+        let mut highest = BTreeMap::<_, Offset>::new();
+        for (id, it) in self.deleted.all_of_group(name).flat_map(|it| it.offsets.iter()) {
+            let so_far = highest.entry(*id).or_default();
+            *so_far = it.offset.max(*so_far);
+        }
+        highest
+    }
+
+    /// Like [`Self::fall_back`], for those.
+    pub fn fall_back_deleted(
+        &mut self,
+        name: &str,
+        was: impl Fn(PartitionId) -> Option<Committed>,
+    ) {
+        for deleted in Vec::from_iter(self.deleted.all_of_group(name).cloned()) {
+            let lowered = deleted.offsets.iter().map(|(id, it)| {
+                (*id, was(*id).filter(|was| was.offset < it.offset).unwrap_or_else(|| it.clone()))
+            });
+            self.deleted.remove(deleted.topic, deleted.id);
+            self.deleted
+                .insert(DeletedOffsets { offsets: lowered.collect(), ..(*deleted).clone() });
         }
     }
 }

@@ -328,6 +328,11 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// Stands for wherever the partition starts, which the group's shard does not know.
+    pub fn log_start() -> Self {
+        Self { metadata: "weir:log-start".into(), ..Self::default() }
+    }
+
     /// At least the bytes that it takes in a checkpoint.
     pub fn weight(&self) -> usize {
         32 + self.metadata.len()

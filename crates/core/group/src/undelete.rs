@@ -3,6 +3,7 @@
 //! Invariants: bringing offsets back lowers none (P7). Deleted offsets count against nobody's share,
 //! and have only the room that the live ones leave.
 
+use std::cmp::Reverse;
 use std::ops::Bound;
 
 use weir_types::{CatalogVersion, PartitionId, Timestamp, TopicId};
@@ -112,6 +113,35 @@ impl Groups {
             });
         }
         Ok(outcome)
+    }
+
+    /// Likewise for a whole group, with its offsets in deleted topics. Those would otherwise bring it back.
+    pub(crate) fn keeping_all(
+        &mut self,
+        name: &str,
+        catalog_version: CatalogVersion,
+        delete: impl FnOnce(&mut Self) -> Result<GroupOutcome, GroupRefusal>,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let aside = Vec::from_iter(self.deleted.set_aside(name, TopicId(0)).cloned());
+        let Some(first) = aside.first() else {
+            return self.keeping(name, None, None, catalog_version, delete);
+        };
+        let live = self.offsets(name).map(|(id, it)| (id, it.clone()));
+        let mut all =
+            Vec::from_iter(aside.iter().flat_map(|it| it.offsets.iter().cloned()).chain(live));
+        all.sort_by_key(|(id, it)| (*id, Reverse(it.offset)));
+        all.dedup_by_key(|(id, _)| *id);
+        if self.get(name).is_some() {
+            delete(self)?;
+        }
+        aside.iter().for_each(|it| self.deleted.remove(it.topic, it.id));
+        self.keep(DeletedOffsets {
+            topic: None,
+            catalog_version,
+            offsets: all.into(),
+            ..(**first).clone()
+        });
+        Ok(GroupOutcome::Done)
     }
 
     pub(crate) fn undelete(

@@ -128,7 +128,7 @@ impl Shard {
         (ledger.writable, ledger.log_digest) = (false, None);
         ledger.transactions.ids.lose_track();
         if is_restored {
-            ledger.transactions.fall_back(&mut ledger.groups);
+            ledger.transactions.fall_back(&mut ledger.groups, ledger.is_at_version_6);
         }
         Ok(format::encode(&ledger))
     }

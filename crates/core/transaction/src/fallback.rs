@@ -6,16 +6,19 @@
 //!
 //! Invariant: every transaction that committed an offset below its fallback is wholly in the bucket.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_group::Committed;
+use weir_group::{Committed, Groups};
 use weir_types::{Incarnation, LogIndex, Moment, PartitionId, ShardId, Term};
 
 use crate::{Change, Note, Outbox, QuestionId, Routes};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Nobody's share pays for a fallback, so it keeps no longer metadata than this. Kafka Streams' fits.
+const METADATA_BYTES: usize = 24;
 
 /// By group. `None` where it had no offset.
 pub(crate) type Offsets = BTreeMap<Arc<str>, BTreeMap<PartitionId, Option<Committed>>>;
@@ -57,11 +60,39 @@ impl Fallbacks {
         self.older_ids = std::mem::take(&mut self.newer_ids);
     }
 
-    /// Forgets those of offsets that have been deleted, so that these never outweigh the groups.
-    pub fn retain(&mut self, exists: impl Fn(&str, PartitionId) -> bool) {
+    /// From version 6, in place of [`Self::note`]. A group that had no offset must not be left to
+    /// `auto.offset.reset`, and one that was rewound must not keep a higher fallback.
+    pub fn note_lowest(
+        &mut self,
+        group: &Arc<str>,
+        partition: PartitionId,
+        was: Option<&Committed>,
+    ) {
+        let was = match was {
+            Some(it) if it.metadata.len() <= METADATA_BYTES => it.clone(),
+            Some(it) => Committed { metadata: String::new(), ..*it },
+            None => Committed::log_start(),
+        };
+        self.note(group, partition, Some(&was));
+        for all in [&mut self.older, &mut self.newer] {
+            if let Some(Some(noted)) = all.get_mut(group).and_then(|it| it.get_mut(&partition))
+                && noted.offset > was.offset
+            {
+                noted.clone_from(&was);
+            }
+        }
+    }
+
+    /// Forgets those of offsets that are gone, so that these never outnumber the offsets. Before version 6
+    /// that includes the deleted ones, though they can come back.
+    pub fn retain(&mut self, groups: &Groups, is_at_version_6: bool) {
         for all in [&mut self.older, &mut self.newer] {
             all.retain(|group, offsets| {
-                offsets.retain(|&partition, _| exists(group, partition));
+                let deleted = LazyCell::new(|| groups.deleted_offsets(group));
+                offsets.retain(|id, _| {
+                    groups.committed(group, *id).is_some()
+                        || (is_at_version_6 && deleted.contains_key(id))
+                });
                 !offsets.is_empty()
             });
         }

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_group::{Charge, Committed, GroupRefusal, Shares};
-use weir_types::{Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, TransactionRefusal};
+use weir_group::{Charge, Committed, GroupRefusal, Reserved, Rules, Shares};
+use weir_types::{
+    Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, TopicId, TransactionRefusal,
+};
 
 use crate::{Participant, TransactionKey, limits};
 
@@ -23,6 +25,7 @@ pub struct Parts {
     count: usize,
     /// What each user's pending offsets weigh.
     pending: Shares,
+    reserved: Reserved,
     /// Those whose markers are in the open range. No checkpoint has any.
     aborted: AbortedByPartition,
 }
@@ -129,6 +132,9 @@ impl Parts {
         }
         self.count -= 1;
         self.pending.replace(&part.user, part.weight(), 0);
+        let reserved = part.as_a_new_group(participant);
+        self.reserved.weights.replace(&part.user, reserved, 0);
+        self.reserved.counts.replace(&part.user, reserved.min(1), 0);
         Some(part)
     }
 
@@ -137,6 +143,7 @@ impl Parts {
         &mut self,
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
+        last_counts: bool,
         offsets: impl Iterator<Item = &'a (PartitionId, Committed)>,
     ) -> Result<(), GroupRefusal> {
         let participant = Participant::Group(group.into());
@@ -150,7 +157,8 @@ impl Parts {
         let room = self.pending.room(&part.user, charge.limit / limits::PENDING_SHARE);
         let most = part.weight() + room;
         for (partition, new) in offsets {
-            if part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset) {
+            if last_counts || part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset)
+            {
                 part.offsets.insert(*partition, new.clone());
             }
         }
@@ -160,6 +168,19 @@ impl Parts {
         self.end(&participant, instance.producer, |_| true);
         self.insert(participant, part);
         Ok(())
+    }
+
+    pub fn rules(&self, is_at_version_6: bool) -> Rules<'_> {
+        if is_at_version_6 { Rules::Version6(&self.reserved) } else { Rules::Version5 }
+    }
+
+    /// Drops the pending offsets in all other topics.
+    pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
+        let due = self.all().filter(|(_, part)| !part.offsets.keys().all(|it| keep(it.topic)));
+        for (group, mut part) in Vec::from_iter(due.map(|(it, part)| (it.clone(), part.clone()))) {
+            part.offsets.retain(|it, _| keep(it.topic));
+            self.insert(group, part);
+        }
     }
 
     /// Those of these partitions, or without a list of all, in which the group has an offset pending.
@@ -234,6 +255,9 @@ impl Parts {
         self.end(&participant, part.key.instance.producer, |_| true);
         self.count += 1;
         self.pending.replace(&part.user, 0, part.weight());
+        let reserved = part.as_a_new_group(&participant);
+        self.reserved.weights.replace(&part.user, 0, reserved);
+        self.reserved.counts.replace(&part.user, 0, reserved.min(1));
         let host = self.hosts.entry(participant).or_default();
         host.firsts.extend(part.first);
         host.parts.insert(part.key.instance.producer, Box::new(part));
@@ -241,6 +265,12 @@ impl Parts {
 }
 
 impl Part {
+    /// What its offsets would weigh if they began their group.
+    fn as_a_new_group(&self, group: &Participant) -> usize {
+        let bare = weir_group::limits::GROUP_OVERHEAD + group.name().len() + self.user.len();
+        if self.offsets.is_empty() { 0 } else { bare + self.weight() }
+    }
+
     /// Its coordinator has weighed the rest.
     fn weight(&self) -> usize {
         self.offsets.values().map(Committed::weight).sum()

@@ -1,5 +1,7 @@
 //! All that a shard's ledger holds of transactions, and how that bears on its groups.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use weir_group::{Charge, Committed, GroupOutcome, Groups};
 use weir_types::{
     Aborted, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
@@ -25,6 +27,8 @@ pub trait Partitions {
 
     /// The topic may be brought back, and its offsets wait for that.
     fn is_deleted(&self, topic: TopicId) -> bool;
+
+    fn is_at_version_6(&self) -> bool;
 }
 
 impl Transactions {
@@ -58,10 +62,17 @@ impl Transactions {
         charge: &Charge,
         offsets: &[(PartitionId, Committed)],
         groups: &Groups,
+        is_at_version_6: bool,
     ) -> GroupOutcome {
-        let held = groups.screen_pending(group, charge, offsets).and_then(|results| {
+        let rules = self.parts.rules(is_at_version_6);
+        let held = groups.screen_pending(rules, group, charge, offsets).and_then(|results| {
             let passed = offsets.iter().zip(&results).filter(|(_, result)| result.is_ok());
-            self.parts.hold_offsets((group, instance), charge, passed.map(|(it, _)| it))?;
+            self.parts.hold_offsets(
+                (group, instance),
+                charge,
+                is_at_version_6,
+                passed.map(|(it, _)| it),
+            )?;
             Ok(results)
         });
         held.map_or_else(GroupOutcome::Refused, GroupOutcome::Each)
@@ -101,14 +112,23 @@ impl Transactions {
     pub fn safe_offsets(&self, groups: &Groups) -> Vec<(&str, PartitionId, Option<Offset>)> {
         let all = self.fallbacks.offsets().into_iter();
         let all = all.map(|((group, id), was)| (group, id, was.as_ref().map(|it| it.offset)));
-        all.filter(|&(group, id, was)| groups.committed(group, id).map(|it| it.offset) > was)
-            .collect()
+        let mut deleted = BTreeMap::new();
+        let raised = all.filter(|&(group, id, was)| {
+            let deleted = deleted.entry(group).or_insert_with(|| groups.deleted_offsets(group));
+            groups.committed(group, id).map(|it| it.offset).max(deleted.get(&id).copied()) > was
+        });
+        raised.collect()
     }
 
     /// For a restore: takes the groups back to their safe offsets.
-    pub fn fall_back(&mut self, groups: &mut Groups) {
-        for ((group, partition), was) in std::mem::take(&mut self.fallbacks).offsets() {
+    pub fn fall_back(&mut self, groups: &mut Groups, is_at_version_6: bool) {
+        let fallbacks = std::mem::take(&mut self.fallbacks);
+        let safe = fallbacks.offsets();
+        for (&(group, partition), was) in &safe {
             groups.fall_back(group, partition, was.as_ref());
+        }
+        for group in BTreeSet::from_iter(safe.keys().map(|it| it.0).filter(|_| is_at_version_6)) {
+            groups.fall_back_deleted(group, |id| (*safe.get(&(group, id))?).clone());
         }
         // Even if these were committed, their records may be lost.
         self.parts.retain(|it| it.partition().is_some());
@@ -123,7 +143,11 @@ impl Transactions {
             let offsets = part.offsets.into_iter().filter(|(id, _)| partitions.may_exist(*id));
             let offsets = Vec::from_iter(offsets);
             for &(partition, _) in &offsets {
-                self.fallbacks.note(group, partition, groups.committed(group, partition));
+                if partitions.is_at_version_6() {
+                    self.fallbacks.note_lowest(group, partition, groups.position(group, partition));
+                } else {
+                    self.fallbacks.note(group, partition, groups.committed(group, partition));
+                }
             }
             self.fallbacks.note_commit(&marker.key.id);
             groups.publish(group, &part.user, &offsets);

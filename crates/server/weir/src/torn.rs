@@ -39,7 +39,7 @@ fn print_ids(doubt: &TransactionsInDoubt) {
 fn print_groups(doubt: &TransactionsInDoubt) {
     let offset = |SafeOffset { topic, partition, offset }: &SafeOffset| match offset {
         Some(offset) => format!("{topic}/{partition} is safe at {offset}"),
-        None => format!("{topic}/{partition} had no offset"),
+        None => format!("{topic}/{partition} had no offset, and is safe at its log start"),
     };
     let group = |(name, all): (_, &Vec<_>)| {
         format!("{name:?}: {}", Vec::from_iter(all.iter().map(offset)).join(", "))

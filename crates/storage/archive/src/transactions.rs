@@ -50,11 +50,11 @@ impl TransactionsInDoubt {
                 .map_err(unreadable(checkpoint.key))?;
             found.ids.extend(shard.transactions().ids_in_doubt().map(String::from));
             for (group, partition, offset) in shard.transactions().safe_offsets(shard.groups()) {
-                let Some(topic) = catalog.topic_by_id(partition.topic) else { continue };
+                let Some(topic) = catalog.stored_topic(partition.topic) else { continue };
                 let safe = SafeOffset {
                     topic: topic.name.to_string(),
                     partition: partition.index,
-                    offset,
+                    offset: offset.map(|it| it.max(catalog.start(partition).unwrap_or_default())),
                 };
                 found.groups.entry(group.into()).or_default().push(safe);
             }

@@ -119,6 +119,9 @@ impl ClassicGroup {
             return;
         };
         self.save = Save::RetryAt(now + limits::SAVE_RETRY);
+        if refusal == GroupRefusal::Full {
+            out.short_of_room = Some((self.name.clone(), now + limits::SHORTAGE_IS_NEWS_FOR));
+        }
         if self.phase == Phase::Stable {
             self.refuse_held(now, &refusal, out);
             self.rebalance(now, out);

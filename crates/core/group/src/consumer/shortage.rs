@@ -11,7 +11,7 @@ use weir_types::Moment;
 
 use super::ConsumerGroup;
 use crate::outbox::Outbox;
-use crate::{GroupRefusal, PartitionSet, Pattern};
+use crate::{GroupRefusal, PartitionSet, Pattern, limits};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
 
@@ -84,8 +84,7 @@ impl ConsumerGroup {
                     (until, granted.runs().len() / 2);
             }
         }
-        // By then it has tried again.
-        out.short_of_room = Some((self.name.clone(), now + 2 * TRY_AGAIN_AFTER));
+        out.short_of_room = Some((self.name.clone(), now + limits::SHORTAGE_IS_NEWS_FOR));
         GroupRefusal::Busy
     }
 }

@@ -137,3 +137,31 @@ fn when_the_quota_falls_the_groups_that_exist_keep_their_room_and_get_no_more() 
     assert!(!commits(&mut stage, "", GROUP, 4000, 300));
     assert!(stage.groups.weight() as u64 <= QUOTA / 24);
 }
+
+#[test]
+fn a_running_classic_group_has_room_for_a_larger_assignment_and_is_named_when_even_that_runs_out() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_quota(3 << 20);
+    let [mut member] = stage.settle([newcomer()]);
+    let fill = |index| {
+        let offsets = vec![(weir_types::PartitionId::new(ROUTES.topic, index), at(1))];
+        GroupRequest::Commit(Commit { group: "idle".into(), offsets, ..Commit::default() })
+    };
+    assert!((0..10_000).any(|index| stage.ask_in_turn(fill(index)) != accepted()));
+    for (bytes, fits) in [(2000, true), (20_000, false)] {
+        let ticket = stage.send(GroupRequest::Join(again(&member)));
+        member = caller(&stage.joined(ticket));
+        let assignments = vec![(member.member.clone(), vec![0; bytes].into())];
+        let sync = SyncGroup {
+            group: GROUP.into(),
+            caller: member.clone(),
+            assignments,
+            ..SyncGroup::default()
+        };
+        assert_eq!(
+            matches!(stage.ask_in_turn(GroupRequest::Sync(sync)), GroupReply::Synced(_)),
+            fits
+        );
+        assert_eq!(stage.coordinator.trouble(&stage.groups).unwrap().contains(GROUP), !fits);
+    }
+}

@@ -285,7 +285,7 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
-        self.transactions.fallbacks.retain(|group, id| self.groups.committed(group, id).is_some());
+        self.transactions.fallbacks.retain(&self.groups, self.is_at_version_6);
         if !self.has_producer_table {
             self.age_by_a_range(age);
         }

@@ -1,6 +1,7 @@
 mod amendments;
 mod limits;
 mod moves;
+mod offsets;
 mod stand_ins;
 mod table;
 mod version_4;

@@ -20,13 +20,19 @@ impl Ledger {
             // It has come back since the leader looked.
             GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
             GroupChange::CommitInTransaction { group, charge, instance, offsets } => {
-                self.transactions.hold_offsets((group, *instance), charge, offsets, &self.groups)
+                self.transactions.hold_offsets(
+                    (group, *instance),
+                    charge,
+                    offsets,
+                    &self.groups,
+                    self.is_at_version_6,
+                )
             }
             &GroupChange::Split { shard, shards } => {
                 self.groups.split_keeping(shard, shards, self.transactions.names());
                 GroupOutcome::Done
             }
-            _ => self.groups.apply(change),
+            _ => self.groups.apply_by(self.transactions.parts.rules(self.is_at_version_6), change),
         }
     }
 
@@ -54,7 +60,22 @@ impl Ledger {
             }
         }
         self.follow_with_offsets(&live, &deleted);
+        if self.is_at_version_6 {
+            self.doubt_sequences_in_undeleted(&live);
+        }
         (self.topics, self.deleted_topics) = (live, deleted);
+    }
+
+    /// While a topic was deleted, its producers may have given up batches, or gone on in a namesake. That is
+    /// like a loss of records: a retry is still a duplicate, but no next sequence number is known.
+    fn doubt_sequences_in_undeleted(&mut self, live: &[TopicId]) {
+        let back = Vec::from_iter(self.deleted_topics.iter().copied().filter(|&it| has(live, it)));
+        if !back.is_empty() {
+            for (_, partition) in self.partitions.iter_mut().filter(|(id, _)| has(&back, id.topic))
+            {
+                partition.records_lost(partition.open.end, self.clock.now);
+            }
+        }
     }
 
     /// The groups' offsets go, and come back, with their topics.
@@ -66,6 +87,9 @@ impl Ledger {
         let is_stored = |topic| Some(topic) > newest || has(live, topic) || has(deleted, topic);
         if !self.topics.iter().chain(&self.deleted_topics).copied().all(is_stored) {
             self.groups.retain_topics(is_stored);
+            if self.is_at_version_6 {
+                self.transactions.parts.retain_topics(is_stored);
+            }
         }
         if !deleted.iter().all(|&topic| self.is_deleted(topic)) {
             self.groups.set_topics_aside(|topic| has(deleted, topic));

@@ -122,4 +122,8 @@ impl Partitions for Ledger {
     fn is_deleted(&self, topic: TopicId) -> bool {
         Ledger::is_deleted(self, topic)
     }
+
+    fn is_at_version_6(&self) -> bool {
+        self.is_at_version_6
+    }
 }

@@ -16,6 +16,10 @@ const SCANS: PartitionId = PartitionId::new(TopicId(7), 2);
 struct Everywhere;
 
 impl Partitions for Everywhere {
+    fn is_at_version_6(&self) -> bool {
+        false
+    }
+
     fn is_here(&self, _: PartitionId) -> bool {
         true
     }
@@ -93,7 +97,13 @@ fn changes_and_state_encode_as_their_samples_do() {
         if let Change::Begin(key, _) = change {
             let committed = Committed { offset: Offset(key.number.0 * 10), ..Committed::default() };
             let offsets = [(SCANS, committed)];
-            state.hold_offsets(("billing", key.instance), &Charge::default(), &offsets, &groups);
+            state.hold_offsets(
+                ("billing", key.instance),
+                &Charge::default(),
+                &offsets,
+                &groups,
+                false,
+            );
             state.parts.wrote(SCANS, key.instance.producer, Offset(900));
         }
     }

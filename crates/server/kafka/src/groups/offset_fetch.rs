@@ -233,7 +233,14 @@ async fn read<B: Backend>(
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
-            let committed = BTreeMap::from_iter(committed);
+            let (mut committed, log_start) =
+                (BTreeMap::from_iter(committed), Committed::log_start());
+            for (id, it) in committed.iter_mut().filter(|(_, it)| **it == log_start) {
+                *it = Committed {
+                    offset: view.catalog.start(*id).unwrap_or_default(),
+                    ..Committed::default()
+                };
+            }
             size.add(bytes_of(committed.values()))?;
             // One of the group's topics may have come back under a name that this broker has yet to hear.
             let unknown = unknown_names(call, &view, asked).map(|(_, it)| it.len()).sum::<usize>();
