@@ -31,6 +31,9 @@ impl Catalog {
         let shards = self.open_shards();
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
+        if self.cluster_version.tracks_topic_names() {
+            topics.note_twin(name);
+        }
         topics.grow(id, partitions, &shards);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))

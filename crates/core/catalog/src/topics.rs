@@ -23,6 +23,8 @@ pub struct Topic {
     pub renamed_at: Option<TopicId>,
     /// It has been deleted, but no other topic has had its name since this id was given out.
     pub(crate) sole_holder_since: Option<TopicId>,
+    /// Since its deletion, another topic has been given a name that differs only in `.` and `_`.
+    pub(crate) has_later_twin: bool,
     /// By partition.
     pub shards: Vec<ShardId>,
     /// By partition.
@@ -188,6 +190,7 @@ impl Topics {
             lifecycle: Lifecycle::Created,
             renamed_at: None,
             sole_holder_since: None,
+            has_later_twin: false,
             shards: Vec::new(),
             placement_epochs: Vec::new(),
             settings,
@@ -270,6 +273,18 @@ impl Topics {
                 self.by_id.get_mut(&deletion.topic).expect("a deletion goes with its topic");
             if topic.sole_holder_since.is_some() && had_one(topic) {
                 Arc::make_mut(topic).sole_holder_since = None;
+            }
+        }
+    }
+
+    /// A topic has just been given this name.
+    pub fn note_twin(&mut self, name: &str) {
+        let unify = |byte| if byte == b'.' { b'_' } else { byte };
+        for deletion in self.deletions.iter().take_while(|_| name.contains(['.', '_'])) {
+            let topic =
+                self.by_id.get_mut(&deletion.topic).expect("a deletion goes with its topic");
+            if topic.name != name && topic.name.bytes().map(unify).eq(name.bytes().map(unify)) {
+                Arc::make_mut(topic).has_later_twin = true;
             }
         }
     }

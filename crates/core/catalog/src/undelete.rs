@@ -159,11 +159,16 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let topic = self.still_deleted(deletion)?;
         self.topics.check_new(name, topic.shards.len() as u32)?;
-        if topic.name != name || self.cluster_version.tracks_topic_names() {
+        // Version 4 allowed such twins, and one of those must be able to rejoin the other.
+        let is_renamed = topic.name != name;
+        if is_renamed || topic.has_later_twin {
             self.topics.check_no_collision(name)?;
         }
         self.check_name_is_free(name)?;
         self.mark_undeleted(deletion.topic, name, version, version);
+        if is_renamed && self.cluster_version.tracks_topic_names() {
+            Arc::make_mut(&mut self.topics).note_twin(name);
+        }
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(deletion.topic)))
     }
 
@@ -181,7 +186,7 @@ impl Catalog {
             if topic.name != name && self.cluster_version.tracks_topic_names() {
                 (topic.renamed_at, topic.sole_holder_since) = (Some(as_new_as), None);
             }
-            topic.name = name.to_owned();
+            (topic.name, topic.has_later_twin) = (name.to_owned(), false);
             topic.lifecycle = Lifecycle::Undeleted { version: since, as_new_as };
         });
         (topics.last_undeletion, self.assignments_version) = (version, version);

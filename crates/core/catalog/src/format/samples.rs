@@ -121,6 +121,7 @@ fn topics() -> Topics {
         lifecycle: Lifecycle::Created,
         renamed_at: None,
         sole_holder_since: None,
+        has_later_twin: false,
         shards: vec![ShardId(0), SHARD],
         placement_epochs: vec![PlacementEpoch::default(), PLACEMENT_EPOCH],
         settings: settings(),
@@ -368,6 +369,14 @@ fn renamed_topics_keep_their_encoding() {
     let unarchived = [(TOPIC, Some(TopicOutline { renamed_at, ..outline() }))].into();
     let assignment = ShardAssignment { unarchived, ..Default::default() };
     check_sample("catalog/assignment-with-renamed-topic", &assignment);
+}
+
+#[test]
+fn a_topic_with_a_later_twin_keeps_its_encoding() {
+    let mut topics = topics();
+    topics.change(TOPIC, |it| it.has_later_twin = true);
+    let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };
+    check_sample("catalog/topic-with-later-twin", &catalog);
 }
 
 #[test]

@@ -157,3 +157,20 @@ fn an_undeleted_topic_is_new_to_clients_only_after_a_namesake_or_under_another_n
         assert_eq!(catalog.stored_topic(id).unwrap().renamed_at.is_some(), name == "old");
     }
 }
+
+#[test]
+fn a_topic_comes_back_beside_its_twin_from_version_4_but_not_beside_a_later_one() {
+    let mut catalog =
+        Catalog::found(Founding { version: ClusterVersion::FOURTH, ..founding(1, 1, 1) });
+    catalog.apply(register(0, None)).unwrap();
+    let twins = ["van.scans", "van_scans"];
+    twins.iter().for_each(|it| drop(catalog.apply(create(it, 1, &[])).unwrap()));
+    catalog.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
+    for (deletion, name) in twins.map(|it| (delete(&mut catalog, it), it)) {
+        catalog.apply(undelete(deletion, name)).unwrap();
+    }
+    let [first, _] = twins.map(|it| delete(&mut catalog, it));
+    catalog.apply(create(twins[1], 1, &[])).unwrap();
+    let refusal = Catalog::decode(&catalog.encode()).unwrap().apply(undelete(first, twins[0]));
+    assert!(matches!(refusal, Err(Rejection::TopicNameCollides { .. })));
+}

@@ -16,8 +16,8 @@ use crate::outbox::Outbox;
 use crate::topic_id_fence::KnownTopics;
 use crate::{GroupGeneration, GroupRefusal, subscription};
 
-/// How many partitions of each topic have no owner.
-type Finding = BTreeMap<TopicId, usize>;
+/// The topics with partitions that have no owner: how many have one, and how many there are.
+type Finding = BTreeMap<TopicId, (usize, usize)>;
 
 pub(super) struct LastLook {
     topics_version: CatalogVersion,
@@ -116,7 +116,7 @@ impl ClassicGroup {
                 let counts = owned > 0
                     || first_new.is_some_and(|first| age >= first)
                     || self.last_look.as_ref().is_some_and(|it| it.finding.contains_key(&age));
-                (counts && owned < partitions).then(|| (age, partitions - owned))
+                (counts && owned < partitions).then_some((age, (owned, partitions)))
             }));
         }
         Some(unread)

@@ -96,3 +96,14 @@ fn only_a_member_that_was_given_a_topic_while_it_was_deleted_starts_over_when_it
         assert_eq!(stage.heartbeat(&member), GroupReply::Done);
     }
 }
+
+#[test]
+fn a_group_rebalances_for_each_growth_by_the_same_number_of_partitions() {
+    let mut stage = with_scans(2);
+    let mut member = take(&mut stage, newcomer(), 2);
+    for partitions in [4, 6] {
+        stage.topics.resize(SCANS.topic, partitions);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        member = take(&mut stage, again(&member), partitions);
+    }
+}

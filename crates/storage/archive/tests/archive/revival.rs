@@ -122,6 +122,11 @@ async fn a_shard_gives_back_undeletions_and_purges_even_of_topics_that_swapped_n
         Vec::from_iter(now.topics().map(|it| (it.id, &*it.name))),
         [(a, "b"), (b, "a"), (back, "back")]
     );
+    for topic in now.topics() {
+        let before = old.now().topic_by_id(topic.id).unwrap().renamed_at;
+        assert_eq!(topic.renamed_at, before, "clients know {} by another id", topic.name);
+        assert_eq!(before.is_some(), topic.id != back);
+    }
     assert_eq!(
         Vec::from_iter(now.deleted_topics().map(|(_, it)| (it.id, it.shards.len()))),
         [(gone, 1), (again, 2)]
