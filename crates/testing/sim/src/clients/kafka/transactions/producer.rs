@@ -207,9 +207,10 @@ impl Instance {
         let response =
             self.ask(GROUP, 7, &request, |it| it.topics[0].partitions[0].error_code).await?;
         let found = &response.topics[0].partitions[0];
-        // The leader epoch has room for the transaction's number.
-        let by = TransactionId(found.committed_leader_epoch as usize);
-        let found = u64::try_from(found.committed_offset).ok().map(|offset| (Offset(offset), by));
+        // The leader epoch has room for the transaction's number. The log start, to which a restore takes
+        // back a group's first offset, has none.
+        let by = usize::try_from(found.committed_leader_epoch).ok().map(TransactionId);
+        let found = u64::try_from(found.committed_offset).ok().map(Offset).zip(by);
         world.oracle.borrow_mut().transactions.fetched_offset(expected, found);
         self.position = found.map_or(Offset(0), |it| it.0);
         Some(())
