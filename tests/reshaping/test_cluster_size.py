@@ -344,3 +344,61 @@ def test_no_partition_is_moved_to_a_shard_without_a_majority(start_cluster):
     said = weir("move", f"--topic={topic.name}", f"--partition={partition}", f"--to={target}", "--no-wait", f"--admin={asked.admin}", succeeds=False)
     assert f"shard {target} lacks a leader" in said
     weir("produce", topic.name, f"-p{partition}", f"--bootstrap={asked.kafka}", input="a scan")
+
+
+class TwoOfFive:
+    """Five brokers and five shards. The two brokers without a vote in the catalog are the majority of the `doomed` shards."""
+
+    def __init__(self, start_cluster):
+        self.cluster = start_cluster(brokers=5, shards=5, settings=QUICK_SEALS)
+        self.cluster.wait_in_sync()
+        status = self.cluster.status()
+        voters = set(status["catalog"]["replicas"])
+        self.asked = self.cluster.brokers[min(voters)]
+        self.two = [it for it in self.cluster.brokers if it.id not in voters]
+        self.sound = [it["id"] for it in status["shards"] if len(voters & set(it["replicas"])) > 1]
+        self.doomed = [it["id"] for it in status["shards"] if it["id"] not in self.sound]
+
+    def shards_of(self, topic):
+        return json.loads(http(f"{self.asked.admin}/v1/topics/{topic}/shards?current"))
+
+
+def move(broker, topic, partition, to, *flags):
+    weir("move", f"--topic={topic.name}", f"--partition={partition}", f"--to={to}", f"--admin={broker.admin}", *flags)
+
+
+def test_a_move_whose_target_loses_its_majority_is_called_off_and_holds_up_no_other(start_cluster):
+    site = TwoOfFive(start_cluster)
+    topic = Topic(site.cluster, partitions=10)
+    topic.write(100)
+    source, target = site.sound[:2]
+    first, second = (index for index, shard in enumerate(site.shards_of(topic.name)) if shard == source)
+    site.cluster.bucket.pause()
+    move(site.asked, topic, first, site.doomed[0], "--no-wait")
+    lose(site.cluster, *site.two)
+    site.cluster.wait_for_all(lambda seen: seen["shards"][site.doomed[0]]["leader"] is None, "its leader to step down")
+    site.cluster.bucket.resume()
+
+    move(site.asked, topic, second, target, "--no-wait")
+    assert comes_true(lambda: not site.asked.status()["moves"], 60)
+    shards = site.shards_of(topic.name)
+    assert (shards[first], shards[second]) == (source, target)
+
+
+def test_a_cluster_that_has_grown_moves_a_partition_while_one_broker_is_down(start_cluster):
+    cluster = start_cluster(brokers=1, shards=2, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=1)
+    first, (_, last) = cluster.brokers[0], grow(cluster)
+    topic.write(100)
+    last.kill()
+    wait_until(lambda: all(len(it["in_sync"]) == 2 for it in first.status()["shards"]), "it to be missed")
+    move(first, topic, 0, 1)
+    topic.check()
+
+
+def test_new_partitions_go_to_no_shard_that_has_lost_its_majority(start_cluster):
+    site = TwoOfFive(start_cluster)
+    lose(site.cluster, *site.two)
+    for command, partitions in ("create", 5), ("alter", 10):
+        weir("topic", command, "scans", f"-p{partitions}", f"--bootstrap={site.asked.kafka}")
+        assert set(site.shards_of("scans")) == set(site.sound)

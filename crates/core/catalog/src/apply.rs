@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use weir_access::AccessChange;
 use weir_group::NotNow;
-use weir_types::{CatalogVersion, format};
+use weir_types::{CatalogVersion, ShardId, format};
 
 use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
@@ -92,6 +92,15 @@ impl Catalog {
         command: Command,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        self.execute_avoiding(command, &[], version)
+    }
+
+    pub(crate) fn execute_avoiding(
+        &mut self,
+        command: Command,
+        avoid: &[ShardId],
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
         if self.cluster_version.demands_three_voters() {
             self.check_size_after(&command)?;
         }
@@ -103,7 +112,7 @@ impl Catalog {
             Command::Place { shard, replicas } => self.place(shard, replicas),
             Command::CreateTopic { name, partitions, settings, validate_only } => {
                 self.check_room_for_ids()?;
-                self.create_topic(&name, partitions, &settings, validate_only, version)
+                self.create_topic(&name, partitions, &settings, validate_only, avoid, version)
             }
             Command::DeleteTopic { name } => {
                 Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
@@ -129,7 +138,7 @@ impl Catalog {
             Command::GrowsIn(boot) => Ok(crate::version_4::note_growth_in(self, boot)),
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
-                self.grow_topic(&name, partitions, validate_only, version)
+                self.grow_topic(&name, partitions, validate_only, avoid, version)
             }
             Command::AlterTopic { name, changes, replace, validate_only } => {
                 self.alter_topic(&name, &changes, replace, validate_only)
@@ -191,8 +200,8 @@ impl Catalog {
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)
             }
-            Command::Requested { seen, command, by } => {
-                self.execute_requested(seen, by.as_deref(), *command, version)
+            Command::Requested { seen, command, by, avoid } => {
+                self.execute_requested(seen, by.as_deref(), *command, &avoid, version)
             }
         }
     }

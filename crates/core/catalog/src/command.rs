@@ -211,6 +211,8 @@ pub enum Command {
         command: Box<Command>,
         /// `None` for an operator, and where nobody logs in.
         by: Option<Box<weir_access::Requester>>,
+        /// New partitions go to these shards only if there is no other.
+        avoid: Vec<ShardId>,
     },
 }
 

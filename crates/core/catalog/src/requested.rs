@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use weir_access::{AccessChange, EVERY, Operation, Requester, Resource};
-use weir_types::CatalogVersion;
+use weir_types::{CatalogVersion, ShardId};
 
 use crate::command::Accepted;
 use crate::recent_changes::RecentChanges;
@@ -29,7 +29,12 @@ impl Catalog {
         command: Command,
         seen: CatalogVersion,
     ) -> Command {
-        Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) }
+        Command::Requested {
+            seen,
+            command: Box::new(command),
+            by: by.map(Box::new),
+            avoid: Vec::new(),
+        }
     }
 
     /// Its broker has allowed the command, but perhaps by rules that no longer hold.
@@ -174,6 +179,7 @@ impl Catalog {
         seen: CatalogVersion,
         by: Option<&Requester>,
         command: Command,
+        avoid: &[ShardId],
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let (mut assumed, mut subjects) = (self.assumes(&command), self.changes(&command));
@@ -200,7 +206,7 @@ impl Catalog {
         if seen >= version || self.recent(is_access).any_since(seen, &assumed) {
             return Err(Rejection::Outdated);
         }
-        let accepted = self.execute(command, version)?;
+        let accepted = self.execute_avoiding(command, avoid, version)?;
         if let Some(by) = by {
             self.note_deleter(&by.principal.user, version);
         }

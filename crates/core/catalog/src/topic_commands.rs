@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
+use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -15,6 +15,7 @@ impl Catalog {
         partitions: u32,
         settings: &[(String, String)],
         validate_only: bool,
+        avoid: &[ShardId],
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
@@ -28,7 +29,7 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.open_shards();
+        let shards = self.shards_for_new_partitions(avoid);
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         if self.cluster_version.tracks_topic_names() {
@@ -44,6 +45,7 @@ impl Catalog {
         name: &str,
         partitions: u32,
         validate_only: bool,
+        avoid: &[ShardId],
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let topic = self.topics.existing(name)?;
@@ -57,10 +59,17 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.open_shards();
+        let shards = self.shards_for_new_partitions(avoid);
         Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
+    }
+
+    fn shards_for_new_partitions(&self, avoid: &[ShardId]) -> Vec<ShardId> {
+        let avoid = if self.cluster_version.places_around_lost_shards() { avoid } else { &[] };
+        let (avoided, others): (Vec<_>, Vec<_>) =
+            self.open_shards().into_iter().partition(|it| avoid.contains(it));
+        if others.is_empty() { avoided } else { others }
     }
 
     pub(crate) fn alter_topic(

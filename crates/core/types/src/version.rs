@@ -113,6 +113,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether a command can name shards that are to get none of its new partitions.
+    pub fn places_around_lost_shards(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether the catalog records that its generation began with a single broker's growth.
     pub fn tells_growth_from_restore(self) -> bool {
         self >= Self::SIXTH

@@ -187,10 +187,11 @@ impl Format for Command {
                 Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
             }
 
-            Self::Requested { seen, command, by } => Kind::Requested(Box::new(Requested {
+            Self::Requested { seen, command, by, avoid } => Kind::Requested(Box::new(Requested {
                 seen_version: seen.to_proto(),
                 command: Some(Box::new(Self::to_proto(command))),
                 requester: by.as_deref().map(Format::to_proto),
+                avoided_shards: avoid.to_proto(),
             })),
         };
         proto::Command { kind: Some(kind) }
@@ -336,6 +337,7 @@ impl Format for Command {
                     seen: live(it.seen_version)?,
                     command: Box::new(command),
                     by: it.requester.map(live).transpose()?.map(Box::new),
+                    avoid: live(it.avoided_shards)?,
                 }
             }
         })

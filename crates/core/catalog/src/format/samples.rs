@@ -293,10 +293,23 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("reopen-shard", ReopenShard { shard, closed_at: through }),
         ("fence", Fence { by: Generation(2) }),
         ("supersede", Supersede { incarnation }),
-        ("requested", Requested { seen: through, command: Box::new(Drain(broker)), by: None }),
+        (
+            "requested",
+            Requested {
+                seen: through,
+                command: Box::new(Drain(broker)),
+                by: None,
+                avoid: Vec::new(),
+            },
+        ),
         (
             "requested-by-a-user",
-            Requested { seen: through, command: Box::new(Resume), by: Some(requester()) },
+            Requested {
+                seen: through,
+                command: Box::new(Resume),
+                by: Some(requester()),
+                avoid: Vec::new(),
+            },
         ),
     ]
 }

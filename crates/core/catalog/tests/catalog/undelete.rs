@@ -15,6 +15,7 @@ fn delete_as(user: &str, catalog: &mut Catalog, name: &str) -> TopicDeletion {
         (weir_types::format::live(by).unwrap(), Command::DeleteTopic { name: name.into() });
     catalog
         .apply(Command::Requested {
+            avoid: Vec::new(),
             seen: catalog.version(),
             command: delete.into(),
             by: Some(Box::new(by)),
@@ -76,9 +77,12 @@ fn a_late_purge_undeletion_or_deletion_does_nothing_to_a_topic_that_was_brought_
     catalog.apply(create("scans", 1, &[])).unwrap();
     let first = delete(&mut catalog, "scans");
     let command = Command::DeleteTopic { name: "scans".into() }.into();
-    let repeat = Command::Requested { seen: catalog.version(), command, by: None };
+    let repeat =
+        Command::Requested { seen: catalog.version(), command, by: None, avoid: Vec::new() };
     let command = undelete(first, "scans").into();
-    catalog.apply(Command::Requested { seen: catalog.version(), command, by: None }).unwrap();
+    catalog
+        .apply(Command::Requested { seen: catalog.version(), command, by: None, avoid: Vec::new() })
+        .unwrap();
     assert_eq!(catalog.apply(repeat), Err(Rejection::Outdated));
     assert_eq!(catalog.apply(Command::PurgeTopic(first)), Err(Rejection::UnknownDeletion));
     let second = delete(&mut catalog, "scans");

@@ -296,11 +296,23 @@ impl View {
             && self.has_voters(shard, self.catalog.voters_needed())
     }
 
-    /// A report does not tell voters from learners. So a log that began with fewer voters must have
-    /// that many replicas in sync.
+    /// Such a shard can take no writes, even if its leader has yet to step down.
+    pub fn shards_without_a_majority(&self) -> Vec<ShardId> {
+        let is_lost = |&shard: &ShardId| {
+            let up = self.replicas(shard).iter().filter(|&&it| self.is_up(it));
+            up.count() * 2 <= self.replicas(shard).len()
+        };
+        self.catalog.shards().keys().copied().filter(is_lost).collect()
+    }
+
+    /// A log that began with fewer voters has them once a replica says so, or that many are in sync.
     pub fn has_voters(&self, shard: ShardId, needed: usize) -> bool {
-        let seeded = self.catalog.shards().get(&shard).map_or(0, |it| it.seed.voters.len());
-        seeded.min(self.replicas(shard).len()).max(self.in_sync(shard).len()) >= needed
+        let Some(info) = self.catalog.shards().get(&shard) else { return false };
+        let log = LogId::Shard(shard, info.incarnation);
+        let held = info.replicas.iter().filter_map(|&it| self.holding(it, log));
+        let voters =
+            held.map(|it| it.remains.voters.len()).fold(info.seed.voters.len(), usize::max);
+        voters.min(info.replicas.len()).max(self.in_sync(shard).len()) >= needed
     }
 
     /// It rises with the first message of a newer version, before the catalog's does.

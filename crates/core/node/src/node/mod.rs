@@ -272,9 +272,21 @@ impl Machine for Node {
 }
 
 impl Node {
-    fn command(&mut self, now: Moment, ticket: Ticket, command: Command, until: Option<Moment>) {
+    fn command(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        mut command: Command,
+        until: Option<Moment>,
+    ) {
         let adds_partitions =
             matches!(command.bare(), Command::CreateTopic { .. } | Command::GrowTopic { .. });
+        if adds_partitions
+            && self.copy.catalog.cluster_version().places_around_lost_shards()
+            && let Command::Requested { avoid, .. } = &mut command
+        {
+            *avoid = self.view().shards_without_a_majority();
+        }
         if self.copy.proposals.is_full_for(&command) {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {

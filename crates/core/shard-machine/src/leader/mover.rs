@@ -15,7 +15,7 @@ use weir_machine::interface::shard_event::Purpose;
 use weir_machine::{Refusal, moves, quotas};
 use weir_raft::Replica;
 use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
-use weir_types::timing::clients;
+use weir_types::timing::{ELECTION_MAX, clients};
 use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term, assert_ascending};
 
 use super::version_4;
@@ -32,6 +32,11 @@ assert_ascending!(clients::FEWEST_RETRIES_LAST, HOLD_REFUSALS_FOR, clients::REQU
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
 const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
+/// A move is cancelled once its target has taken no writes for so long, since it holds up all others from here.
+const WAIT_FOR_A_TARGET: Duration = Duration::from_secs(5);
+/// Likewise, while the partition takes no records. That is time for an election.
+const PAUSE_FOR_A_TARGET: Duration = Duration::from_secs(1);
+assert_ascending!(ELECTION_MAX, PAUSE_FOR_A_TARGET, LONGEST_FREEZE, WAIT_FOR_A_TARGET);
 /// Of chunks, in one command for the catalog or one entry. So many take a few milliseconds.
 const MOST_CHUNK_BYTES: u64 = 256 << 10;
 /// The catalog rejects chunks while much waits for its archive.
@@ -45,6 +50,8 @@ pub(crate) struct Mover {
     tell_at: BTreeMap<PartitionId, (Moment, usize)>,
     /// Likewise, when each move whose hand-over has begun is given up.
     cancel_at: BTreeMap<(PartitionId, MoveId), (Moment, usize)>,
+    /// Since when each shard that a partition is to leave for has taken no writes.
+    unfit_since: BTreeMap<ShardId, Moment>,
     /// For each arriving partition, how many chunks it awaited when this leader last proposed some.
     chunks_proposed: BTreeMap<PartitionId, u32>,
     /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
@@ -83,6 +90,7 @@ impl Mover {
             stage,
             tell_at: BTreeMap::new(),
             cancel_at: BTreeMap::new(),
+            unfit_since: BTreeMap::new(),
             chunks_proposed: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             held: Vec::new(),
@@ -111,6 +119,7 @@ impl Mover {
         replica: &mut Replica,
         reads: &mut Reads,
     ) {
+        self.watch_targets(turn);
         self.advance(turn, shard, replica);
         self.take_chunks(turn, shard, replica);
         self.cut_after_arrivals(turn, shard, replica);
@@ -129,17 +138,26 @@ impl Mover {
         turn.out.refuse(slots, Refusal::NotLeader);
     }
 
+    fn watch_targets(&mut self, turn: &Turn) {
+        let is_leaving = |it: &&Move| it.from == self.here && it.producers.is_none();
+        let targets = turn.catalog.moves().values().filter(is_leaving).map(|it| it.to);
+        self.unfit_since = targets
+            .filter(|&to| !turn.view.takes_writes(to))
+            .map(|to| (to, self.unfit_since.get(&to).copied().unwrap_or(turn.now)))
+            .collect();
+    }
+
+    fn gives_up_on(&self, now: Moment, target: ShardId, stage: MoveStage) -> bool {
+        let wait = if stage == MoveStage::Open { WAIT_FOR_A_TARGET } else { PAUSE_FOR_A_TARGET };
+        self.unfit_since.get(&target).is_some_and(|&since| now - since >= wait)
+    }
+
     fn advance(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
         let now = turn.now;
-        let mut leaving = turn
-            .catalog
-            .moves()
-            .values()
-            .filter(|it| it.from == self.here && it.producers.is_none());
         // A log that is filling has a slow bucket, and no room for cuts that it does not need.
         let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
             && replica.fullness() < Room::SLOW_FROM
-            && leaving.all(|it| turn.view.takes_writes(it.to));
+            && self.unfit_since.is_empty();
         let is_any_frozen =
             shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
         let mut propose =
@@ -252,7 +270,11 @@ impl Mover {
             }
             let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
             let command = match outgoing {
-                Some((_, MoveStage::Final)) => {
+                Some((_, stage)) if self.gives_up_on(now, to, stage) => {
+                    tracing::warn!(%partition, "cannot move a partition: shard {to} takes no writes");
+                    Some(CatalogCommand::CancelMove { partition, id })
+                }
+                Some((_, MoveStage::Final)) if !self.unfit_since.contains_key(&to) => {
                     self.hand_over(turn, shard, partition, moving);
                     None
                 }
@@ -325,17 +347,12 @@ impl Mover {
             *self.cancel_at.entry((partition, id)).or_insert((now + CANCEL_HAND_OVER_AFTER, sent));
         let again_after = if now < cancel_at { again_after } else { TELL_AGAIN_AFTER };
         self.tell_at.insert(partition, (now + again_after, sent));
-        let is_awaited = turn.view.takes_writes(moving.to);
         // It goes first even when it is overdue, so a catalog that was merely away still takes it.
-        if fits && is_awaited {
+        if fits {
             turn.out.propose(command, Purpose::Unwatched);
         }
         if !fits || now >= cancel_at {
-            let why = match (fits, is_awaited) {
-                (false, _) => "a log is too small",
-                (true, false) => "its new shard takes no writes",
-                (true, true) => "the catalog has not taken them",
-            };
+            let why = if fits { "the catalog has not taken them" } else { "a log is too small" };
             tracing::warn!(%partition, bytes, "cannot move a partition with its producers: {why}");
             turn.out.propose(CatalogCommand::CancelMove { partition, id }, Purpose::Unwatched);
         }
