@@ -50,6 +50,14 @@ impl Groups {
         }
     }
 
+    /// Likewise for one group.
+    pub fn set_topics_aside_in(&mut self, name: &str, is_deleted: impl Fn(TopicId) -> bool) {
+        let Some(group) = self.get(name).filter(|_| !self.keeps_deleted_topics) else { return };
+        for topic in Vec::from_iter(group.topics().filter(|&it| is_deleted(it))) {
+            self.set_aside(name, topic).expect("the group was just found");
+        }
+    }
+
     /// Gives the groups their offsets in a topic that is back.
     pub fn undelete_topic(&mut self, topic: TopicId) {
         for deleted in Vec::from_iter(self.deleted.of(Some(topic), DeletionId(0)).cloned()) {

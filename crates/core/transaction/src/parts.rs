@@ -185,10 +185,17 @@ impl Parts {
 
     /// Those of these partitions, or without a list of all, in which the group has an offset pending.
     pub fn unstable(&self, group: &str, among: Option<&[PartitionId]>) -> Vec<PartitionId> {
-        let pending = self.of(&Participant::Group(group.into())).flat_map(|it| it.offsets.keys());
-        let mut pending = BTreeSet::from_iter(pending.copied());
-        if let Some(among) = among {
-            pending = among.iter().copied().filter(|it| pending.contains(it)).collect();
+        let among = among.map(BTreeSet::from_iter);
+        let mut pending = BTreeSet::<PartitionId>::new();
+        for Part { offsets, .. } in self.of(&Participant::Group(group.into())) {
+            // It walks the shorter of the two.
+            match &among {
+                Some(among) if among.len() < offsets.len() => {
+                    pending.extend(among.iter().copied().filter(|it| offsets.contains_key(it)))
+                }
+                Some(among) => pending.extend(offsets.keys().filter(|it| among.contains(it))),
+                None => pending.extend(offsets.keys()),
+            }
         }
         Vec::from_iter(pending)
     }

@@ -135,6 +135,8 @@ impl Transactions {
     }
 
     fn mark_groups(&mut self, marker: &Marker, groups: &mut Groups, partitions: &dyn Partitions) {
+        // Version 5 looks at every group each time, but finds something in the others only the first time.
+        let mut looks_at_all = !partitions.is_at_version_6();
         for participant in &marker.participants {
             let Participant::Group(group) = participant else { continue };
             let part =
@@ -152,7 +154,12 @@ impl Transactions {
             self.fallbacks.note_commit(&marker.key.id);
             groups.publish(group, &part.user, &offsets);
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
-                groups.set_topics_aside(|topic| partitions.is_deleted(topic));
+                let is_deleted = |topic| partitions.is_deleted(topic);
+                if std::mem::take(&mut looks_at_all) {
+                    groups.set_topics_aside(is_deleted);
+                } else {
+                    groups.set_topics_aside_in(group, is_deleted);
+                }
             }
         }
     }

@@ -17,6 +17,7 @@ use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 use crate::budget::{ALLOWANCE, Account};
 use crate::client::Client;
 use crate::codes::{self, Code};
+use crate::fairness::LARGE_READ;
 use crate::frame::Frame;
 use crate::names::{NamedTopic, TopicKey};
 use crate::received::Received;
@@ -200,6 +201,13 @@ impl<'a, B: Backend> Call<'a, B> {
         shard: ShardId,
         request: TransactionRequest,
     ) -> Result<TransactionReply, Refusal> {
+        let turns = &self.wire.config.fairness.transaction_reads;
+        let _turns = match request {
+            TransactionRequest::Init(_)
+            | TransactionRequest::Add(..)
+            | TransactionRequest::End { .. } => None,
+            _ => Some(turns.turns(&self.client.user(), LARGE_READ).await),
+        };
         match self.wire.backend.ask(Request::Transaction(shard, request)).await {
             Reply::Transaction(reply) => reply,
             other => mismatched(other),

@@ -13,6 +13,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Each may hold a batch of 64 MiB, and as much again in its decoder.
 const INFLATING_AT_ONCE: usize = 2;
+/// The turns of a question whose answer may have thousands of rows.
+pub(crate) const LARGE_READ: usize = 128;
 
 /// One for all the threads of a broker.
 #[derive(Debug)]
@@ -38,6 +40,8 @@ pub struct Fairness {
     /// The node checks each offset against its partition's end as soon as it arrives.
     pub(crate) commit_bytes: PerUser<{ 128 << 10 }>,
     pub(crate) group_answers: PerUser<{ 64 << 20 }>,
+    /// Questions about transactions and producers. A shard builds all their answers in one step.
+    pub(crate) transaction_reads: PerUser<{ 2 * LARGE_READ }>,
     /// Of fetches that wait for `fetch.min.bytes`. One that finds no room is answered at once.
     pub(crate) waiting_records: PerUser<{ 64 << 20 }>,
 }
@@ -60,6 +64,7 @@ impl Fairness {
             commands: PerUser::default(),
             commit_bytes: PerUser::default(),
             group_answers: PerUser::default(),
+            transaction_reads: PerUser::default(),
             waiting_records: PerUser::default(),
         })
     }

@@ -2,3 +2,4 @@
 
 mod gate;
 mod ids;
+mod offsets;

@@ -1,0 +1,60 @@
+//! What a commit does to the groups whose offsets it has.
+
+use std::cell::Cell;
+
+use weir_group::{Charge, Committed, Groups};
+use weir_transaction::*;
+use weir_types::*;
+
+const KEPT: PartitionId = PartitionId::new(TopicId(1), 0);
+const DELETED: PartitionId = PartitionId::new(TopicId(2), 0);
+
+struct Shard {
+    is_at_version_6: bool,
+    looks: Cell<usize>,
+}
+
+impl Partitions for Shard {
+    fn is_here(&self, _: PartitionId) -> bool {
+        true
+    }
+
+    fn may_exist(&self, _: PartitionId) -> bool {
+        true
+    }
+
+    fn is_deleted(&self, topic: TopicId) -> bool {
+        self.looks.set(self.looks.get() + 1);
+        topic == DELETED.topic
+    }
+
+    fn is_at_version_6(&self) -> bool {
+        self.is_at_version_6
+    }
+}
+
+#[test]
+fn a_commit_in_a_deleted_topic_looks_at_each_of_its_groups_only_a_few_times() {
+    for is_at_version_6 in [false, true] {
+        let shard = Shard { is_at_version_6, looks: Cell::new(0) };
+        let (mut state, mut groups) = (Transactions::default(), Groups::default());
+        let (instance, names) =
+            (ProducerEpoch::default(), Vec::from_iter((0..500).map(|it| it.to_string())));
+        let key = TransactionKey { id: "copier".into(), number: TransactionNumber(1), instance };
+        let participants = Vec::from_iter(names.iter().map(|it| Participant::Group(it[..].into())));
+        let (at, charge) = ((Timestamp(1), 1 << 30), Charge { user: "".into(), limit: 1 << 30 });
+        state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &shard);
+        let offsets = [KEPT, DELETED].map(|it| (it, Committed::default()));
+        for name in &names {
+            state.hold_offsets((name, instance), &charge, &offsets, &groups, is_at_version_6);
+        }
+        let marker = Marker { key, decision: Decision::Commit, participants };
+        state.apply(&Change::Mark(marker), at, &mut groups, &shard);
+
+        assert!(shard.looks.get() < 10 * names.len(), "{} looks", shard.looks.get());
+        for name in &names {
+            assert!(groups.offsets(name).map(|(it, _)| it).eq([KEPT]));
+            assert!(groups.position(name, DELETED).is_some());
+        }
+    }
+}
