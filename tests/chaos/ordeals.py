@@ -133,6 +133,8 @@ def start_a_restored_cluster(tempest: Tempest, flags: tuple[str, ...], sealed_un
     stage = tempest.stage
     stage.generation += 1
     new, start = stage.new_machines(list(range(tempest.random.choice([3, len(stage.brokers), 5]))), []), stage.recorder.now()
+    if not any(flag.startswith("--era") for flag in flags):
+        flags = (*flags, "--original")
     attempts = (stage.offline("restore", "--json", "--accept-data-loss", *flags, brokers=new) for _ in range(3))
     said = next((done.stdout for done in attempts if done.returncode == 0), "")
     if not step(stage, "restore in three attempts", said):

@@ -97,12 +97,18 @@ class Stage(contextlib.AbstractContextManager):
         places = {BUCKET: BUCKET} | {broker.id: broker.place for broker in self.brokers}
         return self.network.cut([(places[sender], places[receiver]) for sender, receiver in directions])
 
+    def word_for_the_original(self, binary):
+        """Earlier releases ask for none."""
+        return ["--original"] if "--original" in self.weir("restore", "--help", binary=binary).stdout else []
+
     def start(self, how="found", count=None, era=0):
         """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
         brokers = self.brokers[:count]
         if not self.bucket.child:
             self.start_bucket()
         flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}", *([f"--era={era}"] if era else [])]
+        if how == "restore" and not era:
+            flags += self.word_for_the_original(brokers[0].binary)
         done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []), binary=brokers[0].binary)
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
         for broker in brokers:

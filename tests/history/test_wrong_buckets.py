@@ -265,7 +265,10 @@ def is_all_sealed(cluster):
 # --- An endpoint leads to another store for a moment, as in a failover.
 
 
-@pytest.mark.parametrize("whose, other", [("the followers'", "a copy"), ("every broker's", "empty")])
+DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="the catalog's leader cannot tell a whole copy from the bucket")
+
+
+@pytest.mark.parametrize("whose, other", [("the followers'", "a copy"), ("every broker's", "empty"), pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE)])
 def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, ports, tmp_path, whose, other):
     cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.interval": "500ms"})
     with contextlib.ExitStack() as stack:
@@ -295,7 +298,7 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
                 relay.mend()
 
         leader = relays[wait_until(lambda: [it for it in leaders(cluster.status())[:1] if it is not None], "the catalog's leader")[0]]
-        moved = {"the followers'": set(relays) - {leader}, "the leader's": {leader}, "every broker's": relays}[whose]
+        moved = {"the followers'": set(relays) - {leader}, "every broker's": relays}[whose]
         before = set(folder.rglob("*.data-*"))
         lead_to(address)
         topic.write(300)

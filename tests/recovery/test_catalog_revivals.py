@@ -62,7 +62,7 @@ def test_a_disk_without_a_catalog_does_not_take_that_of_a_later_generation(start
     Topic(cluster).write(100)
     cluster_id, broker = cluster.status()["cluster"], cluster.brokers[0]
     broker.kill()
-    weir("restore", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={cluster.dir}/other")
+    weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={cluster.dir}/other")
     spoil_the_catalogs_checkpoint(broker.data_dir, cluster_id)
     broker.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(broker), "the advice")

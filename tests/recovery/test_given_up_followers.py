@@ -4,9 +4,10 @@ Two voters that were given up come back while the survivor is away. The follower
 "takes no records". The leader's requests to the bucket take two seconds each. The two hear each other all the while.
 """
 
+import threading
 import time
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, is_whole, status_of, troubles_of
 from kits.settling import settle
 from relay import Tap
@@ -44,3 +45,31 @@ def test_a_follower_that_has_read_of_the_revival_helps_to_acknowledge_nothing(st
         wait_until(lambda: (status_of(follower) or {}).get("catalog_incarnation"), "them to meet")
         wait_until(lambda: all(map(is_whole, cluster.brokers)), "the old voters to join the new logs")
         assert offset is None or SERIAL in topic.read(seconds=30)[0].values(), f"acknowledged at offset {offset}, and gone"
+
+
+def test_nothing_is_acknowledged_beside_a_follower_that_has_read_of_a_restore(start_cluster):
+    cluster, may_read = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
+    follower, leader, lost = cluster.brokers
+    may_read.set()
+    with Tap(cluster.bucket.url, before=lambda *_: not may_read.wait(60)) as bucket:
+        cluster.wait_in_sync()
+        leader.kill()
+        leader.command = [*leader.command, bucket.flag]
+        leader.restart()
+        settle(cluster)
+        topic = Topic(cluster, partitions=1)
+        topic.write(100)
+        follower.kill()
+        topic.write(1)  # So only the other can lead.
+        leader.kill()
+        lost.kill()
+        weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={cluster.dir}/other")
+
+        follower.restart()
+        wait_until(lambda: "was restored from" in troubles_of(follower), "the follower to know")
+        may_read.clear()
+        leader.restart()
+        wait_until(lambda: (status_of(leader) or {}).get("caught_up"), "the leader to serve")
+        assert first_acknowledgement([leader], topic.name, 0, b"lost", seconds=5) is None
+        may_read.set()
+        topic.check()

@@ -202,7 +202,7 @@ def test_an_old_cluster_that_reaches_the_bucket_stops_acknowledging_soon(start_c
     topic = Topic(old)
     time.sleep(3)
     config = [f"--config={old.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new"]
-    assert "generation 1" in weir("restore", *config, "--accept-data-loss")
+    assert "generation 1" in weir("restore", *config, "--original", "--accept-data-loss")
 
     # As long as a restore's own roll call lasts, and more.
     time.sleep(35)

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import threading
 import time
 
 import pytest
@@ -13,6 +14,9 @@ from cluster import wait_until
 from kits.file_systems import LOGS_ALONE, FaultyDisks, last_words, takes_a_record
 from kits.file_systems import troubles_of as troubles_listed_by
 from kits.old_disks import first_acknowledgement, image_of, kill_at_once, put_back, troubles_of
+from kits.settling import restart_with
+from kits.single_links import preload_faults
+from relay import Tap
 from test_replaced_disks import LARGE_LOGS_ALONE, assert_waits, roll_back
 from traffic import Topic
 
@@ -42,6 +46,58 @@ def test_a_clean_reboot_needs_only_a_majority_also_on_another_machine(start_clus
     assert 0 < len(proofs(cluster)) <= 4
     verified = cluster.verify()
     assert not verified["problems"] and not verified["orphan_keys"]
+
+
+def test_a_stop_leaves_its_proof_though_the_deletion_of_older_ones_hangs(start_cluster):
+    cluster, is_over = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
+    broker = cluster.brokers[0]
+    with Tap(cluster.bucket.url, before=lambda _, line: line.startswith(("POST", "DELETE")) and is_over.wait(60)) as tap:
+        restart_with(cluster, f"bucket.endpoint={tap.url}")
+        for stops in range(1, 4):
+            broker.kill(signal.SIGTERM)
+            assert sum("stopped" in it.name for it in proofs(cluster)) == stops
+            broker.restart()
+            wait_until(lambda stops=stops: sum("taken" in it.name for it in proofs(cluster)) == stops, "its claim")
+            cluster.wait_in_sync()
+        is_over.set()
+
+
+def test_a_start_keeps_its_proof_for_as_long_as_a_slow_bucket_answers(start_cluster, tmp_path):
+    """A rejoin would give the proof up, and then wait for the voter whose disk has stalled."""
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    switches = preload_faults(cluster, tmp_path)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    leader = cluster.leader()
+    restarted, stalled = (it for it in cluster.brokers if it is not leader)
+    restarted.kill(signal.SIGTERM)
+    cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
+    time.sleep(8)  # A stalled voter answers a rejoin's first round only if it has nothing to write.
+    (switches[stalled.id] / "writes_hang").touch()
+    restarted.restart()
+    assert takes_a_record([leader, restarted], topic.name, 90), troubles_of(leader)
+
+
+@pytest.mark.xfail(strict=False, reason="the claim names only the process that made it")
+def test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority(start_cluster):
+    cluster, has_claimed = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
+    well, restarted, missing = cluster.brokers
+
+    def end_it(_, line):
+        if line.startswith("PUT") and "-taken" in line and not has_claimed.is_set():
+            restarted.kill()
+            has_claimed.set()
+
+    with Tap(cluster.bucket.url, after=end_it) as tap:
+        restart_with(cluster, f"bucket.endpoint={tap.url}")
+        topic = Topic(cluster, partitions=1)
+        topic.write(1)
+        missing.kill()
+        restarted.kill(signal.SIGTERM)
+        restarted.restart()
+        wait_until(has_claimed.is_set, "its claim")
+        restarted.restart()
+        assert takes_a_record([well, restarted], topic.name, 20), troubles_of(well)
 
 
 def test_a_clean_reboot_waits_for_the_bucket_and_then_goes_on(start_cluster):

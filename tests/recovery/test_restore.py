@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 import subprocess
 import time
 
@@ -13,6 +14,7 @@ import raw_kafka
 from cluster import WEIR, Cluster, wait_until, weir
 from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
+from kits.old_disks import first_acknowledgement, holds_within, kill_at_once, troubles_of
 from kits.restores import HOLE, QUICK, assert_continues_past, ends, lose_every_disk_and_restore
 from relay import Relay
 from survivors import follow_the_advice, printed_command, replace_disks
@@ -120,7 +122,7 @@ def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(star
 
 def restore(cluster, data_dir, *flags, **options):
     config = [f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={data_dir}"]
-    return weir("restore", *config, *flags, **options)
+    return weir("restore", "--original", *config, *flags, **options)
 
 
 def heartbeats(cluster):
@@ -132,6 +134,48 @@ def forget_heartbeats(cluster):
     client, name = s3(cluster)
     for key in heartbeats(cluster):
         client.delete_object(Bucket=name, Key=key)
+
+
+def test_a_cluster_that_has_just_been_grown_is_not_restored_over(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    Topic(cluster).write(1)
+    wait_until(lambda: heartbeats(cluster), "a heartbeat")
+    cluster.brokers[0].kill(signal.SIGTERM)
+    weir("grow", f"--config={cluster.dir}/broker-0.toml")
+    assert "lately was running" in restore(cluster, tmp_path / "new", succeeds=False)
+
+
+def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path):
+    with Site(tmp_path / "real", brokers=1) as real:
+        topic, (broker,) = Topic(real.found(), partitions=1), real.brokers
+        topic.write(1)
+        real.wait_sealed()
+        real.bucket.pause()
+        shutil.copytree(real.bucket.dir, tmp_path / "rehearsal/bucket")
+        real.bucket.resume()
+        with Site(tmp_path / "rehearsal", brokers=1) as rehearsal:
+            rehearsal.brokers[0].command.append(f'--set=join=["127.0.0.1:{real.port + 25}"]')
+            rehearsal.run("restore", "--era=1", "--brokers=1", "--accept-data-loss")
+            rehearsal.start()
+            real.bucket.set_faults(latency_ms={"p50": 500, "p99": 500})
+            broker.kill()
+            broker.restart()
+            assert not holds_within(5, lambda: "old disk" in troubles_of(broker))
+        assert first_acknowledgement([broker], topic.name, 0, b"next", seconds=60) is not None
+
+
+@pytest.mark.xfail(strict=False, reason="a read needs a leader, and a cluster that was restored from cannot be revived")
+def test_one_old_disk_of_three_can_be_read_out_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "1h"})
+    topic = Topic(cluster, partitions=1)
+    topic.write(5)
+    found = cluster.leader()
+    kill_at_once(*cluster.brokers)
+    restore(cluster, tmp_path / "new", "--accept-data-loss")
+    found.restart()
+    wait_until(lambda: "was restored from" in troubles_of(found), "the old broker to notice")
+    read = subprocess.run([WEIR, "consume", topic.name, "--from=0", "--timeout=20s", f"--bootstrap={found.kafka}"], capture_output=True)
+    assert len(read.stdout) >= 5 * topic.record_size, read.stderr
 
 
 @pytest.mark.parametrize("stop", ["kill", "pause"])

@@ -413,7 +413,7 @@ def test_the_status_warns_of_an_era_that_is_used_up_and_the_next_era_keeps_every
         cluster.wait_in_sync()
         return " ".join(cluster.status()["troubles"])
 
-    assert "era 1 has room for only 0 more" in troubles_after(["--era=1"], *[[]] * 15)
+    assert "era 1 has room for only 0 more" in troubles_after(["--era=1"], *[["--original"]] * 15)
     refused = subprocess.run([WEIR, *command, "--dry-run"], capture_output=True, text=True)
     assert refused.returncode != 0 and "era 1 has no more" in refused.stderr
     assert "has room" not in troubles_after(["--era=2"])
@@ -434,9 +434,47 @@ def test_a_copy_under_another_prefix_is_not_restored_without_an_era(start_cluste
 
     command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
     assert "Would restore" in weir(*command, "--dry-run")
-    refused = subprocess.run([WEIR, *command, "--set=bucket.prefix=copy"], capture_output=True, text=True)
+    refused = subprocess.run([WEIR, *command, "--original", "--set=bucket.prefix=copy"], capture_output=True, text=True)
     assert refused.returncode != 0 and "this is a copy; give --era" in refused.stderr
     assert "begins era 1" in weir(*command, "--set=bucket.prefix=copy", "--era=1")
+
+
+def test_no_bucket_is_taken_for_the_original_without_the_operators_word(start_cluster):
+    """A backup that was put back under the bucket's own name would have its offsets used again."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    write_and_seal_one(cluster, Topic(cluster, partitions=1))
+    broker.kill()
+    broker.wipe()
+    command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    refusal = weir(*command, succeeds=False)
+    assert "add --original" in refusal and "give --era" in refusal
+    assert "as generation 1," in weir(*command, "--original")
+
+
+def test_a_dry_run_with_an_era_notices_a_running_cluster(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    write_and_seal_one(cluster, Topic(cluster, partitions=1))
+    wait_until(lambda: cluster.bucket.files("heartbeats/*/*"), "a heartbeat")
+    said = weir("restore", *FROM_A_COPY, "--dry-run", f"--config={cluster.dir}/broker-0.toml")
+    assert "It is or lately was running" in said
+
+
+@pytest.mark.xfail(strict=False, reason="the restored cluster still needs objects that the lost one had replaced")
+def test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    write_and_seal_one(cluster, Topic(cluster, partitions=1))
+    broker.kill()
+    broker.wipe()
+    # The lost cluster deletes these once it has sealed again.
+    replaced = cluster.bucket.files("*.checkpoint")
+    weir(*RESTORE, *FROM_A_COPY, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    cluster.bucket.kill()
+    for checkpoint in replaced:
+        checkpoint.unlink()
+    cluster.bucket.restart()
+    assert cluster.verify()["records"] == 1
 
 
 def test_objects_that_reach_the_copy_after_its_restore_stop_neither_sealing_nor_the_next_restore(start_cluster):

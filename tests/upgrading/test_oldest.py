@@ -285,7 +285,7 @@ def test_offsets_rise_through_restores_of_a_bucket_that_the_previous_release_res
     cluster = start_cluster(binary=PREVIOUS, brokers=1, shards=1, settings=QUICK_SEALS)
     topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
     topic.write(1)
-    for binary, flags in (PREVIOUS, ["--skip-missing"]), (WEIR, []), (WEIR, ["--era=1"]):
+    for binary, flags in (PREVIOUS, ["--skip-missing"]), (WEIR, ["--original"]), (WEIR, ["--era=1"]):
         wait_until(lambda: cluster.verify()["records"] == topic.count(), "the seal")
         broker.kill()
         broker.wipe()

@@ -22,8 +22,8 @@ pub enum Rejection {
     NotArchivedYet,
     #[error(
         "generation {by} was restored from this cluster's bucket, so this one can never seal or \
-         take writes again; it still serves the records that it had not sealed, and has the only \
-         copy: read them out, then stop this cluster's brokers"
+         take writes again; it has the only copy of the records that it had not sealed, and \
+         serves them if most of its brokers run on their own disks: read them out, then stop those"
     )]
     Fenced { by: Generation },
     #[error(

@@ -31,6 +31,7 @@ pub enum Hindrance {
     /// This process could never seal what it took.
     BucketMistaken,
     ClusterRestored,
+    HeardOfARestore,
     CatalogRevived,
 }
 
@@ -44,6 +45,8 @@ pub struct Fitness {
     pub bucket: BucketContact,
     /// A later generation has the archive.
     pub is_cluster_restored: bool,
+    /// A peer says so, and this broker has yet to look.
+    pub has_heard_of_a_restore: bool,
     /// The catalog was revived out of this broker's sight, and so may any shard have been.
     pub is_catalog_revived: bool,
 }
@@ -98,7 +101,7 @@ impl Fitness {
             Duty::Lead => {
                 &[Stopping, Disk(Duplicate), Disk(CatchingUp), AloneLacksCatalog, AloneLacksBucket]
             }
-            Duty::Append => &[BucketMistaken, ClusterRestored, CatalogRevived],
+            Duty::Append => &[BucketMistaken, ClusterRestored, CatalogRevived, HeardOfARestore],
             Duty::Seal => &[BucketUnconfirmed],
         };
         hindrances.iter().find(|&&it| self.has(it)).map_or(Ok(()), |&it| Err(it))
@@ -114,6 +117,7 @@ impl Fitness {
             Hindrance::BucketUnconfirmed => !self.bucket.is_confirmed,
             Hindrance::BucketMistaken => self.bucket.is_mistaken,
             Hindrance::ClusterRestored => self.is_cluster_restored,
+            Hindrance::HeardOfARestore => self.has_heard_of_a_restore,
             Hindrance::CatalogRevived => self.is_catalog_revived,
         }
     }

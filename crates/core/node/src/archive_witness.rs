@@ -24,6 +24,7 @@ pub(crate) enum ArchiveWitness {
         ask_at: Moment,
         /// `None` until it has first been asked.
         awaited_until: Option<Moment>,
+        has_failed: bool,
     },
     /// The archive ends with this segment, which the catalog's copy lacks.
     Objects(Box<ArchiveSegment>),
@@ -38,7 +39,11 @@ pub(crate) enum ArchiveWitness {
 
 impl ArchiveWitness {
     pub fn new(has_proof: bool) -> Self {
-        Self::Unheard { ask_at: Moment::START, awaited_until: has_proof.then_some(Moment::START) }
+        Self::Unheard {
+            ask_at: Moment::START,
+            awaited_until: has_proof.then_some(Moment::START),
+            has_failed: false,
+        }
     }
 
     /// The disk has been proved, so nothing waits for the answer any more.
@@ -50,7 +55,7 @@ impl ArchiveWitness {
 
     pub fn poll(&mut self, now: Moment, catalog: &Arc<Catalog>, out: &mut Output) {
         // A broker with an empty disk does not know yet whose archive to look for.
-        if let Self::Unheard { ask_at, awaited_until } = self
+        if let Self::Unheard { ask_at, awaited_until, .. } = self
             && now >= *ask_at
             && catalog.cluster() != ClusterId(0)
         {
@@ -65,7 +70,8 @@ impl ArchiveWitness {
         now: Moment,
         newest: Result<Option<Box<ArchiveSegment>>, ArchiveError>,
     ) {
-        let Self::Unheard { ask_at, awaited_until } = self else { return };
+        let Self::Unheard { ask_at, awaited_until, has_failed } = self else { return };
+        *has_failed = newest.is_err();
         match newest {
             Ok(newest) => *self = newest.map_or(Self::Satisfied, Self::Objects),
             Err(ArchiveError::Bucket(error)) if !error.is_transient() => {
@@ -102,8 +108,9 @@ impl ArchiveWitness {
         matches!(self, Self::Unheard { .. })
     }
 
-    pub fn is_satisfied(&self) -> bool {
-        matches!(self, Self::Satisfied)
+    /// It has no objection, or its first answer is still on its way.
+    pub fn may_be_satisfied(&self) -> bool {
+        matches!(self, Self::Satisfied | Self::Unheard { has_failed: false, .. })
     }
 
     pub fn objects(&self) -> bool {

@@ -17,8 +17,8 @@ use weir_types::{BootId, Moment};
 
 use crate::Proofs;
 
-/// A rejoin holds back this long for the first attempt at a claim.
-pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
+/// A rejoin holds back this long for a sign of the bucket, and then until the first attempt at a claim has ended.
+pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(4);
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// The claim of the proof that the disk names. The replicas rejoin meanwhile, so a start does not

@@ -49,6 +49,10 @@ pub struct RestoreArgs {
     /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
+    /// Your word that this is the very bucket in which the cluster last ran, and that no backup was put
+    /// back into it. Otherwise give --era, or offsets can be used twice
+    #[arg(long, conflicts_with_all = ["era", "skip_missing"])]
+    original: bool,
     /// Needed for any copy of the bucket. From 1 to 15, and above every era that this cluster has ever
     /// had, which only your own records can say. A cluster is founded in era 0
     #[arg(long, value_name = "N")]
@@ -89,7 +93,16 @@ pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) 
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let RestoreArgs { config, brokers, dry_run, accept_data_loss, era, skip_missing, json } = args;
+    let RestoreArgs {
+        config,
+        brokers,
+        dry_run,
+        accept_data_loss,
+        original,
+        era,
+        skip_missing,
+        json,
+    } = args;
     let settings = config.settings()?;
     weir_catalog::check_broker_count(brokers).map_err(anyhow::Error::msg)?;
     if !dry_run {
@@ -122,12 +135,18 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             checked => checked.map(|()| None)?,
         }
     };
+    // A backup that was put back under the bucket's own name looks just like it.
+    ensure!(
+        dry_run || original || era.is_some(),
+        "if the cluster last ran in this very bucket, add --original. If it is a copy, or a backup that was put back, {GIVE_AN_ERA}"
+    );
     let (catalog, old) = if let Some(arrived) = &arrived {
+        let old = OldCluster::find_in_a_copy(&settings).await?;
         let catalog = match era.filter(|_| !dry_run) {
             None => arrived.rehearse(brokers),
             Some(era) => weir_broker::restore_arrived(&settings, brokers, arrived, era).await?,
         };
-        (catalog, OldCluster::default())
+        (catalog, old)
     } else if dry_run {
         let catalog = Progress::during("reading the archive", rehearse_restore(&bucket, brokers));
         (catalog.await?, OldCluster::find(&settings).await?)
@@ -200,7 +219,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
                 ClusterVersion::WITH_ERAS
             );
         }
-        None if dry_run => println!("If this bucket is a copy, {GIVE_AN_ERA}."),
+        None if dry_run => {
+            println!("If this bucket is a copy, {GIVE_AN_ERA}. If not, give --original.")
+        }
         None => {}
     }
     if dry_run {
@@ -255,12 +276,27 @@ struct OldCluster {
 impl OldCluster {
     async fn find(settings: &Settings) -> Result<Self> {
         let bucket = S3Bucket::new(&settings.bucket)?;
-        let ran_lately = match still_running::check_none_lately_was(&bucket).await {
-            Err(ArchiveError::LatelyRunning { .. }) => true,
-            outcome => outcome.map(|()| false)?,
-        };
+        let ran_lately = ran_lately(&bucket).await?;
         let unsealed_bytes = still_running::unsealed_bytes(settings, &bucket).await?;
         Ok(Self { ran_lately, unsealed_bytes })
+    }
+
+    /// Its archive may be too incomplete to name the brokers.
+    async fn find_in_a_copy(settings: &Settings) -> Result<Self> {
+        let bucket = S3Bucket::new(&settings.bucket)?;
+        let ran_lately = match ran_lately(&bucket).await {
+            Err(error @ ArchiveError::Bucket(_)) => return Err(error.into()),
+            found => found.unwrap_or(false),
+        };
+        let unsealed_bytes = still_running::unsealed_bytes(settings, &bucket).await.ok().flatten();
+        Ok(Self { ran_lately, unsealed_bytes })
+    }
+}
+
+async fn ran_lately(bucket: &S3Bucket) -> Result<bool, ArchiveError> {
+    match still_running::check_none_lately_was(bucket).await {
+        Err(ArchiveError::LatelyRunning { .. }) => Ok(true),
+        outcome => outcome.map(|()| false),
     }
 }
 

@@ -130,7 +130,7 @@ enum Command {
     Verify(verify::Args),
     /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
     #[command(
-        after_help = "Example:\n  weir restore --config broker.toml --brokers 9\n  weir restore --config copy.toml --era 1 --skip-missing --dry-run"
+        after_help = "Example:\n  weir restore --config broker.toml --original --brokers 9\n  weir restore --config copy.toml --era 1 --skip-missing --dry-run"
     )]
     Restore(begin::RestoreArgs),
     /// Let a restored cluster take writes, past a hole in every partition

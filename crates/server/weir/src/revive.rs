@@ -245,11 +245,13 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
                 "  gives up  changes to users, ACLs, settings and empty topics that neither has"
             );
         }
-        (Some(_), Some(&CopyStatus { committed, last, unsealed_bytes, .. })) => {
-            let unsealed = size(unsealed_bytes);
-            println!(
-                "  keeps     all that is sealed, and {unsealed} of unsealed records on broker {from}"
-            );
+        (Some(_), Some(&CopyStatus { committed, last, unsealed_bytes, cut_off, .. })) => {
+            // That size includes what lies behind any damage.
+            let unsealed = match cut_off {
+                0 => format!("{} of unsealed records", size(unsealed_bytes)),
+                _ => "the unsealed records before the damage".into(),
+            };
+            println!("  keeps     all that is sealed, and {unsealed} on broker {from}");
             if last > committed {
                 println!(
                     "  moves     the records of its last {} entries past the hole, unless they prove to be committed",

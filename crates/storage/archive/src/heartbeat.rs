@@ -4,6 +4,7 @@
 //! records that are not sealed. So each running broker leaves the time in the bucket now and then.
 //! Like the roll call, this only spares an operator a mistake, so it may trust clocks.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use weir_bucket::{Bucket, retry};
@@ -41,11 +42,11 @@ impl BucketHeartbeat {
         if expired.is_empty() { Ok(()) } else { retry(|| bucket.delete(&expired)).await }
     }
 
-    /// The generation's newest, if that was [`LATELY`]. One from a clock that is ahead counts.
+    /// The newest of these generations, if that was [`LATELY`]. One from a clock that is ahead counts.
     pub(crate) async fn recent(
         bucket: &dyn Bucket,
         cluster: ClusterId,
-        generation: Generation,
+        generations: RangeInclusive<Generation>,
         now: Timestamp,
     ) -> Result<Option<Self>, BucketError> {
         let directory = directory(cluster);
@@ -53,7 +54,7 @@ impl BucketHeartbeat {
         loop {
             let mut page = retry(|| bucket.list(&directory, Some(&after))).await?;
             let mut all = page.iter().filter_map(|listed| Self::parse(cluster, &listed.key));
-            newest = all.rfind(|it| it.generation == generation).or(newest);
+            newest = all.rfind(|it| generations.contains(&it.generation)).or(newest);
             let Some(last) = page.pop() else { return Ok(newest) };
             after = last.key;
         }

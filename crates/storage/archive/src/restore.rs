@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_bucket::{Bucket, probe, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
 use weir_index::OBJECTS;
-use weir_types::{BootId, ClusterId, Timestamp};
+use weir_types::{BootId, ClusterId, Generation, Timestamp};
 
 use crate::replay::{catch_up, read_catalog, try_read_catalog};
 use crate::store::Archive;
@@ -62,7 +62,13 @@ pub async fn check_not_lately_running(
     now: Timestamp,
 ) -> Result<(), ArchiveError> {
     let newest = Archive::find(bucket).await?.newest_segment().await?.ok_or(ArchiveError::Empty)?;
-    match BucketHeartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
+    // A growth keeps the logs of the generation before, and its own brokers have yet to start.
+    let has_just_grown = matches!(newest.body, Body::Growth { .. });
+    let first =
+        if has_just_grown { Generation(newest.generation.0 - 1) } else { newest.generation };
+    match BucketHeartbeat::recent(bucket, newest.founding.cluster, first..=newest.generation, now)
+        .await?
+    {
         Some(BucketHeartbeat { broker, at, .. }) => {
             let ago = Duration::from_millis(now.0.saturating_sub(at.0).try_into().unwrap_or(0));
             Err(ArchiveError::LatelyRunning { broker, ago })

@@ -21,12 +21,21 @@ pub async fn publish_proof(
     let highest = keys.iter().map(|(number, _)| *number).max().unwrap_or(0);
     let old = keys.into_iter().filter(|(number, _)| *number < highest);
     let old: Vec<_> = old.map(|(_, key)| key).collect();
-    if proofs.may_delete && !old.is_empty() {
-        // They only take up room, and the next stop tries again.
-        let _ = bucket.delete(&old).await;
-    }
+    // They only take up room, and the next stop tries again. So nothing waits for this.
+    let deleting = async {
+        if proofs.may_delete && !old.is_empty() {
+            let _ = bucket.delete(&old).await;
+        }
+        std::future::pending().await
+    };
     let stop = CleanStop { number: highest.saturating_add(1), boot_id };
-    match bucket.create(&key_of(proofs, stop), vec![note(boot_id)]).await {
+    let key = key_of(proofs, stop);
+    let created = tokio::select! {
+        biased;
+        never = deleting => never,
+        created = bucket.create(&key, vec![note(boot_id)]) => created,
+    };
+    match created {
         Ok(()) | Err(BucketError::AlreadyExists) => Ok(stop),
         Err(error) => Err(error),
     }

@@ -279,7 +279,7 @@ impl Format for BucketReport {
     type Proto = proto::BucketReport;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { standing, is_in_reach, question, answers, trial } = self;
+        let Self { standing, is_in_reach, question, answers, trial, has_found_a_restore } = self;
         let answers = answers.iter().map(|&(question, is_found)| proto::MarkerAnswer {
             query: Some(question.to_proto()),
             is_found,
@@ -287,6 +287,7 @@ impl Format for BucketReport {
         proto::BucketReport {
             standing: standing.to_proto(),
             is_in_reach: *is_in_reach,
+            has_found_a_restore: *has_found_a_restore,
             query: question.to_proto(),
             answers: answers.collect(),
             trial: trial.map(|TrialReport { bytes, landed_in_a_row, asks }| proto::TrialReport {
@@ -301,6 +302,7 @@ impl Format for BucketReport {
         Ok(Self {
             standing: live(proto.standing).unwrap_or(BucketStanding::Unconfirmed),
             is_in_reach: proto.is_in_reach,
+            has_found_a_restore: proto.has_found_a_restore,
             question: live(proto.query)?,
             answers: each(proto.answers, |it| Ok((required(it.query)?, it.is_found)))?,
             trial: proto.trial.map(|proto::TrialReport { bytes, landed_in_a_row, asks }| {

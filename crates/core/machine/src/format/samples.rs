@@ -62,6 +62,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         bucket: BucketReport {
             standing,
             is_in_reach: true,
+            has_found_a_restore: true,
             question: Some(question),
             answers: vec![(question, true)],
             trial: Some(crate::TrialReport { bytes: 5 << 20, landed_in_a_row: 2, asks: true }),

@@ -84,6 +84,8 @@ pub struct BucketReport {
     pub answers: Vec<(Question, bool)>,
     /// Its last one, while it makes any. Since cluster version 4.
     pub trial: Option<TrialReport>,
+    /// In its bucket, a later generation has the archive. Since cluster version 6.
+    pub has_found_a_restore: bool,
 }
 
 /// How a PUT fared that was as large as one which failed in some broker's upload.

@@ -250,7 +250,7 @@ impl BucketCheck {
             peer_table.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
-        self.claims.poll(now, catalog, &mut start);
+        self.claims.poll(now, catalog, peer_table, &mut start);
         // A GET does not show that a broker could seal. So while anything is amiss, all try a PUT too.
         let is_amiss = |it: &BrokerReport| !it.bucket.is_in_reach || !it.troubles.is_empty();
         let tries = self.is(BucketStanding::Confirmed) && peer_table.brokers.values().any(is_amiss);
@@ -280,7 +280,10 @@ impl BucketCheck {
             Checked::MarkersDeleted => {}
             Checked::Trial(outcome) => self.trials.finished(now, outcome),
             Checked::TrialsDeleted { is_done } => self.trials.swept(now, is_done),
-            Checked::Claim(of, found) => self.claims.looked(now, of, found),
+            Checked::Claim(of, found) => {
+                self.has_news |= matches!(found, Ok(Some(_)));
+                self.claims.looked(now, of, found);
+            }
             Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }

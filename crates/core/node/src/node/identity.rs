@@ -11,6 +11,7 @@ use weir_raft::Trouble;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
+use crate::clean_stop::CLAIM_EXPECTED_WITHIN;
 use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
@@ -129,7 +130,12 @@ impl Node {
         } else if self.bucket_check.trouble().is_some() {
             claim.failure = Some("no other broker is known to have the same bucket".into());
             let stop = claim.stop;
-            self.expect_claim_until(stop, now);
+            return self.expect_claim_until(stop, now);
+        }
+        let is_nearly_due = claim.expected_until < now + CLAIM_EXPECTED_WITHIN / 2;
+        if is_nearly_due && claim.failure.is_none() && self.bucket_check.is_in_reach(now) {
+            let stop = claim.stop;
+            self.expect_claim_until(stop, now + CLAIM_EXPECTED_WITHIN);
         }
     }
 

@@ -8,10 +8,10 @@ use weir_machine::disk_standing::Doubt;
 use weir_machine::duties::{Duty, Stopping};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::BrokerHeartbeat;
-use weir_types::{BrokerId, LogId, Moment, timing};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment, timing};
 
 use super::Node;
-use crate::{BrokerReport, Holding, LogReport, View};
+use crate::{BrokerReport, BucketReport, Holding, LogReport, View};
 
 /// So many peers.
 const CROWD_ABOVE: usize = 12;
@@ -99,7 +99,11 @@ impl Node {
                 access_version: Some(self.copy.catalog.access().version()),
                 revocations: self.copy.catalog.revocations().clone(),
                 reaches_catalog: self.copy.contact.is_good(now),
-                bucket: self.bucket_check.report(now, &self.peer_table),
+                bucket: BucketReport {
+                    has_found_a_restore: self.out.version >= ClusterVersion::SIXTH
+                        && self.succeeded_by().is_some(),
+                    ..self.bucket_check.report(now, &self.peer_table)
+                },
                 troubles: self.troubles(now),
                 holdings: self.holdings(now),
                 reviving: self.revivals(),

@@ -136,6 +136,7 @@ impl Node {
                 is_yet_to_be_reached: check.has_yet_to_reach_it(),
             },
             is_cluster_restored: self.succeeded_by().is_some(),
+            has_heard_of_a_restore: check.has_heard_of_a_restore(&self.peer_table),
             is_catalog_revived: self.is_catalog_revived(),
         }
     }

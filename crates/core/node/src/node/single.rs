@@ -15,7 +15,8 @@ use super::Node;
 use crate::version_4;
 
 pub(super) const OUTGROWN: &str = "old disk: it is from before the other brokers joined, so it \
-    serves nobody; stop this broker, and start it on its newer disk or an empty one";
+    serves nobody; stop this broker, and start it on its newer disk or an empty one. If those brokers \
+    only rehearse a restore on a copy of the bucket, keep this disk, and run `weir vouch`";
 /// A broker that wants to join sends several heartbeats in this time.
 const CALLER_IS_NAMED_FOR: Duration = Duration::from_secs(2);
 assert_ascending!(timing::BROKER_HEARTBEAT_EVERY.saturating_mul(3), CALLER_IS_NAMED_FOR);
@@ -61,8 +62,9 @@ impl Node {
     }
 
     /// A rehearsal on a copy of the bucket has a later generation too, so the archive's word comes first.
+    /// Its brokers keep calling, so nothing is lost by waiting for that.
     pub(super) fn hear_of_a_later_generation(&mut self, now: Moment) {
-        if self.is_isolated() && !self.copy.witness.is_satisfied() {
+        if self.is_isolated() && !self.copy.witness.may_be_satisfied() {
             self.weigh(now, Evidence::Outgrown);
         }
     }

@@ -226,9 +226,7 @@ impl ShardReplica {
             Some(_) if may_append == Err(Hindrance::ClusterRestored) => {
                 (WAIT_FOR_ROOM, Refusal::ReadOnly)
             }
-            Some(_) if may_append == Err(Hindrance::CatalogRevived) => {
-                (WAIT_FOR_A_LEADER, Refusal::NoMajority)
-            }
+            Some(_) if may_append.is_err() => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
             Some(_) if !self.can_keep_writes() => (WAIT_FOR_ROOM, Refusal::NoMajority),
             Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),

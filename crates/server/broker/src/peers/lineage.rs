@@ -74,7 +74,7 @@ pub(super) fn complaint(ours: Lineage, theirs: Lineage) -> Option<&'static str> 
         Some("belongs to another cluster; correct its `join` or its data_dir")
     } else if ours.generation < theirs.generation {
         Some(
-            "is of a restored cluster, or of one that has grown from a single broker; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
+            "is of a restored cluster, or of one that has grown from a single broker; unless that is a rehearsal on a copy of the bucket, stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
         )
     } else if ours.generation > theirs.generation {
         Some(
