@@ -297,7 +297,8 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
                 relay.target = host_and_port(target)
                 relay.mend()
 
-        leader = relays[wait_until(lambda: [it for it in leaders(cluster.status())[:1] if it is not None], "the catalog's leader")[0]]
+        catalog = wait_until(lambda: (it := cluster.status()["catalog"])["leader"] is not None and it, "the catalog's leader")
+        leader = relays[catalog["leader"]]
         moved = {"the followers'": set(relays) - {leader}, "every broker's": relays}[whose]
         before = set(folder.rglob("*.data-*"))
         lead_to(address)
@@ -306,7 +307,12 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
         wait_until(lambda: set(folder.rglob("*.data-*")) - before or cluster.status()["troubles"], "an upload to the other store")
         time.sleep(3)
         lead_to(cluster.bucket.url)
+        if other == "a copy" and any(it["catalog"]["term"] != catalog["term"] for it in cluster.statuses()):
+            pytest.xfail("an election has given the catalog to a broker that had the copy")
 
         topic.write(300)
+        has_a_gap = lambda: other == "a copy" and "archive/slots/" in str(cluster.status()["troubles"])
+        wait_until(lambda: is_all_sealed(cluster) or has_a_gap(), "the seals")
+        assert not has_a_gap()
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 900

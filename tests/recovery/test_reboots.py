@@ -75,7 +75,8 @@ def test_a_start_keeps_its_proof_for_as_long_as_a_slow_bucket_answers(start_clus
     time.sleep(8)  # A stalled voter answers a rejoin's first round only if it has nothing to write.
     (switches[stalled.id] / "writes_hang").touch()
     restarted.restart()
-    assert takes_a_record([leader, restarted], topic.name, 90), troubles_of(leader)
+    wait_until(lambda: any("taken" in it.name for it in proofs(cluster)), "its claim")
+    assert takes_a_record([leader, restarted], topic.name, 60), troubles_of(leader)
 
 
 @pytest.mark.xfail(strict=False, reason="the claim names only the process that made it")

@@ -62,7 +62,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         bucket: BucketReport {
             standing,
             is_in_reach: true,
-            has_found_a_restore: true,
+            has_found_a_restore: false,
             question: Some(question),
             answers: vec![(question, true)],
             trial: Some(crate::TrialReport { bytes: 5 << 20, landed_in_a_row: 2, asks: true }),
@@ -182,6 +182,9 @@ fn every_message_encodes_as_its_sample_does() {
     check_frame("probe-answer", Body::ProbeAnswer(ProbeAnswer { probe, vitals }));
 
     check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed).into()));
+    let mut restored = heartbeat(BucketStanding::Confirmed);
+    restored.broker.bucket.has_found_a_restore = true;
+    check_frame("broker-heartbeat-after-a-restore", Body::Heartbeat(restored.into()));
 }
 
 #[test]

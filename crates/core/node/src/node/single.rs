@@ -64,7 +64,8 @@ impl Node {
     /// A rehearsal on a copy of the bucket has a later generation too, so the archive's word comes first.
     /// Its brokers keep calling, so nothing is lost by waiting for that.
     pub(super) fn hear_of_a_later_generation(&mut self, now: Moment) {
-        if self.is_isolated() && !self.copy.witness.may_be_satisfied() {
+        let cannot_ask = self.copy.replica.damage().checkpoint && self.copy.witness.is_unheard();
+        if self.is_isolated() && (cannot_ask || !self.copy.witness.may_be_satisfied()) {
             self.weigh(now, Evidence::Outgrown);
         }
     }
