@@ -132,6 +132,17 @@ def test_a_consumer_that_starts_while_its_topic_is_deleted_waits_for_its_offset(
         assert any_request.committed(address, "billing", "scans", 0) == -1
 
 
+def test_a_deleted_topic_holds_up_no_member_of_a_group(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator = with_scans(cluster)
+    operator.run("topic create gps --partitions 1")
+    operator.run("topic delete scans")
+    with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as member:
+        member.subscribe(["gps", "scans"])
+        wait_until(lambda: (member.poll(0.1), member.assignment())[1], "an assignment")
+        wait_until(lambda: fetched_offset(cluster.brokers[0].kafka, "billing", "scans", stable=True) == (0, 70), "its offset")
+
+
 @pytest.mark.parametrize("name", ["scans", "old-scans"])
 def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cluster, ports, name):
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL | {"topics.auto_create": "false"})
@@ -149,6 +160,8 @@ def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cl
         operator.write("scans", 10)
         assert any_request.commit(others[0].kafka, group, "scans", 0, 5) == 0
         operator.run("topic delete scans")
+        trial = {"Topics": [{"Name": "scans", "NumPartitions": 1, "ReplicationFactor": -1}], "validateOnly": True, "timeoutMs": 5000}
+        wait_until(lambda: any_request.ask(others[0].kafka, "CreateTopics", 7, **trial)["Topics"][0]["ErrorCode"] == 0, "a free name")
         with network.cut([link for it in pair for link in between(cluster.brokers[it], others)]):
             operator.run(f"topic undelete scans --as {name}")
             for _ in range(25):

@@ -165,6 +165,10 @@ impl Catalog {
             self.topics.check_no_collision(name)?;
         }
         self.check_name_is_free(name)?;
+        // So a coordinator that takes a topic for live knows that it has no other name.
+        if self.cluster_version.tracks_topic_names() {
+            self.check_name_is_free(&topic.name)?;
+        }
         self.mark_undeleted(deletion.topic, name, version, version);
         if is_renamed && self.cluster_version.tracks_topic_names() {
             Arc::make_mut(&mut self.topics).note_twin(name);

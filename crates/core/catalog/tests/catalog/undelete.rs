@@ -178,3 +178,14 @@ fn a_topic_comes_back_beside_its_twin_from_version_4_but_not_beside_a_later_one(
     let refusal = Catalog::decode(&catalog.encode()).unwrap().apply(undelete(first, twins[0]));
     assert!(matches!(refusal, Err(Rejection::TopicNameCollides { .. })));
 }
+
+#[test]
+fn a_topic_gets_another_name_only_once_every_shard_has_logged_its_deletion() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    let rename = undelete(catalog.deleted_topics().next().unwrap().0, "old");
+    assert_eq!(catalog.apply(rename.clone()), Err(Rejection::NameHeldBack("scans".into())));
+    catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
+    catalog.apply(rename).unwrap();
+}

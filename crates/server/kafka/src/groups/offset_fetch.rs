@@ -104,14 +104,20 @@ async fn fetch_group<B: Backend>(
     let asked = asked.map(each_once);
     let found = async {
         // First, or a transaction could end in between, and leave its older offset unmarked.
-        let unstable =
+        let mut unstable =
             if only_stable { ask_for_unstable(call, group).await? } else { BTreeSet::new() };
         let (offsets, view) = read(call, group, caller, &asked, size).await?;
         let set_aside = set_aside(call, &view, &asked, offsets.keys().chain(&unstable));
         let waits_for_unstable = only_stable
             || call.client.profile.get().gives_up_fetching_offsets()
                 && call.version() >= unstable_offsets::FIRST_VERSION;
-        if !set_aside.is_empty() && !waits_for_unstable {
+        // An outsider would take the offset into a new topic of that name. Members have their fences for
+        // that, and must not wait, since their leader may go on assigning the topic beside live ones.
+        let withholds = !set_aside.is_empty() && !has_members(call, group).await?;
+        if withholds {
+            unstable.extend(set_aside.values());
+        }
+        if withholds && !waits_for_unstable {
             return Err(Code::CoordinatorLoadInProgress);
         }
         Ok(((unstable, set_aside, offsets), view))
@@ -134,12 +140,9 @@ async fn fetch_group<B: Backend>(
                 .with_partition_index(index)
                 .with_error_code(code);
             let partition = locate(known, index).map(|(partition, _)| partition);
-            let must_wait = match partition {
-                Some(partition) => unstable.contains(&partition),
-                None => set_aside.contains(&(key.clone(), index)),
-            };
+            let partition = partition.or_else(|| set_aside.get(&(key.clone(), index)).copied());
             match partition.and_then(|it| offsets.get(&it)) {
-                _ if must_wait => entry
+                _ if partition.is_some_and(|it| unstable.contains(&it)) => entry
                     .with_error_code(Code::UnstableOffsetCommit.code())
                     .with_committed_offset(unstable_offsets::offset_for(call.client.profile.get())),
                 Some(committed) => entry
@@ -159,22 +162,32 @@ async fn fetch_group<B: Backend>(
 }
 
 /// The partitions that are asked for by a name that no topic has, if one of `held` is in a deleted topic
-/// of that name. The offset itself would be wrong if the name went to a new topic.
+/// of that name. Of several, the one that was deleted last counts.
 fn set_aside<'a, B: Backend>(
     call: &Call<B>,
     view: &View,
     asked: &Asked,
     held: impl Iterator<Item = &'a PartitionId>,
-) -> BTreeSet<(TopicKey, i32)> {
+) -> BTreeMap<(TopicKey, i32), PartitionId> {
     let unknown = BTreeMap::from_iter(
         unknown_names(call, view, asked)
             .map(|(name, indexes)| (&**name, (name, BTreeSet::from_iter(indexes)))),
     );
     let found = held.take_while(|_| !unknown.is_empty()).filter_map(|it| {
-        let (name, indexes) = unknown.get(&*view.catalog.stored_topic(it.topic)?.name)?;
-        Some((TopicKey::Name(Arc::clone(name)), **indexes.get(&(it.index as i32))?))
+        let topic = view.catalog.stored_topic(it.topic)?;
+        let (name, indexes) = unknown.get(&*topic.name)?;
+        let asked = (TopicKey::Name(Arc::clone(name)), **indexes.get(&(it.index as i32))?);
+        Some((topic.deletion()?.version, asked, *it))
     });
-    found.collect()
+    BTreeSet::from_iter(found).into_iter().map(|(_, asked, held)| (asked, held)).collect()
+}
+
+async fn has_members<B: Backend>(call: &Call<'_, B>, group: &str) -> Result<bool, Code> {
+    match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
+        GroupReply::Described(it) => Ok(!it.members.is_empty()),
+        GroupReply::DescribedConsumers(it) => Ok(!it.members.is_empty()),
+        other => mismatched(other),
+    }
 }
 
 fn unknown_names<'a, B: Backend>(
@@ -244,7 +257,12 @@ async fn read<B: Backend>(
             size.add(bytes_of(committed.values()))?;
             // One of the group's topics may have come back under a name that this broker has yet to hear.
             let unknown = unknown_names(call, &view, asked).map(|(_, it)| it.len()).sum::<usize>();
-            let is_in_doubt = !committed.is_empty()
+            let has_heard_of_deletions = view.catalog.cluster_version().tracks_topic_names();
+            let may_be_back = |it: &PartitionId| {
+                !has_heard_of_deletions || view.catalog.topic_by_id(it.topic).is_none()
+            };
+            let is_in_doubt = unknown > 0
+                && committed.keys().any(may_be_back)
                 && unknown > set_aside(call, &view, asked, committed.keys()).len();
             return Ok((committed, if is_in_doubt { current_view(call).await? } else { view }));
         }
