@@ -5,6 +5,7 @@
 
 use weir_machine::interface::shard_event::Produce;
 use weir_machine::{Refusal, Reply};
+use weir_shard::Shard;
 use weir_transaction::{Notes, TransactionRequest};
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{Moment, Ticket, Transactor};
@@ -38,13 +39,21 @@ impl ShardMachine {
     }
 
     pub(super) fn write_in_transaction(&mut self, now: Moment, from: Transactor, write: Write) {
+        let (here, moves) = (self.id, self.around.view.catalog.moves());
+        let is_on_its_way = |id, shard: &Shard| {
+            moves.get(&id).is_some_and(|it| it.to == here) && shard.placement_epoch(id).is_none()
+        };
         match (self.placement.replica.as_mut().and_then(|it| it.transactions()), write) {
+            // It may arrive ahead of the write, with a part that the gate has not seen.
+            (Some((_, shard)), Write::Records(produce))
+                if produce.partitions().any(|id| is_on_its_way(id, shard)) =>
+            {
+                Write::Records(produce).refuse(&mut self.around.out, Ok(Unavailable))
+            }
             (Some((lead, shard)), write) => match lead.write(now, shard, from, write) {
                 Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),
                 Err(write) => write.refuse(&mut self.around.out, Ok(Unavailable)),
             },
-            // It waits for a leader as any batch does. If that is this broker, its ledger will judge it.
-            (None, Write::Records(produce)) => self.produce(now, produce),
             (None, write) => write.refuse(&mut self.around.out, Err(Refusal::NotLeader)),
         }
     }

@@ -5,6 +5,9 @@
 //! either reaches this leader, which then drops the answer, or a later one, after which this one
 //! can commit nothing, or a shard to which the partition has moved, which this leader sees too.
 //!
+//! Invariant: a write joins a part only once the coordinator has named that part's transaction to this leader.
+//! A disaster can lose a marker, and a classic producer's next transaction has the same epoch.
+//!
 //! One producer's writes leave in the order in which they came. Each costs the coordinator a question, so
 //! only so many wait for one producer, and for one user (I5).
 
@@ -55,6 +58,9 @@ pub struct Gate<W> {
     stirred: BTreeSet<Arc<str>>,
     /// Those whose first write waits for the marker of the transaction before.
     behind_markers: BTreeSet<Arc<str>>,
+    confirmed: Confirmed,
+    /// Those of them that the ledger did not have at the last inquiry.
+    absent: BTreeSet<((Participant, ProducerId), TransactionNumber)>,
     sweep_at: Moment,
     /// The transactions that had parts at the last inquiry, and since when they are known to.
     seen: BTreeMap<TransactionKey, Moment>,
@@ -66,6 +72,9 @@ pub struct Gate<W> {
     marked_at: BTreeMap<ProducerId, Moment>,
     forget_markers_at: Moment,
 }
+
+/// The parts that have been confirmed to this leader: each one's transaction, and its participant's stay then.
+type Confirmed = BTreeMap<(Participant, ProducerId), (TransactionNumber, Option<u32>)>;
 
 struct Held<W> {
     write: W,
@@ -101,6 +110,8 @@ impl<W> Gate<W> {
             weights: BTreeMap::new(),
             stirred,
             behind_markers,
+            confirmed: Confirmed::new(),
+            absent: BTreeSet::new(),
             sweep_at,
             seen,
             oldest,
@@ -120,7 +131,7 @@ impl<W> Gate<W> {
         (user, write): (UserKey, W),
     ) -> Result<Option<W>, W> {
         let mut lacking = participants;
-        lacking.retain(|it| !has_part(ledger, it, &transactor));
+        lacking.retain(|it| !has_part(ledger, &self.confirmed, it, &transactor));
         if lacking.is_empty() && !self.lines.contains_key(&transactor.id) {
             return Ok(Some(write));
         }
@@ -253,12 +264,20 @@ impl<W> Gate<W> {
         let mut leaving = Leaving { changes: Vec::new(), passed: Vec::new(), refused: Vec::new() };
         for id in std::mem::take(&mut self.stirred) {
             let Some(mut line) = self.lines.remove(&id) else { continue };
-            while let Some(verdict) = line.front().and_then(|it| it.verdict(now, ledger)) {
+            while let Some(verdict) =
+                line.front().and_then(|it| it.verdict(now, ledger, &self.confirmed))
+            {
                 let held = line.pop_front().expect("it was just judged");
                 self.questions.remove(&held.serial);
                 held.count_out(&mut self.weights);
                 match verdict {
                     Ok(begin) => {
+                        if let Some(Change::Begin(key, all)) = &begin {
+                            let part = |it: &Participant| {
+                                ((it.clone(), key.instance.producer), (key.number, ledger.stay(it)))
+                            };
+                            self.confirmed.extend(all.iter().map(part));
+                        }
                         leaving.changes.extend(begin);
                         leaving.passed.push(held.write);
                     }
@@ -303,6 +322,14 @@ impl<W> Gate<W> {
 
     fn inquire(&mut self, now: Moment, parts: &Parts, routes: &dyn Routes, out: &mut Outbox) {
         self.inquire_at = now + INQUIRE_EVERY;
+        // A part that is still on its way through the log has one round to get there.
+        let gone = std::mem::take(&mut self.absent);
+        self.confirmed.retain(|place, (number, _)| {
+            parts.get(&place.0, place.1).is_some() || {
+                let part = (place.clone(), *number);
+                !gone.contains(&part) && self.absent.insert(part)
+            }
+        });
         let mut open = BTreeMap::<_, Vec<_>>::new();
         for (participant, part) in parts.all() {
             open.entry(&part.key).or_default().push(participant.clone());
@@ -336,24 +363,25 @@ impl<W> Held<W> {
         &self,
         now: Moment,
         ledger: &dyn Ledger,
+        confirmed: &Confirmed,
     ) -> Option<Result<Option<Change>, TransactionRefusal>> {
         let Transactor { id, instance, .. } = &self.transactor;
         // The ledger will refuse its writes to one that has moved, and the client will send them again.
         let is_lacking = |(participant, stay): &&(Participant, Option<u32>)| {
             stay.is_some()
                 && *stay == ledger.stay(participant)
-                && !has_part(ledger, participant, &self.transactor)
+                && !has_part(ledger, confirmed, participant, &self.transactor)
         };
         let lacking = Vec::from_iter(self.participants.iter().filter(is_lacking).map(|it| &it.0));
-        let has_another = |it: &&Participant| ledger.parts().get(it, instance.producer).is_some();
+        let key = |number| TransactionKey { id: id.clone(), number, instance: *instance };
+        let parts = || lacking.iter().filter_map(|it| ledger.parts().get(it, instance.producer));
         match self.answer {
             Some(Err(refusal)) => Some(Err(refusal)),
             _ if lacking.is_empty() && (!self.dooms || self.answer.is_some()) => Some(Ok(None)),
             // Its retry will hear from the coordinator what has happened.
             Some(Ok(number)) if self.marked >= Some(number) => Some(Err(Unavailable)),
-            Some(Ok(number)) if !lacking.iter().any(has_another) => {
-                let key = TransactionKey { id: id.clone(), number, instance: *instance };
-                Some(Ok(Some(Change::Begin(key, lacking.into_iter().cloned().collect()))))
+            Some(Ok(number)) if parts().all(|it| it.key == key(number)) => {
+                Some(Ok(Some(Change::Begin(key(number), lacking.into_iter().cloned().collect()))))
             }
             _ => (now >= self.until).then_some(Err(Unavailable)),
         }
@@ -376,7 +404,17 @@ impl<W> Held<W> {
 }
 
 /// The id counts too, because it is what the client has been authorised for.
-fn has_part(ledger: &dyn Ledger, participant: &Participant, of: &Transactor) -> bool {
+fn has_part(
+    ledger: &dyn Ledger,
+    confirmed: &Confirmed,
+    participant: &Participant,
+    of: &Transactor,
+) -> bool {
     let part = ledger.parts().get(participant, of.instance.producer);
-    part.is_some_and(|it| it.key.instance == of.instance && it.key.id == of.id)
+    part.is_some_and(|it| {
+        it.key.instance == of.instance
+            && it.key.id == of.id
+            && confirmed.get(&(participant.clone(), of.instance.producer))
+                == Some(&(it.key.number, ledger.stay(participant)))
+    })
 }

@@ -137,3 +137,22 @@ fn a_flood_waits_only_in_part_and_leaves_room_for_its_successor_and_for_other_us
     assert_eq!(poll(gate, shard, 3000).refused.len(), 1025);
     assert!(waits(gate, b"van", 0, 1));
 }
+
+#[test]
+fn a_write_does_not_join_an_earlier_part_of_its_epoch_whose_marker_was_lost() {
+    let shard = &mut Shard::default();
+    shard.parts.begin(&SCANS, &TransactionKey { number: key(1).number, ..key(2) });
+    let (mut gate, question) = asking(shard);
+    gate.enlisted(question, Ok(key(2).number));
+    assert!(poll(&mut gate, shard, 1).passed.is_empty());
+    assert_eq!(poll(&mut gate, shard, 3000).refused, [('a', Unavailable)]);
+}
+
+#[test]
+fn a_write_joins_an_inherited_part_once_the_coordinator_has_named_its_transaction() {
+    let shard = &mut Shard::default();
+    shard.parts.begin(&SCANS, &key(2));
+    let (mut gate, question) = asking(shard);
+    gate.enlisted(question, Ok(key(2).number));
+    assert_eq!(poll(&mut gate, shard, 1).passed, ['a']);
+}
