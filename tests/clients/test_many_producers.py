@@ -212,3 +212,24 @@ def test_a_cut_uploads_only_the_rows_that_changed_and_a_restore_knows_them_all(s
 
     restore_and_resume(cluster)
     assert offsets(range(10_006)) == list(range(10_006))
+
+
+@pytest.mark.xfail(strict=False, reason="the reserve for small users is used up by other small users")
+def test_a_small_users_new_producer_is_admitted_to_a_table_that_small_users_have_overfilled(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB"})
+    (broker,) = cluster.brokers
+    wire.create_topic(broker.kafka, "scans")
+
+    def codes_for(address, ids):
+        """Where nobody logs in, an address is a user."""
+        with wire.Connection(broker.kafka, source=address) as link:
+            link.send_produce([("scans", 0, wire.batch(wire.record(b"scan"), sequence=(id, 0, 0))) for id in ids])
+            return {it.error for it in link.receive_produce()}
+
+    for user in range(1200):
+        codes_for(f"127.1.{user // 250}.{user % 250 + 1}", range(10**9 + user * 8, 10**9 + user * 8 + 8))
+    broker.kill()
+    broker.command.append("--set=tuning.max_producers=8000")
+    broker.restart()
+    cluster.wait_in_sync()
+    wait_until(lambda: codes_for("127.2.0.1", [2 * 10**9]) == {0}, "the newcomer's batch", seconds=20)

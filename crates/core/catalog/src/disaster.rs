@@ -192,6 +192,11 @@ impl Catalog {
         let mut next = Self { version, ..self.clone() };
         next.record_salvaged(shard, salvage.committed)?;
         next.make_holes(|_, on| on == shard, 1, version);
+        if let Some(seal) = &salvage.uncertain
+            && self.cluster_version.trims_salvaged_records()
+        {
+            next.widen_holes_over_trimmed_records(shard, seal);
+        }
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
         self.note_loss(shard);
@@ -216,6 +221,20 @@ impl Catalog {
             Some(seal) if seal.range.shard != shard => Err(HistoryRejection::Malformed.into()),
             Some(seal) => self.record_seal(seal).map(drop),
             None => Ok(()),
+        }
+    }
+
+    /// A survivor leaves trimmed batches out of those that it moves past the new holes.
+    fn widen_holes_over_trimmed_records(&mut self, shard: ShardId, moved: &Seal) {
+        let mut firsts = BTreeMap::new();
+        moved.table.extents().for_each(|it| _ = firsts.entry(it.partition).or_insert(it.base));
+        let all = self.stored_topics().flat_map(|topic| topic.partitions().zip(&topic.shards));
+        for id in Vec::from_iter(all.filter(|(_, on)| **on == shard).map(|(id, _)| id)) {
+            let topic = Arc::make_mut(&mut self.topics).get_mut(id.topic).expect("it is stored");
+            let numbering = &mut topic.numberings[id.index as usize];
+            let hole = numbering.holes.last_mut().expect("it was just made");
+            let moved_start = numbering.start + UNSEALED_OFFSET_LIMIT;
+            hole.to = hole.to.max(firsts.get(&id).map_or(moved_start, |it| moved_start.min(*it)));
         }
     }
 

@@ -206,7 +206,10 @@ impl ShardRevival {
             // A log that lacks the last recorded entry is behind it, or was replaced from there on.
             Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
             Step::Read(rest) => {
-                turn.out.start(BlockingJob::Salvage { log, range: rest.next_range(incarnation) });
+                turn.out.start(BlockingJob::Salvage {
+                    log,
+                    range: rest.next_range(turn.catalog, id, incarnation),
+                });
                 Step::Reading(rest)
             }
             Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {

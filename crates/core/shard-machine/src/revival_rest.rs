@@ -1,8 +1,9 @@
 //! The part of a survivor's log that its revival has yet to seal, and how much of that is committed.
 
 use bytes::Bytes;
+use weir_catalog::Catalog;
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
-use weir_types::{Incarnation, LogIndex};
+use weir_types::{Incarnation, LogIndex, ShardId};
 
 use crate::replica::ShardReplica;
 use crate::turn::Turn;
@@ -18,13 +19,22 @@ pub(super) struct Rest {
 }
 
 impl Rest {
-    pub fn next_range(&self, incarnation: Incarnation) -> Salvage {
+    pub fn next_range(
+        &self,
+        catalog: &Catalog,
+        shard: ShardId,
+        incarnation: Incarnation,
+    ) -> Salvage {
         let uncertain = Certainty::Uncertain(incarnation.next().first_term());
         let (through, certainty) = match self.from < self.committed {
             true => (self.committed, Certainty::Committed),
             false => (self.last, uncertain),
         };
-        Salvage { from: self.from, before: self.before.clone(), through, certainty }
+        let is_trimmed =
+            certainty == uncertain && catalog.cluster_version().trims_salvaged_records();
+        let partitions = is_trimmed.then(|| catalog.assignment(shard).partitions);
+        let starts = partitions.iter().flatten().map(|it| (it.id, it.start)).collect();
+        Salvage { from: self.from, before: self.before.clone(), through, certainty, starts }
     }
 
     pub fn after(self, range: &Salvaged) -> Self {

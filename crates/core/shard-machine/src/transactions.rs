@@ -6,7 +6,7 @@
 use weir_machine::interface::shard_event::Produce;
 use weir_machine::{Refusal, Reply};
 use weir_shard::Shard;
-use weir_transaction::{Notes, TransactionRequest};
+use weir_transaction::{InDoubt, Notes, TransactionReply, TransactionRequest};
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{Moment, Ticket, Transactor};
 
@@ -15,6 +15,13 @@ use crate::leader::transactions::{Proposed, Write};
 
 impl ShardMachine {
     pub(super) fn transaction(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
+        if let (TransactionRequest::InDoubt, Some(replica)) = (&request, &self.placement.replica) {
+            let found = InDoubt::of(replica.shard().transactions(), replica.shard().groups(), true);
+            return self
+                .around
+                .out
+                .reply(ticket, Reply::Transaction(Ok(TransactionReply::InDoubt(found))));
+        }
         match self.placement.replica.as_mut().and_then(|it| it.transactions()) {
             Some((lead, _)) => lead.request(now, ticket, request),
             None => self.around.out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader))),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use weir_types::{Batch, Moment, PartitionId};
 
 use crate::producers::RETRIES_LAST;
+use crate::producers::row::MOST_LEADERS;
 use crate::{Clock, Shard, ShardCommand, Uptime};
 
 /// By default.
@@ -84,6 +85,12 @@ pub fn room_for_arrivals(rows: usize, most: usize) -> usize {
     if is_crowded(rows, most) { most.saturating_sub(rows) } else { most }
 }
 
+/// Each earlier leader's batches take nearly as much as a row does. Together they get three times the rows' room.
+fn most_leaders(rows: usize, rows_that_fit: usize) -> Option<u32> {
+    let most = 3 << (rows_that_fit / rows.max(1)).clamp(1, MOST_LEADERS).ilog2();
+    (most < MOST_LEADERS as u32).then_some(most)
+}
+
 fn is_crowded(rows: usize, most: usize) -> bool {
     rows >= most / 8 * 5
 }
@@ -134,12 +141,14 @@ impl Timekeeper {
     pub fn make_room(
         &mut self,
         shard: &Shard,
-        most_rows: usize,
+        (most_rows, rows_that_fit): (usize, usize),
         window: Duration,
         propose: impl FnOnce(ShardCommand) -> bool,
     ) {
         let retry_window = window.as_secs().try_into().unwrap_or(u32::MAX);
         let mut clock = Clock { now: self.now(), retry_window, ..self.logged };
+        clock.most_leaders =
+            most_leaders(shard.census().rows(), rows_that_fit).filter(|_| shard.is_at_version_6());
         let (rows, least_step) = (shard.census().rows(), retry_window.div_ceil(STEPS_IN_A_WINDOW));
         let open = clock.latest_horizon().0.saturating_sub(clock.horizon.0);
         let is_settled = shard.clock().horizon == clock.horizon && !shard.has_rows_to_sweep();
@@ -159,6 +168,12 @@ impl Timekeeper {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_table_keeps_fewer_leaders() {
+        let kept = [0, 1000, 4000, 12_000, 50_000].map(|rows| most_leaders(rows, 16_384));
+        assert_eq!(kept, [None, None, Some(12), Some(3), Some(3)]);
+    }
 
     #[test]
     fn a_lone_user_gets_three_quarters_of_the_table_and_twenty_floods_leave_room_for_a_newcomer() {

@@ -13,9 +13,11 @@ use weir_log::Entry;
 use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
-    Aborted, CatalogVersion, LogDigest, LogIndex, Position, Term, TopicId, UNSEALED_OFFSET_LIMIT,
+    Aborted, CatalogVersion, LogDigest, LogIndex, Offset, PartitionId, Position, Term, TopicId,
+    UNSEALED_OFFSET_LIMIT,
 };
 
+use crate::ledger::Ledger;
 use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
 
 /// The next range of a survivor's log.
@@ -27,6 +29,8 @@ pub struct Salvage {
     /// It ends here, or if it is committed, at any earlier cut.
     pub through: LogIndex,
     pub certainty: Certainty,
+    /// A batch that lies wholly below its partition's start here is left out. Past the hole it would be read again.
+    pub starts: BTreeMap<PartitionId, Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +80,7 @@ impl Salvage {
     ) -> Result<Salvaged, E> {
         let mut shard = Shard::restore(self.from, self.before.clone())?;
         let (mut contents, mut firsts) = (Contents::default(), BTreeMap::new());
+        let mut trimmed = BTreeMap::new();
         let mut last = Position { index: self.from, ..Position::default() };
         let end = 'range: loop {
             if last.index >= self.through {
@@ -90,6 +95,11 @@ impl Salvage {
                 let applied = shard.apply(entry, |partition, batch, outcome| {
                     if let AppendOutcome::Appended(at, _) = outcome {
                         firsts.entry(partition).or_insert(at.base);
+                        let end = at.base + batch.header.record_count.into();
+                        if self.starts.get(&partition).is_some_and(|&start| end <= start) {
+                            trimmed.insert(partition, end);
+                            return;
+                        }
                     }
                     let (outcome, term) = self.certainty.place(outcome, last.term);
                     contents.keep(partition, batch, outcome, term);
@@ -110,9 +120,17 @@ impl Salvage {
             };
             let placed =
                 |it: &Aborted| Aborted { marker: place(it.marker), first: place(it.first), ..*it };
-            aborted.entry(*id).or_default().extend(all.iter().map(placed));
+            for kept in all.iter().filter(|it| Some(&it.marker) >= trimmed.get(id)) {
+                aborted.entry(*id).or_default().push(placed(kept));
+            }
         }
         if self.certainty != Certainty::Committed {
+            let Ledger { partitions, clock, census, .. } = &mut shard.ledger;
+            for (id, &end) in &trimmed {
+                if let Some(partition) = partitions.get_mut(id) {
+                    partition.producers.disown(firsts[id]..end, clock.now, census);
+                }
+            }
             shard.skip_a_hole(firsts.into_iter());
         }
         let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());

@@ -124,6 +124,7 @@ impl Coordinator {
             TransactionRequest::Describe { id } => return Some(Read::Describe(ticket, id)),
             TransactionRequest::List { after } => return Some(Read::List(ticket, after)),
             TransactionRequest::Producers(_) => unreachable!("its partition answers that"),
+            TransactionRequest::InDoubt => unreachable!("any replica answers that"),
         };
         self.propose(change, Asker::Client(ticket, now + LONGEST_HOLD), out);
         None
@@ -241,7 +242,11 @@ impl Coordinator {
         if is_sweep {
             self.sweep_at = now + SWEEP_EVERY;
             self.stirred.extend(self.ending.keys().chain(self.held.keys()).cloned());
-            for (id, (number, at)) in self.open.iter_mut().filter(|(_, (_, at))| now >= *at) {
+            // A shard that has lost records may have had those of any open transaction.
+            let is_loss_new = routes.losses() > ids.losses;
+            for (id, (number, at)) in
+                self.open.iter_mut().filter(|(_, (_, at))| now >= *at || is_loss_new)
+            {
                 *at = now + REPEAT_AFTER;
                 let abort = Change::Abort { id: id.clone(), number: *number };
                 self.changes.push((abort, Asker::Nobody));

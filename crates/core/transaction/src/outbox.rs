@@ -27,6 +27,9 @@ pub trait Routes {
 
     fn shards(&self) -> Vec<ShardId>;
 
+    /// Rises when any shard loses records.
+    fn losses(&self) -> u64;
+
     /// How far it is sealed, unless it has another incarnation.
     fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex>;
 }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use weir_group::Groups;
 use weir_types::{
     Decision, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp, TransactionRefusal,
     Transactor,
 };
 
-/// All but the last two go to the shard that coordinates the id.
+use crate::Transactions;
+
+/// All but the last three go to the shard that coordinates the id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransactionRequest {
     Init(Init),
@@ -29,6 +32,8 @@ pub enum TransactionRequest {
     },
     /// To the partition's shard.
     Producers(PartitionId),
+    /// What a revival of any shard could tear. The local replica answers, whether it leads or not.
+    InDoubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +66,30 @@ pub enum TransactionReply {
     /// Sorted, and without participants. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
     Listed(Vec<Description>),
     Producers(Vec<DescribedProducer>),
+    InDoubt(InDoubt),
+}
+
+/// One shard's transactions of which another shard may not have sealed its share.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InDoubt {
+    pub ids: Vec<String>,
+    /// By group: the offset from before those transactions.
+    pub safe_offsets: Vec<(String, PartitionId, Option<Offset>)>,
+}
+
+impl InDoubt {
+    /// A restore drops pending offsets, but after a revival they can still be committed.
+    pub fn of(state: &Transactions, groups: &Groups, with_pending: bool) -> Self {
+        let raised = state.safe_offsets(groups).into_iter();
+        let mut safe_offsets =
+            Vec::from_iter(raised.map(|(group, id, was)| (group.to_string(), id, was)));
+        for (group, part) in state.parts.all().filter(|_| with_pending) {
+            let stored = |id| groups.committed(group.name(), id).map(|it| it.offset);
+            safe_offsets
+                .extend(part.offsets.keys().map(|&id| (group.name().into(), id, stored(id))));
+        }
+        Self { ids: state.ids_in_doubt().map(String::from).collect(), safe_offsets }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -123,6 +123,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether a revival leaves trimmed batches out of those that it moves past its hole.
+    pub fn trims_salvaged_records(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether assignments tell shards to apply their logs by the rules of version 6.
     pub fn has_sixth_ledger_rules(self) -> bool {
         self >= Self::SIXTH

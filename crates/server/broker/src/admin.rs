@@ -15,7 +15,8 @@ use weir_archive::TransactionsInDoubt;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, REPLICAS, check_shard_count};
 use weir_log::Standing;
-use weir_node::{Event, Holding, RevivalPlan};
+use weir_node::{Event, Holding, Reply, Request, RevivalPlan};
+use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
@@ -99,6 +100,7 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
         .route("/v1/transactions/in-doubt", get(move || transactions_in_doubt(viewed, read)))
+        .route("/v1/transactions/unsealed", get(unsealed_transactions))
         .with_state(node)
         .merge(through_the_catalog)
 }
@@ -268,6 +270,18 @@ async fn transactions_in_doubt(
     let catalog = node.view().catalog.clone();
     let found = TransactionsInDoubt::find(&*bucket, &catalog).await;
     found.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+}
+
+/// Likewise, from this broker's replicas.
+async fn unsealed_transactions(State(node): State<NodeHandle>) -> Json<TransactionsInDoubt> {
+    let (catalog, mut found) = (node.view().catalog.clone(), TransactionsInDoubt::default());
+    for &shard in catalog.shards().keys() {
+        let reply = node.ask(Request::Transaction(shard, TransactionRequest::InDoubt)).await;
+        if let Reply::Transaction(Ok(TransactionReply::InDoubt(own))) = reply {
+            found.add(&catalog, own);
+        }
+    }
+    Json(found)
 }
 
 async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {

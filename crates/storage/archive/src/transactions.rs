@@ -2,16 +2,22 @@
 //!
 //! Each shard's checkpoint names the ids that have lately written there, until every shard has sealed as
 //! far. So a transaction that is named nowhere is in the bucket wholly, or not at all.
+//! A revival also keeps what is not sealed, so its report adds what the replicas name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use weir_bucket::{Bucket, download_checkpoint};
 use weir_catalog::{ArchiveError, Catalog};
+use weir_index::ObjectRef;
 use weir_shard::Shard;
+use weir_transaction::InDoubt;
 use weir_types::{Offset, ShardId};
 
 use crate::stand_ins::{archive_error, is_absence, unreadable};
+
+const PARALLEL_READS: usize = 32;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TransactionsInDoubt {
@@ -20,7 +26,7 @@ pub struct TransactionsInDoubt {
     /// By group: where it must go back to, so as to skip no input whose output is lost.
     pub groups: BTreeMap<String, Vec<SafeOffset>>,
     /// The shards whose checkpoints are not in the bucket, so that any transaction may be torn there.
-    pub unknown_on: Vec<ShardId>,
+    pub unknown_on: BTreeSet<ShardId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,31 +40,66 @@ pub struct SafeOffset {
 impl TransactionsInDoubt {
     /// It only reads.
     pub async fn find(bucket: &dyn Bucket, catalog: &Catalog) -> Result<Self, ArchiveError> {
-        let (mut found, history) = (Self::default(), catalog.history());
-        for (id, checkpoint) in
-            history.shards().filter_map(|id| Some((id, history.checkpoint(id)?)))
-        {
-            let state = match download_checkpoint(bucket, &checkpoint).await.map_err(archive_error)
-            {
-                Err(error) if is_absence(&error) => {
-                    found.unknown_on.push(id);
-                    continue;
+        Self::find_with(bucket, catalog, &BTreeMap::new()).await
+    }
+
+    /// For a restore in which some shards start from older checkpoints, their `donors`.
+    pub async fn find_with(
+        bucket: &dyn Bucket,
+        catalog: &Catalog,
+        donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+    ) -> Result<Self, ArchiveError> {
+        let mut found = Self { unknown_on: donors.keys().copied().collect(), ..Self::default() };
+        let history = catalog.history();
+        let checkpoint =
+            |id| Some((id, donors.get(&id).copied().unwrap_or(history.checkpoint(id))?));
+        let read = |(id, it): (ShardId, ObjectRef)| async move {
+            (id, it.key, download_checkpoint(bucket, &it).await)
+        };
+        let checkpoints = Vec::from_iter(history.shards().filter_map(checkpoint));
+        let mut reads = stream::iter(checkpoints).map(read).buffered(PARALLEL_READS);
+        while let Some((id, key, state)) = reads.next().await {
+            match state.map_err(archive_error) {
+                Err(error) if is_absence(&error) => _ = found.unknown_on.insert(id),
+                state => {
+                    let shard = Shard::restore(key.range.to, state?).map_err(unreadable(key))?;
+                    found.add(catalog, InDoubt::of(shard.transactions(), shard.groups(), false));
                 }
-                state => state?,
-            };
-            let shard = Shard::restore(checkpoint.key.range.to, state)
-                .map_err(unreadable(checkpoint.key))?;
-            found.ids.extend(shard.transactions().ids_in_doubt().map(String::from));
-            for (group, partition, offset) in shard.transactions().safe_offsets(shard.groups()) {
-                let Some(topic) = catalog.stored_topic(partition.topic) else { continue };
-                let safe = SafeOffset {
-                    topic: topic.name.to_string(),
-                    partition: partition.index,
-                    offset: offset.map(|it| it.max(catalog.start(partition).unwrap_or_default())),
-                };
-                found.groups.entry(group.into()).or_default().push(safe);
             }
         }
         Ok(found)
+    }
+
+    pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets }: InDoubt) {
+        self.ids.extend(ids);
+        for (group, partition, offset) in safe_offsets {
+            if let Some(topic) = catalog.topic_by_id(partition.topic) {
+                let (topic, partition) = (topic.name.to_string(), partition.index);
+                self.lower(group, SafeOffset { topic, partition, offset });
+            }
+        }
+    }
+
+    /// Returns whether `other` had another id or a lower offset.
+    pub fn merge(&mut self, Self { ids, groups, unknown_on }: Self) -> bool {
+        let mut has_news = !ids.is_subset(&self.ids);
+        self.ids.extend(ids);
+        self.unknown_on.extend(unknown_on);
+        for (group, all) in groups {
+            all.into_iter().for_each(|safe| has_news |= self.lower(group.clone(), safe));
+        }
+        has_news
+    }
+
+    fn lower(&mut self, group: String, safe: SafeOffset) -> bool {
+        let all = self.groups.entry(group).or_default();
+        match all
+            .binary_search_by_key(&(&safe.topic, safe.partition), |it| (&it.topic, it.partition))
+        {
+            Ok(at) if all[at].offset <= safe.offset => return false,
+            Ok(at) => all[at] = safe,
+            Err(at) => all.insert(at, safe),
+        }
+        true
     }
 }

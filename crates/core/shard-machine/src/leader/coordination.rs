@@ -170,6 +170,13 @@ impl Coordination {
                     self.deletions.remove(&ticket);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
+                // A restored cluster deletes nothing until it is resumed.
+                GroupEffect::Propose(
+                    id,
+                    GroupChange::Tick(_) | GroupChange::Expire { .. } | GroupChange::Purge { .. },
+                ) if !turn.catalog.is_writable() => {
+                    self.coordinator.applied(turn.now, id, None, &mut self.effects)
+                }
                 GroupEffect::Propose(id, change) if change.is_large() => {
                     turn.out.start(BlockingJob::EncodeGroupChange {
                         log: self.log,

@@ -29,9 +29,13 @@ pub(crate) fn size(config: &NodeConfig, shard: &Shard, replica: &Replica) -> Pro
 }
 
 fn most_rows(config: &NodeConfig, replica: &Replica) -> usize {
+    rows_that_fit(replica).min(config.max_producers.unwrap_or(usize::MAX))
+}
+
+fn rows_that_fit(replica: &Replica) -> usize {
     let in_memory = memory::for_producers(replica.memory()) / MEMORY_PER_ROW;
     let in_log = replica.smallest_wanted_quota() / QUOTA_PER_ROW;
-    (in_memory.min(in_log).max(LEAST_ROWS) as usize).min(config.max_producers.unwrap_or(usize::MAX))
+    in_memory.min(in_log).max(LEAST_ROWS) as usize
 }
 
 fn report(shard: &Shard, most_rows: usize) -> ProducerReport {
@@ -86,7 +90,8 @@ impl ProducerKeeper {
         // The last of the log is for the entries that empty it (I11).
         if is_open && Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota()) > 0 {
             let (most, window) = (most_rows(turn.config, replica), turn.config.retry_window);
-            time.make_room(shard, most, window, |it| replica.propose(it.encode()).is_ok());
+            let room = (most, rows_that_fit(replica));
+            time.make_room(shard, room, window, |it| replica.propose(it.encode()).is_ok());
         }
     }
 

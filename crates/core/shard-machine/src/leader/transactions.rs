@@ -23,8 +23,8 @@ use weir_transaction::{
 };
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{
-    Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ProducerEpoch, ShardId, Term,
-    Ticket, Timestamp, TransactionRefusal, Transactor, UserKey,
+    Batch, Decision, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ProducerEpoch, ShardId,
+    Term, Ticket, Timestamp, TransactionRefusal, Transactor, UserKey,
 };
 
 use crate::turn::Turn;
@@ -61,6 +61,15 @@ pub(crate) struct Proposed {
     pub passed: Vec<Write>,
     /// The producers whose transactions they end.
     pub ended: Vec<ProducerEpoch>,
+}
+
+/// What the log may be given.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Takes {
+    Nothing,
+    Aborts,
+    AbortsAndMarkers,
+    All,
 }
 
 enum Question {
@@ -234,12 +243,17 @@ impl TransactionLead {
         if is_idle { Moment::NEVER } else { self.paced_until }
     }
 
-    /// Nothing is proposed unless the log `is_open`.
-    pub fn propose(&mut self, turn: &Turn, is_open: bool, raft: &mut Replica) -> Proposed {
+    /// It proposes only what the log `takes`.
+    pub fn propose(&mut self, turn: &Turn, takes: Takes, raft: &mut Replica) -> Proposed {
         let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
-        let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
+        let time = turn
+            .view
+            .time
+            .median
+            .filter(|_| takes > Takes::Nothing)
+            .map(|(at, wall)| wall + (now - at));
         let (mut log, mut changes) = (
-            Log { time, losses: turn.catalog.shard_losses(), raft, last: None },
+            Log { time, takes, losses: turn.catalog.shard_losses(), raft, last: None },
             std::mem::take(&mut self.changes),
         );
 
@@ -325,7 +339,15 @@ impl TransactionLead {
                     it.0,
                     Change::Init(_) | Change::Add(..) | Change::Doom(..) | Change::Begin(..)
                 );
-                if grows && footprint(bytes + it.0.bytes()) > room {
+                let is_ending = matches!(
+                    it.0,
+                    Change::Abort { .. }
+                        | Change::Complete { .. }
+                        | Change::End { decision: Decision::Abort, .. }
+                );
+                if (grows && footprint(bytes + it.0.bytes()) > room)
+                    || (log.takes < Takes::All && !is_ending)
+                {
                     self.conclude(now, it, || Err(Unavailable));
                 } else {
                     bytes += it.0.bytes();
@@ -429,6 +451,7 @@ impl Confirmation {
 struct Log<'a> {
     /// `None` if nothing may be proposed.
     time: Option<Timestamp>,
+    takes: Takes,
     losses: u64,
     raft: &'a mut Replica,
     /// The last entry that this turn has proposed.
@@ -452,7 +475,9 @@ impl Log<'_> {
 
     /// The answer to a marker goes by what the ledger has afterwards, so this may fail.
     fn propose_markers<'a>(&mut self, markers: impl Iterator<Item = &'a Marker>) {
-        let Some(time) = self.time else { return };
+        let Some(time) = self.time.filter(|_| self.takes >= Takes::AbortsAndMarkers) else {
+            return;
+        };
         let mut rows = Vec::new();
         for Marker { key, decision, participants } in markers {
             let batch = Batch::marker(key.instance, MarkerTag::new(key.number, *decision), time);
@@ -500,6 +525,10 @@ impl Routes for ByCatalog<'_> {
 
     fn shards(&self) -> Vec<ShardId> {
         self.0.shards().keys().copied().collect()
+    }
+
+    fn losses(&self) -> u64 {
+        self.0.shard_losses()
     }
 
     fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {

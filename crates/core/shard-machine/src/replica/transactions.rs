@@ -5,7 +5,7 @@ use weir_shard::Shard;
 use weir_types::{CatalogVersion, Moment, ProducerEpoch, TransactionRefusal};
 
 use super::ShardReplica;
-use crate::leader::transactions::{Proposed, TransactionLead};
+use crate::leader::transactions::{Proposed, Takes, TransactionLead};
 use crate::turn::Turn;
 
 impl ShardReplica {
@@ -30,7 +30,15 @@ impl ShardReplica {
             && turn.out.version.has_transactions();
         let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
         let is_open = is_open && leader.is_assigned(turn);
-        Some(leader.transactions.propose(turn, is_open, &mut self.raft))
+        // A cluster that was restored from has the only copy of its unsealed records, and they must be readable.
+        let is_ending = turn.view.own.fitness.is_cluster_restored && self.shard.is_at_version_6();
+        let takes = match (is_open, is_ending) {
+            (true, _) => Takes::All,
+            (false, true) if self.shard.unsealed_bytes() > 0 => Takes::AbortsAndMarkers,
+            (false, true) => Takes::Aborts,
+            (false, false) => Takes::Nothing,
+        };
+        Some(leader.transactions.propose(turn, takes, &mut self.raft))
     }
 
     pub fn end_transaction(&mut self, turn: &mut Turn, of: ProducerEpoch) {

@@ -25,6 +25,13 @@ impl Producers {
         self.rewrite(now, census, |row| row.records_moved(from));
     }
 
+    /// These offsets were trimmed, perhaps while other records had them. So no retry is taken for a batch there.
+    pub fn disown(&mut self, offsets: std::ops::Range<Offset>, now: Uptime, census: &mut Census) {
+        self.rewrite(now, census, |row| {
+            row.producers_mut().for_each(|it| it.disown(|base| offsets.contains(&base)))
+        });
+    }
+
     /// Forgets every batch but those whose first offset `is_kept`. The rest end at `end`.
     pub fn keep_batches(
         &mut self,

@@ -121,7 +121,7 @@ impl Producers {
             let postdated =
                 if row.gap.is_some() { RETRIES_LAST.saturating_sub(clock.retry_window) } else { 0 };
             row.changed = Uptime(clock.now.0.saturating_add(postdated));
-            row.drop_earlier_before(clock.earliest_retry());
+            row.drop_lapsed(clock);
             self.put(batch.producer, &row, census);
         }
         check
@@ -141,7 +141,7 @@ impl Producers {
         if row.known.as_ref().is_some_and(|it| it.base < self.known_from) {
             row.forget_next_sequence();
         }
-        row.drop_earlier_before(clock.earliest_retry());
+        row.drop_lapsed(clock);
         Some(row)
     }
 

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use weir_types::{Fingerprint, Offset, ProducerId, Sequence, UserKey};
 
 use super::Uptime;
+use super::ageing::Clock;
 use super::producer::{Content, Producer, REMEMBERED};
 use crate::gaps::attempts::Gap;
 use crate::gaps::wrapped;
@@ -74,9 +75,11 @@ impl Row {
     }
 
     /// Only a known producer's, since a later retry of those is refused as stale, and not stored again.
-    pub fn drop_earlier_before(&mut self, earliest_retry: Uptime) {
+    pub fn drop_lapsed(&mut self, clock: Clock) {
         if self.known.is_some() {
-            self.earlier.retain(|it| it.last_seen >= earliest_retry);
+            self.earlier.retain(|it| it.last_seen >= clock.earliest_retry());
+            let most = clock.most_leaders.map_or(MOST_LEADERS, |it| it as usize);
+            self.earlier.drain(..self.earlier.len().saturating_sub(most));
         }
     }
 

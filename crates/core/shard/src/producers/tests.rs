@@ -250,3 +250,16 @@ fn a_batch_that_a_revival_saved_beyond_the_hole_is_a_duplicate_there() {
     let first_copies = [0, (1 << 32) + 1, (1 << 32) + 2].map(|at| duplicate(Offset(at)));
     assert_eq!(partition.hears([0, 1, 2]), first_copies);
 }
+
+#[test]
+fn in_a_large_table_a_row_stops_growing_with_changes_of_leader_and_no_retry_is_stored_again() {
+    let mut partition = Partition::default();
+    partition.clock.set(Clock { most_leaders: Some(3), ..partition.clock });
+    let sizes = Vec::from_iter((0..20).map(|leader| {
+        partition.change_leader();
+        partition.write(leader * 5..leader * 5 + 5);
+        partition.census.bytes()
+    }));
+    assert_eq!(sizes[3], sizes[19]);
+    assert_eq!(partition.hears([79, 80]), [STALE, duplicate(Offset(80))]);
+}

@@ -13,6 +13,7 @@ const TERM: Term = Term(4);
 struct Shard {
     parts: Parts,
     moves: u32,
+    losses: u64,
 }
 
 impl Ledger for Shard {
@@ -36,6 +37,10 @@ impl Routes for Shard {
 
     fn shards(&self) -> Vec<ShardId> {
         Vec::new()
+    }
+
+    fn losses(&self) -> u64 {
+        self.losses
     }
 
     fn sealed(&self, _: ShardId, _: Incarnation) -> Option<LogIndex> {
@@ -155,4 +160,25 @@ fn a_write_joins_an_inherited_part_once_the_coordinator_has_named_its_transactio
     let (mut gate, question) = asking(shard);
     gate.enlisted(question, Ok(key(2).number));
     assert_eq!(poll(&mut gate, shard, 1).passed, ['a']);
+}
+
+#[test]
+fn a_quiet_coordinator_aborts_what_is_open_once_another_shard_has_lost_records() {
+    let (mut ids, id) = (TransactionalIds::default(), key(0).id);
+    let mut apply =
+        |change| ids.apply(&change, Timestamp(0), 1 << 20, &Default::default()).unwrap();
+    let (user, timeout, fresh) = ("".into(), Duration::from_secs(60), ProducerId(7));
+    let (instance, _) =
+        apply(Change::Init(Init { id: id.clone(), user, timeout, was: None, fresh }));
+    let from = Transactor { id: id.clone(), instance, protocol: TransactionProtocol::Classic };
+    let (_, number) = apply(Change::Add(from, vec![SCANS]));
+    let changes = [0, 1].map(|losses| {
+        let (mut coordinator, routes) =
+            (Coordinator::new(Moment::START, &ids), Shard { losses, ..Shard::default() });
+        for now in [Moment::START, Moment::START + Duration::from_secs(1)] {
+            coordinator.poll((now, None), &ids, &routes, &mut Outbox::default());
+        }
+        coordinator.take_changes()
+    });
+    assert_eq!(changes, [vec![], vec![(Change::Abort { id, number }, Asker::Nobody)]]);
 }

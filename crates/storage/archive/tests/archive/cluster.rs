@@ -39,6 +39,8 @@ pub struct Cluster {
     last_era: Arc<Mutex<Era>>,
     /// Each of one record.
     pub batches_per_run: u64,
+    /// So many offsets, as those do that a revival saves beyond its hole.
+    pub records_skip: u64,
     pub records_are_late_by: Duration,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
@@ -106,6 +108,7 @@ impl Cluster {
             began: Instant::now(),
             last_era: Arc::default(),
             batches_per_run: 1,
+            records_skip: 0,
             records_are_late_by: Duration::ZERO,
             doubt: 0.0,
             stale_view: None,
@@ -200,7 +203,8 @@ impl Cluster {
         let assignment = catalog.assignment(shard);
         let mut runs = Vec::new();
         for partition in &assignment.partitions {
-            let base = catalog.history().sealed_end(partition.id).max(partition.floor);
+            let base =
+                catalog.history().sealed_end(partition.id).max(partition.floor) + self.records_skip;
             let chunk = |base: Offset| {
                 let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
                 let mut bytes =

@@ -281,3 +281,21 @@ async fn a_topic_that_is_given_back_gets_a_name_that_no_other_has() {
     assert_eq!(names.map(|name| read.topic(&name).unwrap().id), rivals);
     assert_eq!(read.topic(&format!("clash.recovered-{lost}-2")).unwrap().id, lost);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revivals_hole_takes_in_the_trimmed_records_that_its_survivor_left_out() {
+    let mut cluster = Cluster::found(1);
+    let scans = PartitionId::new(cluster.topic("scans", 1, FOR_EVER), 0);
+    cluster.apply(Command::RaiseStart(vec![(scans, Offset(1))])).unwrap();
+    cluster.records_skip = HOLE + 1;
+    let uncertain = Some(cluster.upload(SHARD).await);
+    let (incarnation, salvage) =
+        (Incarnation(0), Box::new(FinalSeals { uncertain, ..FinalSeals::default() }));
+    cluster
+        .apply(Command::Revive { shard: SHARD, incarnation, among: [].into(), salvage })
+        .unwrap();
+    archive(&cluster).await;
+    assert_eq!(cluster.now().start(scans), Some(Offset(1)), "a consumer there is still in range");
+    assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(HOLE + 1));
+    assert!(weir_archive::verify(&cluster.bucket).await.is_sound());
+}

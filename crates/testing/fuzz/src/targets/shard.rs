@@ -73,9 +73,14 @@ pub fn start(_: u64) -> Box<dyn Target> {
         change(GroupChange::KeepDeletedTopics),
         ShardCommand::Freeze { most_producers: Some(9000) }.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
-        ShardCommand::SetClock(Clock { now: Uptime(90), horizon: Uptime(9), retry_window: 60 })
-            .encode()
-            .to_vec(),
+        ShardCommand::SetClock(Clock {
+            now: Uptime(90),
+            horizon: Uptime(9),
+            retry_window: 60,
+            most_leaders: Some(2),
+        })
+        .encode()
+        .to_vec(),
         ShardCommand::EvictProducers {
             plan: vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })],
             evicted_per_known: 2,

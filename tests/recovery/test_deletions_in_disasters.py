@@ -1,0 +1,63 @@
+"""A restore deletes nothing before it is resumed, and a revival brings nothing back that was trimmed."""
+
+import json
+import time
+
+import pytest
+
+from cluster import SMALL_LOG, wait_until, weir
+from kits import any_request
+from kits import record_requests as wire
+from kits.restores import lose_every_disk_and_restore
+from survivors import follow_the_advice, replace_disks
+
+
+def test_a_restored_cluster_neither_expires_nor_purges_a_group_before_it_is_resumed(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "300ms"})
+    (broker,), bootstrap = cluster.brokers, f"--bootstrap={cluster.bootstrap}"
+
+    def deleted():
+        groups = json.loads(weir("group", "list", "--deleted", "--json", bootstrap))
+        return [it["name"] for it in groups if it["deleted_at_ms"]]
+
+    wire.create_topic(cluster.bootstrap, "scans")
+    weir("produce", "scans", bootstrap, input="first")
+    for group in "idle", "deleted":
+        any_request.commit(broker.kafka, group, "scans", 0, 1)
+    weir("group", "delete", "deleted", bootstrap)
+    wait_until(deleted, "the deletion's date")
+    weir("produce", "scans", bootstrap, input="second")
+    wait_until(lambda: cluster.verify()["records"] == 2, "the seal")
+    cluster.flags += ["--set=undelete.window=1s", "--set=groups.retention=1s"]
+    lose_every_disk_and_restore(cluster)
+    (broker,), bootstrap = cluster.brokers, f"--bootstrap={cluster.bootstrap}"
+    any_request.committed(broker.kafka, "idle", "scans", 0)
+    time.sleep(10)
+    assert (deleted(), any_request.committed(broker.kafka, "idle", "scans", 0)) == (["deleted"], 1)
+
+    weir("resume", f"--dir={cluster.dir}")
+    wait_until(lambda: any_request.committed(broker.kafka, "idle", "scans", 0) != 1, "the group to expire")
+
+
+WITHIN_A_BATCH = pytest.mark.xfail(strict=False, reason="a revival leaves out only whole batches")
+
+
+@pytest.mark.parametrize("before", [2, pytest.param(1, marks=WITHIN_A_BATCH)])
+def test_a_revival_brings_no_trimmed_record_back(start_cluster, before):
+    """The survivor crashes before it has written down that the records are committed."""
+    cluster = start_cluster(shards=1, settings=SMALL_LOG | {"seal.interval": "1h"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    cluster.wait_in_sync()
+    leaders = cluster.status()["catalog"]["leader"], cluster.leader().id
+    survivor = next(it for it in cluster.brokers if it.id not in leaders)
+    lost = [it for it in cluster.brokers if it is not survivor]
+    values, bootstrap = ["first", "second"], f"--bootstrap={lost[0].kafka}"
+    weir("produce", "scans", bootstrap, input="\n".join(values))
+    survivor.kill()
+    weir("topic", "trim", "scans", f"--before={before}", bootstrap)
+    wire.create_topic(lost[0].kafka, "later")
+    wait_until(lambda: cluster.verify()["topics"] == 2, "the archive to have the trim")
+    replace_disks(*lost)
+    survivor.restart()
+    follow_the_advice(survivor)
+    assert not set(values[:before]) & set(weir("consume", "scans", f"--bootstrap={cluster.bootstrap}").split())

@@ -1,0 +1,111 @@
+"""What a restore or a revival does to transactions, and what it says of them."""
+
+import json
+import os
+
+import pytest
+from confluent_kafka import Producer
+from test_restore_from_a_copy import restore_without
+
+from cluster import SMALL_LOG, http, pause_all, wait_until, weir
+from kits import record_requests as wire
+from kits.restores import lose_every_disk_and_restore
+from survivors import replace_disks
+
+ON = SMALL_LOG | {"producers.transactions": "true"}
+NO_SEAL = ON | {"seal.interval": "1h"}
+
+
+def begin(cluster, id, *values, **settings):
+    """Writes the first value to partition 0 of `payments`, the second to partition 1, and so on."""
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": id, "log_level": 0} | settings)
+    producer.init_transactions(120)
+    producer.list_topics("payments", 120)
+    producer.begin_transaction()
+    for partition, value in enumerate(values):
+        producer.produce("payments", value, partition=partition)
+    assert producer.flush(120) == 0
+    return producer
+
+
+def read(cluster, *flags):
+    return sorted(weir("consume", "payments", f"--bootstrap={cluster.bootstrap}", *flags).split())
+
+
+def test_a_revival_names_a_transaction_that_only_its_survivor_knows(start_cluster):
+    cluster = start_cluster(shards=1, settings=NO_SEAL)
+    cluster.wait_in_sync()
+    wire.create_topic(cluster.bootstrap, "payments")
+    begin(cluster, "billing", "open", **{"transaction.timeout.ms": 900_000})
+    survivor = cluster.leader()
+    replace_disks(*(it for it in cluster.brokers if it is not survivor))
+
+    def dry_run():
+        try:
+            return weir("revive", "--catalog", "--shard=0", "--dry-run", f"--admin={survivor.admin}")
+        except AssertionError:
+            return None
+
+    assert '"billing"' in wait_until(dry_run, "a revival to be possible")
+
+
+def test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_transaction(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    wire.create_topic(cluster.bootstrap, "payments")
+    begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 900_000})
+    begin(cluster, "billing", "committed").commit_transaction(120)
+    weir("restore", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
+    cluster.wait_for_trouble("was restored from this cluster's bucket")
+    weir("transaction", "abort", "stuck", f"--bootstrap={cluster.bootstrap}")
+    assert wait_until(lambda: read(cluster), "the abort's marker") == ["committed"]
+
+
+@pytest.mark.xfail(strict=False, reason="the list of aborts is lost with the object that has their markers")
+def test_a_restore_from_a_copy_that_lacks_an_aborts_marker_shows_no_aborted_record(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    producer = begin(cluster, "billing", "aborted")
+    wait_until(lambda: cluster.verify()["records"] == 1, "the record's seal")
+    before = set(cluster.bucket.files())
+    producer.abort_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == 2, "the marker's seal")
+    of_the_marker = set(cluster.bucket.files()) - before
+    begin(cluster, "billing", "committed").commit_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == 4, "the last seal")
+    restore_without(cluster, lambda: of_the_marker)
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    assert read(cluster) == ["committed"]
+
+
+@pytest.mark.xfail(strict=False, reason="a coordinator remembers only its last eight runs of commits")
+def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_bucket(start_cluster):
+    by_size = {"log.capacity": "128MiB", "seal.size": "1MiB", "balance.partitions": "false"}
+    cluster = start_cluster(brokers=1, shards=2, settings=NO_SEAL | by_size)
+    shards = {}
+    for topic in "payments", "filler":
+        wire.create_topic(cluster.bootstrap, topic, 2)
+        shards[topic] = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic}/shards?current"))
+    first, second = (shards["filler"].index(shard) for shard in shards["payments"])
+
+    def seal(partition):
+        before, filler = cluster.verify()["records"], Producer({"bootstrap.servers": cluster.bootstrap})
+        for _ in range(4):
+            filler.produce("filler", os.urandom(300_000), partition=partition)
+            assert filler.flush(120) == 0
+        wait_until(lambda: cluster.verify()["records"] > before, "the seal")
+
+    bank = begin(cluster, "bank", "debit", "credit")
+    seal(second)
+    bank.commit_transaction(120)
+    for end in [bank.abort_transaction, bank.commit_transaction] * 9:
+        bank.begin_transaction()
+        bank.produce("filler", "later", partition=first)
+        assert bank.flush(120) == 0
+        end(120)
+    seal(first)
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    weir("produce", "payments", "--partition=1", f"--bootstrap={cluster.bootstrap}", input="next")
+    wait_until(lambda: "next" in read(cluster), "no transaction to be open")
+    assert read(cluster) == ["credit", "debit", "next"]
