@@ -59,5 +59,6 @@ def test_a_revival_brings_no_trimmed_record_back(start_cluster, before):
     wait_until(lambda: cluster.verify()["topics"] == 2, "the archive to have the trim")
     replace_disks(*lost)
     survivor.restart()
+    wait_until(cluster.statuses, "every admin port")
     follow_the_advice(survivor)
     assert not set(values[:before]) & set(weir("consume", "scans", f"--bootstrap={cluster.bootstrap}").split())

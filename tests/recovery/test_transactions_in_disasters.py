@@ -54,7 +54,7 @@ def test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_tran
     wire.create_topic(cluster.bootstrap, "payments")
     begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 900_000})
     begin(cluster, "billing", "committed").commit_transaction(120)
-    weir("restore", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
+    weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
     cluster.wait_for_trouble("was restored from this cluster's bucket")
     weir("transaction", "abort", "stuck", f"--bootstrap={cluster.bootstrap}")
     assert wait_until(lambda: read(cluster), "the abort's marker") == ["committed"]

@@ -130,8 +130,17 @@ impl Admin {
         self.get(&format!("topics/{topic}/shards?current")).await
     }
 
-    pub async fn transactions_in_doubt(&self) -> Result<weir_archive::TransactionsInDoubt> {
-        self.get("transactions/in-doubt").await
+    /// The broker asks the bucket, which may be slow.
+    pub async fn transactions_in_doubt(
+        &self,
+        within: Duration,
+    ) -> Result<weir_archive::TransactionsInDoubt> {
+        let request = self.client.get(format!("{}/v1/transactions/in-doubt", self.url));
+        Ok(self.send(request.timeout(within)).await?.json().await?)
+    }
+
+    pub async fn unsealed_transactions(&self) -> Result<weir_archive::TransactionsInDoubt> {
+        self.get("transactions/unsealed").await
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -164,7 +164,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         if arrived.is_some() { era.map(Era::first_generation) } else { Some(catalog.generation()) };
     let skipped = Skipped::all(&catalog);
     // The restore has been made by now, and must not seem to have failed.
-    let doubt = TransactionsInDoubt::find(&bucket, &catalog).await;
+    let donors = arrived.as_ref().map(|it| it.stand_ins.clone()).unwrap_or_default();
+    let doubt = TransactionsInDoubt::find_with(&bucket, &catalog, &donors).await;
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
             let earlier = Vec::from_iter(catalog.earlier_losses(id));

@@ -14,11 +14,11 @@ use weir_types::{BrokerId, Incarnation, LogId, ShardId, assert_ascending, timing
 
 use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
 use crate::progress::Progress;
+use crate::torn::RevivalReport;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A revival that no broker is working on, or that keeps failing, is waited for this long.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(60);
-const WAIT_FOR_TRANSACTIONS: Duration = Duration::from_secs(5);
 /// Longer than an election, or than brokers that have just met need to say what they hold.
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
 assert_ascending!(
@@ -75,7 +75,8 @@ pub async fn run(args: Args) -> Result<()> {
         "nothing was changed; if no missing disk can be brought back, add --accept-data-loss"
     );
     // Afterwards the shards soon forget them.
-    print_transactions(&admin, &targets).await;
+    let report = &mut RevivalReport::default();
+    print_transactions(report, &admin, &targets).await;
     for plan in &args.plan {
         let target = Target(plan.shard);
         let refused = || format!("{target} was not revived; a new --dry-run says what is at stake");
@@ -86,6 +87,8 @@ pub async fn run(args: Args) -> Result<()> {
             let order = Revive { plan: plan.clone(), broker: status.me };
             survivor.post("revive", &order).await.with_context(refused)?;
             await_revival(&admin, &survivor, &order).await?;
+            // The survivor had not applied the last entries that it saved.
+            print_transactions(report, &admin, &[target]).await;
         }
     }
     Ok(())
@@ -100,7 +103,7 @@ async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result
         describe(&status, target, status.me)?;
         words.push(format!("--plan {}", target.stakes(&status)?.plan(status.me)));
     }
-    print_transactions(admin, targets).await;
+    print_transactions(&mut RevivalReport::default(), admin, targets).await;
     println!("If no missing disk can be brought back, run:");
     println!("  weir revive {} --accept-data-loss {}", words.join(" "), admin.flags()?);
     ensure!(
@@ -110,16 +113,9 @@ async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result
     Ok(())
 }
 
-/// A revival must not wait for a report that the bucket is slow to give.
-async fn print_transactions(admin: &Admin, targets: &[Target]) {
-    if targets.iter().all(|it| it.0.is_none()) {
-        return;
-    }
-    match tokio::time::timeout(WAIT_FOR_TRANSACTIONS, admin.transactions_in_doubt()).await {
-        Ok(Ok(doubt)) => crate::torn::print_for_revival(&doubt),
-        _ => println!(
-            "The bucket could not be asked which transactions may be torn, if any are used."
-        ),
+async fn print_transactions(report: &mut RevivalReport, admin: &Admin, targets: &[Target]) {
+    if targets.iter().any(|it| it.0.is_some()) {
+        report.update(admin).await;
     }
 }
 
@@ -170,7 +166,7 @@ async fn survivor_within(
 }
 
 /// `admin` leads to the broker whose `status` this is.
-fn admin_of(admin: &Admin, status: &Status, broker: BrokerId) -> Result<Admin> {
+pub fn admin_of(admin: &Admin, status: &Status, broker: BrokerId) -> Result<Admin> {
     if broker == status.me {
         return Ok(admin.clone());
     }

@@ -1,8 +1,17 @@
 //! What `weir restore` and `weir revive` say about transactions.
 
+use std::time::Duration;
+
 use anstream::println;
+use tokio::task::JoinSet;
 use weir_archive::{SafeOffset, TransactionsInDoubt};
 
+use crate::admin_client::Admin;
+use crate::revive::admin_of;
+
+/// A checkpoint and its deltas are read one after another.
+const WAIT_FOR_A_SLOW_BUCKET: Duration = Duration::from_secs(90);
+const WAIT_FOR_A_SILENT_BUCKET: Duration = Duration::from_secs(5);
 /// A longer list is cut short. The admin port and `--json` have all of it.
 const MOST_NAMED: usize = 50;
 
@@ -16,7 +25,48 @@ pub fn print_for_restore(doubt: &TransactionsInDoubt) {
     print_groups(doubt);
 }
 
-pub fn print_for_revival(doubt: &TransactionsInDoubt) {
+/// What a revival has said so far.
+#[derive(Default)]
+pub struct RevivalReport(TransactionsInDoubt);
+
+impl RevivalReport {
+    /// Asks the bucket and every broker that is up. Prints the whole report if they have added to it.
+    pub async fn update(&mut self, admin: &Admin) {
+        let (mut asked, own, status) = (JoinSet::new(), admin.clone(), admin.status().await);
+        let is_reached =
+            status.as_ref().is_ok_and(|it| it.brokers.iter().any(|it| it.reaches_bucket));
+        let wait = if is_reached { WAIT_FOR_A_SLOW_BUCKET } else { WAIT_FOR_A_SILENT_BUCKET };
+        asked
+            .spawn(async move { ("The bucket".to_owned(), own.transactions_in_doubt(wait).await) });
+        let mut brokers = vec![("The broker".to_owned(), Ok(admin.clone()))];
+        match status {
+            Ok(status) => {
+                let others = status.brokers.iter().filter(|it| it.up && it.id != status.me);
+                brokers.extend(
+                    others.map(|it| (format!("Broker {}", it.id), admin_of(admin, &status, it.id))),
+                );
+            }
+            Err(error) => brokers.push(("The other brokers".into(), Err(error))),
+        }
+        for (who, admin) in brokers {
+            asked.spawn(async move { (who, async { admin?.unsealed_transactions().await }.await) });
+        }
+        let mut has_news = false;
+        for (who, answer) in asked.join_all().await {
+            match answer {
+                Ok(found) => has_news |= !found.unknown_on.is_empty() | self.0.merge(found),
+                Err(_) => println!(
+                    "{who} could not be asked which transactions may be torn, if any are used."
+                ),
+            }
+        }
+        if has_news {
+            print_for_revival(&self.0);
+        }
+    }
+}
+
+fn print_for_revival(doubt: &TransactionsInDoubt) {
     print_ids(doubt);
     if !doubt.groups.is_empty() {
         println!("These groups keep their offsets, and so may skip input whose output is lost:");
@@ -33,6 +83,11 @@ fn print_ids(doubt: &TransactionsInDoubt) {
             "The last transactions of these ids may be torn, so that only some of their records are kept:"
         );
         print_some(doubt.ids.iter().map(|id| format!("{id:?}")));
+    }
+    for shard in &doubt.unknown_on {
+        println!(
+            "Shard {shard} lacks its last checkpoint, so any recent transaction there may be torn, if any are used."
+        );
     }
 }
 

@@ -73,7 +73,8 @@ impl TransactionsInDoubt {
     pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets }: InDoubt) {
         self.ids.extend(ids);
         for (group, partition, offset) in safe_offsets {
-            if let Some(topic) = catalog.topic_by_id(partition.topic) {
+            if let Some(topic) = catalog.stored_topic(partition.topic) {
+                let offset = offset.map(|it| it.max(catalog.start(partition).unwrap_or_default()));
                 let (topic, partition) = (topic.name.to_string(), partition.index);
                 self.lower(group, SafeOffset { topic, partition, offset });
             }

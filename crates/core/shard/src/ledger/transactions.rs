@@ -56,8 +56,10 @@ impl Ledger {
         producer: ProducerId,
         tag: MarkerTag,
     ) -> AppendOutcome {
-        let is_open =
-            self.writable && !self.outgoing_moves.is_frozen(id) && self.allowance.covers_a_marker();
+        // Since version 6 the leader decides whether a log that takes no records takes markers.
+        let is_open = (self.writable || self.is_at_version_6)
+            && !self.outgoing_moves.is_frozen(id)
+            && self.allowance.covers_a_marker();
         // Its producer's row may be among the chunks that are awaited.
         let Some(partition) =
             self.partitions.get_mut(&id).filter(|it| is_open && it.producers.awaited_chunks == 0)
