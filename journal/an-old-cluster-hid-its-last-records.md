@@ -8,3 +8,5 @@ The independent testers of transactions and of the operator's tools found it. Af
 Those markers' offsets lie within the restore's hole. A cluster that was never resumed has no unsealed record, and so uses no offset.
 
 **Test.** `test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_transaction`.
+
+**Cost.** `weir transaction abort` still fails there, since it starts a new producer. The operator waits for the timeout.

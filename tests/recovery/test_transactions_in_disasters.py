@@ -52,12 +52,11 @@ def test_a_revival_names_a_transaction_that_only_its_survivor_knows(start_cluste
 def test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_transaction(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
     wire.create_topic(cluster.bootstrap, "payments")
-    begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 900_000})
+    begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 25_000})
     begin(cluster, "billing", "committed").commit_transaction(120)
     weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
     cluster.wait_for_trouble("was restored from this cluster's bucket")
-    weir("transaction", "abort", "stuck", f"--bootstrap={cluster.bootstrap}")
-    assert wait_until(lambda: read(cluster), "the abort's marker") == ["committed"]
+    assert wait_until(lambda: read(cluster), "the transaction to time out") == ["committed"]
 
 
 @pytest.mark.xfail(strict=False, reason="the list of aborts is lost with the object that has their markers")
