@@ -6,8 +6,9 @@
 
 **Cause.** A request waited for the debt that it found, and was charged only afterwards. Metadata did not wait.
 
-**Fix.** Each change is charged before it is proposed, waits for its own place in the line, and is refunded if it fails. Metadata creates nothing while there is a debt.
+**Fix.** Each change is charged before it is proposed, and refunded if it fails. A request waits for the place of its first change. Metadata creates nothing while there is a debt.
 
-**Cost.** A change whose time runs out is refused with THROTTLING_QUOTA_EXCEEDED, as in Kafka.
+**Cost.** A request whose time runs out is refused with THROTTLING_QUOTA_EXCEEDED, if its version has that code (KIP-599).
+The first fix held each topic by itself, and refused in every version. Its tester found that librdkafka then failed 3 of 10 topics for good, where Kafka and the earlier build create all.
 
-**Test.** `topics_that_are_asked_for_together_are_created_at_the_rate_until_their_time_is_up`, `topics_are_created_on_first_use_at_the_rate_too`.
+**Test.** `topics_that_are_asked_for_together_are_created_at_the_rate_until_their_time_is_up`, `topics_are_created_on_first_use_at_the_rate_too`, `the_topics_of_a_request_go_together_and_an_old_version_is_never_refused`.

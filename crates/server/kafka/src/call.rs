@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
@@ -51,12 +52,21 @@ pub struct Call<'a, B> {
     /// With the budget of the thread that will send the response.
     pub account: Account,
     pub frame: Frame,
+    /// How much longer than its timeout it waited for `controller_mutation_rate`. `None` if it was refused.
+    pub turn_to_mutate: OnceCell<Option<Duration>>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
 }
 
 impl<'a, B: Backend> Call<'a, B> {
     pub fn new(wire: &'a Wire<B>, client: &'a Client, account: Account, frame: Frame) -> Self {
-        Self { wire, client, account, frame, decoded: Cell::new(None) }
+        Self {
+            wire,
+            client,
+            account,
+            frame,
+            turn_to_mutate: OnceCell::new(),
+            decoded: Cell::new(None),
+        }
     }
 
     pub fn version(&self) -> i16 {

@@ -15,6 +15,7 @@ use weir_types::format::encode;
 use super::{Failure, RETRY_PAUSE};
 use crate::Backend;
 use crate::accounts::Ticket;
+use crate::api::Api;
 use crate::call::Call;
 use crate::codes::{self, Code};
 
@@ -30,7 +31,7 @@ const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 /// this broker's view still holds.
 pub(crate) async fn submit<B: Backend>(
     call: &Call<'_, B>,
-    deadline: Instant,
+    mut deadline: Instant,
     decide: impl Fn() -> Result<Command, Failure>,
 ) -> Result<Outcome, Failure> {
     let account = call.client.account().clone();
@@ -38,17 +39,34 @@ pub(crate) async fn submit<B: Backend>(
         true => account.queue_mutations(&call.view().catalog, &decide()?),
         false => None,
     };
-    if let Some(ticket) = &ticket
-        && timeout_at(deadline - TIME_TO_APPLY, ticket.wait_until_due(&account)).await.is_err()
-    {
+    if let Some(ticket) = &ticket {
+        let turn = call.turn_to_mutate.get_or_init(|| wait_for_turn(call, ticket, deadline)).await;
         let message = "this client is above its controller_mutation_rate; ask again later";
-        return Err(Failure::new(Code::ThrottlingQuotaExceeded, message));
+        deadline += turn.ok_or_else(|| Failure::new(Code::ThrottlingQuotaExceeded, message))?;
     }
     let result = offer(call, deadline, decide).await;
     if result.as_ref().err().is_none_or(|it| it.is_fate_unknown) {
         ticket.into_iter().for_each(Ticket::redeem);
     }
     result
+}
+
+/// A request waits once, for the ticket of its first change. Returns by how much its deadline moves.
+async fn wait_for_turn<B: Backend>(
+    call: &Call<'_, B>,
+    ticket: &Ticket,
+    deadline: Instant,
+) -> Option<Duration> {
+    let (account, until) = (call.client.account().clone(), deadline - TIME_TO_APPLY);
+    let turn = ticket.wait_until_due(&account);
+    match (call.frame.api, call.version()) {
+        // Clients from before KIP-599 take a refusal for final.
+        (Api::CreateTopics, ..6) | (Api::CreatePartitions, ..3) | (Api::DeleteTopics, ..5) => {
+            turn.await
+        }
+        _ => timeout_at(until, turn).await.ok()?,
+    }
+    Some(until.elapsed())
 }
 
 async fn offer<B: Backend>(

@@ -329,3 +329,19 @@ async fn topics_are_created_on_first_use_at_the_rate_too() {
         sleep(Duration::from_secs(11)).await;
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_topics_of_a_request_go_together_and_an_old_version_is_never_refused() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(1.0)).await;
+    let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+    for (version, seconds) in [(7, 0), (5, 40)] {
+        let topics = (0..10).map(|number| {
+            let topic = CreatableTopic::default().with_name(name(&format!("v{version}-{number}")));
+            topic.with_num_partitions(4).with_replication_factor(-1)
+        });
+        let request = create(CreatableTopic::default()).with_topics(topics.collect());
+        let codes = client.call(&request, version).await.topics.into_iter().map(|it| it.error_code);
+        assert_eq!((began.elapsed().as_secs(), Vec::from_iter(codes)), (seconds, vec![0; 10]));
+    }
+}
