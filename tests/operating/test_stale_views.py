@@ -8,12 +8,13 @@ import http.client
 import json
 import os
 import pty
+import signal
 import subprocess
 import time
 
 import pytest
 
-from cluster import SMALL_LOG, WEIR, wait_until
+from cluster import SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
 from kits.founding_by_hand import Site, answer
 from kits.late_commands import QUICK, Operator, finish, head_and_bystander, log_in, secured
@@ -205,3 +206,24 @@ def test_a_broker_that_was_just_wiped_calls_no_partition_unknown(start_cluster):
             assert status != 404 and time.monotonic() < deadline
             time.sleep(0.001)
         cluster.wait_in_sync()
+
+
+def test_a_restarted_broker_opens_its_port_only_with_the_topics_that_came_meanwhile(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
+    first, _, last = cluster.brokers
+
+    def listed():
+        with contextlib.suppress(ConnectionRefusedError):
+            return wire.ask(last.kafka, "Metadata", 9, Topics=None)
+
+    for name in "first", "second", "third":
+        cluster.wait_in_sync()
+        last.kill(signal.SIGTERM)
+        weir("topic", "create", name, "--if-not-exists", f"--bootstrap={first.kafka}")
+        time.sleep(3)  # The catalog's leader now tries that broker only seldom.
+        term = first.status()["catalog"]["term"]
+        last.restart()
+        topics = wait_until(listed, "its port to open", 120, 0.001)["Topics"]
+        cluster.wait_in_sync()
+        # Beside a catalog that has no leader, it rightly serves with what it has.
+        assert name in [it["Name"] for it in topics] or first.status()["catalog"]["term"] > term

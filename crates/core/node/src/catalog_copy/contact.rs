@@ -41,6 +41,10 @@ pub(crate) struct Contact {
     first_heard_at: Option<Moment>,
     /// Since it started, it has heard the catalog's leader, or else whoever there is to hear.
     is_informed: bool,
+    /// The newest version that anybody had when it first heard the catalog's leader.
+    first_goal: Option<CatalogVersion>,
+    /// When this broker would first have served, but for that.
+    ready_since: Option<Moment>,
 }
 
 impl Contact {
@@ -50,8 +54,19 @@ impl Contact {
         self.lacks = still_lacks.or(newest.filter(|&newest| own < newest).map(|it| (it, now)));
         let is_leaderless = peer_table.leader(LogId::Catalog).is_none();
         self.leaderless_since = is_leaderless.then(|| self.leaderless_since.unwrap_or(now));
+        self.first_goal = self.first_goal.or(newest.filter(|_| !is_leaderless));
         self.is_informed |=
             !is_leaderless || self.first_heard_at.is_some_and(|at| now - at >= HEARS_ALL_WITHIN);
+    }
+
+    /// Whether a broker that could serve has yet to learn what changed while it was stopped. It waits
+    /// only so long for a catalog that is down or out of its reach, since its shards may need it.
+    pub fn delays_serving(&mut self, now: Moment, own: CatalogVersion) -> bool {
+        let waited = now - *self.ready_since.get_or_insert(now);
+        match self.first_goal {
+            Some(goal) => own < goal && waited < LOST_AFTER,
+            None => waited < HEARS_ALL_WITHIN,
+        }
     }
 
     pub fn hear(&mut self, now: Moment, peer: &BrokerReport) {

@@ -36,6 +36,7 @@ impl Node {
             && !self.awaits_the_archive(now)
             && (self.copy.replica.has_met_a_voter()
                 || self.shard_replicas().any(|it| it.has_met_a_voter))
+            && !self.copy.contact.delays_serving(now, self.copy.catalog.version())
         {
             self.weigh(now, Evidence::CaughtUp);
         }
