@@ -6,7 +6,7 @@
 
 **Cause.** Certificates and keys were read as bytes, unlike every other text file.
 
-**Fix.** The broker and `--tls-ca` read them as text, by the same function as the settings.
+**Fix.** The broker and `--tls-ca` read them by lines, as `weir produce` does. A first cure read them as UTF-8, and the independent tester of that change found that a comment in another encoding then stopped the broker.
 
 **Cost.** None.
 

@@ -238,6 +238,7 @@ def test_a_certificate_and_a_key_may_be_saved_on_windows(tmp_path):
     cluster = Secured(tmp_path, brokers=1)
     for file in cluster.secrets.glob("*.pem"):
         file.write_text(file.read_text(), encoding="utf-8-sig", newline="\r\n")
+        file.write_bytes(file.read_bytes() + "friendlyName: Müller".encode("cp1252"))
     with cluster:
         cluster.start()
         weir("topic", "create", "scans", f"--dir={cluster.dir}")

@@ -82,10 +82,14 @@ impl Clocks {
         Some(ClockReading { wall, without_jump: if earliest < wall { earliest } else { latest } })
     }
 
+    fn resumed(&self, now: Moment) -> Option<Timestamp> {
+        self.without_stop.map(|(at, time)| time + (now - at))
+    }
+
     /// The earliest and the latest that the time may be, by this broker's clock alone.
     fn own_span(&self) -> Option<(Timestamp, Timestamp)> {
         let (now, reading) = self.own?;
-        let resumed = self.without_stop.map_or(reading.wall, |(at, time)| time + (now - at));
+        let resumed = self.resumed(now).unwrap_or(reading.wall);
         let (earliest, latest) = span(reading);
         Some((earliest.min(resumed), latest.max(resumed)))
     }
@@ -107,8 +111,8 @@ impl Clocks {
         self.apart = (2 * far > others.len())
             .then(|| (since, own.wall.0.saturating_sub(others[others.len() / 2].0)));
         // The stop lasted at least until the time that most clocks have reached.
-        if let (Some((at, time)), Some(reached)) = (self.without_stop, self.agreed(true).reached)
-            && time + (now - at) < reached
+        if let (Some(resumed), Some(reached)) = (self.resumed(now), self.agreed(true).reached)
+            && resumed < reached
         {
             self.without_stop = Some((now, reached));
         }
@@ -139,7 +143,7 @@ impl Clocks {
             is_uncompared,
             is_unknown: is_refused && !self.was_accepted && (count < 3 || self.apart.is_none()),
             reached: (!is_uncompared && !is_refused).then(|| earliest[(count - 1) / 2]),
-            reached_here: Some(own_span.0),
+            reached_here: self.resumed(now).or(self.was_accepted.then_some(own.without_jump)),
             median: Some((now, median)),
             sound: sound.map(|it| (now, it)),
             has_a_witness: !is_disputed && (count > 1 || self.bucket == Witness::Accepts),
@@ -292,6 +296,15 @@ mod tests {
             assert_eq!([agreed.for_expiry(), agreed.reached_here], [Some(time(expected)); 2]);
             assert_eq!(agreed.for_records(now, wall), wall);
         }
+    }
+
+    #[test]
+    fn a_time_that_is_in_doubt_is_not_handed_to_the_next_process() {
+        let mut clocks = Clocks::default();
+        clocks.read(at(0), time(-DAY), Silent);
+        assert_eq!(clocks.agreed(false).reached_here, None);
+        clocks.resume(at(0), time(0));
+        assert_eq!(clocks.agreed(false).reached_here, Some(time(0)));
     }
 
     #[test]

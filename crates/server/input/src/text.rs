@@ -14,6 +14,11 @@ pub fn read_file(file: impl AsRef<Path>) -> io::Result<String> {
     read(File::open(file)?)
 }
 
+/// For text that need not be UTF-8, such as the comments in a PEM file.
+pub fn read_bytes(file: &Path) -> io::Result<Vec<u8>> {
+    Ok(lines(File::open(file)?).collect::<io::Result<Vec<_>>>()?.join(&b'\n'))
+}
+
 /// Space around the password is not part of it.
 pub fn read_password(file: &Path) -> io::Result<String> {
     Ok(read_file(file)?.trim().into())

@@ -27,8 +27,8 @@ pub fn trusting(file: Option<&Path>) -> Result<Arc<ClientConfig>> {
 }
 
 fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let text = weir_input::text::read_file(file)?;
-    Ok(CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
+    let text = weir_input::text::read_bytes(file)?;
+    Ok(CertificateDer::pem_slice_iter(&text).collect::<Result<_, _>>()?)
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]

@@ -10,7 +10,7 @@ use weir_types::{Moment, Timestamp};
 pub struct ClusterTime {
     /// A time that most clocks have reached.
     pub reached: Option<Timestamp>,
-    /// A time that this broker's own clock has reached beyond doubt. Its next process goes on from it.
+    /// This broker's own time, without any jump or stop that is in doubt. Its next process goes on from it.
     pub reached_here: Option<Timestamp>,
     /// What the middle clock showed, and when. Of two middle clocks it is the later.
     pub median: Option<(Moment, Timestamp)>,

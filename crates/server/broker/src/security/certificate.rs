@@ -119,8 +119,7 @@ async fn follow(
 impl Pem {
     fn read(files: &Files) -> Result<Self> {
         let read = |file: &Path| {
-            weir_input::text::read_file(file)
-                .map(String::into_bytes)
+            weir_input::text::read_bytes(file)
                 .with_context(|| format!("cannot read {}", file.display()))
         };
         Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
