@@ -47,7 +47,7 @@ pub use flow::Flow;
 pub use histogram::Histogram;
 pub use ids::*;
 pub use keyed_map::KeyedMap;
-pub use limit::Limit;
+pub use limit::{Demand, Limit};
 pub use log_digest::LogDigest;
 pub use marker::MarkerTag;
 pub use prefetch::{prefetch, prefetch_after, prefetch_whole};

@@ -9,6 +9,14 @@ pub struct Limit {
     pub at_least_one: bool,
 }
 
+/// How much a fetch wants of a partition's sealed records.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub max_bytes: usize,
+    /// It will read on until it has that much, so all of it should be downloaded side by side.
+    pub fills: bool,
+}
+
 impl Limit {
     /// The longest front part of `bytes` that holds whole batches and fits. The limit shrinks by it.
     pub fn take(&mut self, bytes: &[u8]) -> usize {

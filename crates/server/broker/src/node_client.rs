@@ -21,7 +21,7 @@ use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Timestamp,
 };
 
 use crate::mailbox::Mailbox;
@@ -191,11 +191,11 @@ impl Backend for NodeClient {
         connection: ConnectionId,
         partition: PartitionId,
         offset: Offset,
-        max_bytes: usize,
+        demand: Demand,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
         let consumer = ConsumerId { connection: connection.0, user: UserId::of(user) };
         let history = self.view().history_of(partition);
-        let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
+        let read = history.map(|it| self.cold.read_as(it, consumer, partition, offset, demand));
         async { read?.await.ok() }
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Timestamp,
 };
 
 use crate::received::Received;
@@ -102,7 +102,7 @@ pub trait Backend: 'static {
         connection: ConnectionId,
         partition: PartitionId,
         offset: Offset,
-        max_bytes: usize,
+        demand: Demand,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static;
 
     /// The aborted transactions that touch `offsets`, and whose markers lie below `sealed_end`.

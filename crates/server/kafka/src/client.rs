@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{UserKey, prefetch_whole};
+use weir_types::{Offset, PartitionId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name};
 use crate::answered::Answered;
@@ -67,6 +67,10 @@ pub struct FetcherState {
     pub ends_told: Cell<Option<u64>>,
     /// Its last fetch got records from the tail, and did not wait long for them.
     pub is_busy: Cell<bool>,
+    /// When its last fetch was answered.
+    pub answered: Cell<Option<Instant>>,
+    /// An offset that it has been asking this follower for in vain, and since when.
+    pub unserved: Cell<Option<(PartitionId, Offset, Instant)>>,
     pub backlog: RefCell<Backlog>,
     pub redirects: RefCell<Redirects>,
 }

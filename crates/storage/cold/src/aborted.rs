@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Backoff, find_aborts};
-use weir_index::{Extent, History, ReadFailure};
+use weir_index::{Extent, History};
 use weir_types::{Aborted, Offset, PartitionId};
 
 use crate::pages::PagesFor;
@@ -15,8 +15,8 @@ use crate::retry::TRIES;
 use crate::shared::Shared;
 use crate::{ColdError, ColdReader, UserId};
 
-/// For one partition. Nearly every search needs one list or two.
-const GETS_AT_ONCE: usize = 4;
+/// For one partition. A response may have a list for each range that it spans.
+const GETS_AT_ONCE: usize = 32;
 
 impl ColdReader {
     /// Those that touch `offsets`, and whose markers lie below `sealed_end`. Later ones may be among them.
@@ -36,7 +36,7 @@ impl ColdReader {
             }
             let pages = PagesFor(&shared.pages, user);
             let extents = find_aborts(&history, &pages, partition, &offsets).await?;
-            let lists = stream::iter(extents).map(|extent| list_of(&shared, extent));
+            let lists = stream::iter(extents).map(|extent| pages.abort_list(extent));
             let lists: Vec<_> = lists.buffered(GETS_AT_ONCE).try_collect().await?;
             let all = lists.iter().flat_map(|list| list.iter());
             Ok(all.filter(|it| it.touches(&offsets)).copied().collect())
@@ -44,19 +44,15 @@ impl ColdReader {
     }
 }
 
-async fn list_of(shared: &Shared, extent: Extent) -> Result<Arc<[Aborted]>, ReadFailure> {
-    let place = extent.aborts.expect("it was found by them").place;
-    let key = Extent { place, ..extent };
-    if let Some(list) = shared.pages.abort_list(&key) {
-        return Ok(list);
-    }
-    let (mut backoff, mut tries) = (Backoff::salted(place.checksum), 1..TRIES);
-    loop {
-        let fetched = shared.read(extent.object, place.range()).await;
-        match fetched.and_then(|it| extent.aborts_in(&it, place.range().start)) {
-            Ok(list) => return Ok(shared.pages.keep_abort_list(&key, list.into())),
-            Err(failure) if tries.next().is_none() => return Err(failure),
-            Err(_) => backoff.pause().await,
+/// Downloads the list that `key` stands for, for all who wait for it, and for those who have given up but will be back.
+pub(crate) async fn download_list(shared: Arc<Shared>, key: Extent) {
+    let (mut backoff, mut tries) = (Backoff::salted(key.place.checksum), 1..TRIES);
+    let list = loop {
+        let fetched = shared.read(key.object, key.place.range()).await;
+        match fetched.and_then(|it| key.aborts_in(&it, key.place.range().start)) {
+            Err(_) if tries.next().is_some() => backoff.pause().await,
+            list => break list,
         }
-    }
+    };
+    shared.pages.keep_abort_list(&key, list.map(Arc::from));
 }

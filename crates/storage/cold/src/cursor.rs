@@ -162,7 +162,9 @@ impl Cursor {
         if self.is_awaited && self.claims.is_empty() {
             return Some(Need::Now);
         }
-        (self.claimed_bytes + next.bytes <= self.read_ahead.window()).then_some(Need::Ahead)
+        let is_demanded = self.claimed_bytes < self.read_ahead.demanded;
+        (is_demanded || self.claimed_bytes + next.bytes <= self.read_ahead.window())
+            .then_some(Need::Ahead)
     }
 
     /// Whether, with `more` bytes claimed, it would take an extent that costs no GET of its own.

@@ -8,6 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::{IndexSource, SMALL_GET_BYTES, locate, pointers_ahead};
 
+use crate::aborted::download_list;
 use crate::cache::stored_bytes;
 use crate::download::download;
 use crate::pages::PagesFor;
@@ -26,7 +27,7 @@ const PAGES_AHEAD: usize = 32;
 
 pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
-    let mut small_downloads = JoinSet::new();
+    let (mut small_downloads, mut lists) = (JoinSet::new(), JoinSet::new());
     let mut next_tidy = Instant::now();
     loop {
         // A task counts as running until it has been joined.
@@ -34,6 +35,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         while small_downloads.try_join_next().is_some() {}
         while lookups.try_join_next().is_some() {}
         while pages.try_join_next().is_some() {}
+        while lists.try_join_next().is_some() {}
         let now = Instant::now();
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
@@ -55,6 +57,11 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
                 shared.pages.download(&pointers, |object, range| shared.read(object, range)).await
             });
         }
+        while lists.len() < most_pages
+            && let Some(key) = shared.pages.next_abort_list()
+        {
+            lists.spawn(download_list(shared.clone(), key));
+        }
         while let Some(grant) = next_grant(&shared, downloads.len(), small_downloads.len(), now) {
             let is_small = stored_bytes(&grant.extents) <= SMALL_GET_BYTES;
             let tasks = if is_small { &mut small_downloads } else { &mut downloads };
@@ -72,6 +79,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             Some(_) = small_downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
             Some(_) = pages.join_next() => {}
+            Some(_) = lists.join_next() => {}
             () = sleep_until(opens_at), if opens_at > now => {}
             () = sleep_until(next_tidy), if holds_anything => {}
         }

@@ -47,6 +47,7 @@ struct Shelf {
     order: VecDeque<Extent>,
     bytes: u64,
     waiting: WaitingList<Result<Page, ReadFailure>>,
+    waiting_for_lists: WaitingList<Result<Arc<[Aborted]>, ReadFailure>>,
 }
 
 /// Waits in this user's line for what is not cached.
@@ -100,22 +101,28 @@ impl Pages {
         self.bytes.set(shelf.bytes);
     }
 
-    pub fn abort_list(&self, key: &Extent) -> Option<Arc<[Aborted]>> {
-        self.shelf().abort_lists.get(key).cloned()
+    /// The key of a list that is wanted. Its outcome must be [kept](Self::keep_abort_list).
+    pub fn next_abort_list(&self) -> Option<Extent> {
+        let waiting = &mut self.shelf().waiting_for_lists;
+        let turn = waiting.next_turn(0, weight)?;
+        waiting.take(&turn);
+        Some(turn.extents[0])
     }
 
-    pub fn keep_abort_list(&self, key: &Extent, list: Arc<[Aborted]>) -> Arc<[Aborted]> {
+    pub fn keep_abort_list(&self, key: &Extent, list: Result<Arc<[Aborted]>, ReadFailure>) {
         let mut shelf = self.shelf();
-        if !shelf.abort_lists.contains_key(key) {
+        if let Ok(list) = &list {
             shelf.make_room_for(key, self.limit);
             shelf.abort_lists.insert(*key, list.clone());
             self.bytes.set(shelf.bytes);
         }
-        list
+        shelf.waiting_for_lists.answer(key, || list);
     }
 
     pub fn forget_the_gone(&self) {
-        self.shelf().waiting.forget_the_gone();
+        let mut shelf = self.shelf();
+        shelf.waiting.forget_the_gone();
+        shelf.waiting_for_lists.forget_the_gone();
     }
 
     fn shelf(&self) -> MutexGuard<'_, Shelf> {
@@ -141,6 +148,22 @@ impl Shelf {
             self.bytes -= weight(&oldest);
         }
         self.order.push_back(*pointer);
+    }
+}
+
+impl PagesFor<'_> {
+    pub async fn abort_list(&self, extent: Extent) -> Result<Arc<[Aborted]>, ReadFailure> {
+        let Self(pages, user) = self;
+        let key = Extent { place: extent.aborts.expect("it was found by them").place, ..extent };
+        let arrival = {
+            let mut shelf = pages.shelf();
+            if let Some(list) = shelf.abort_lists.get(&key) {
+                return Ok(list.clone());
+            }
+            shelf.waiting_for_lists.wait(*user, key)
+        };
+        pages.work.notify_one();
+        arrival.await.expect("the list keeps a waiter until it is answered or has gone")
     }
 }
 

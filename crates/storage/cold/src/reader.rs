@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_bucket::Bucket;
 use weir_index::{History, ReadFailure};
-use weir_types::{Offset, PartitionId};
+use weir_types::{Demand, Offset, PartitionId};
 
 use crate::pages::CachedOnly;
 use crate::schedule::{Read, Served};
@@ -53,7 +53,19 @@ impl ColdReader {
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
-        let (this, read) = (self.clone(), Read { history, consumer, partition, offset, max_bytes });
+        self.read_as(history, consumer, partition, offset, Demand { max_bytes, fills: false })
+    }
+
+    /// Like [`Self::read`], for a caller that may mean to go on at once.
+    pub fn read_as(
+        &self,
+        history: Arc<History>,
+        consumer: ConsumerId,
+        partition: PartitionId,
+        offset: Offset,
+        demand: Demand,
+    ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
+        let (this, read) = (self.clone(), Read { history, consumer, partition, offset, demand });
         async move {
             let batches = this.wait_for(&read).await.inspect_err(|e| this.note_failure(e))?;
             this.shared.metrics.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());

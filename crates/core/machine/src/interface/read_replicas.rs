@@ -27,7 +27,10 @@ impl View {
         // Its catalog would lack new topics and sealed ranges, unless nobody has any newer.
         let is_left_out =
             !report.reaches_catalog && self.brokers.values().any(|other| other.reaches_catalog);
+        let has_lost_the_bucket = !report.bucket.is_in_reach
+            && self.brokers.values().any(|other| other.bucket.is_in_reach);
         report.ready
+            && !has_lost_the_bucket
             && !self.health.limps(broker)
             && report.bucket.standing != BucketStanding::Wrong
             && !is_left_out

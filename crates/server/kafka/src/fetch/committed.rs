@@ -11,27 +11,34 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_types::{Aborted, Offset, Sequence, batches_below};
 
-use super::{Part, Served};
+use super::gather::READ_AGAIN_AFTER;
+use super::unready::HOLD;
+use super::{Limits, Part, Served, record_bytes};
+use crate::Backend;
 use crate::call::Call;
 use crate::fetcher::end_of;
 use crate::offsets::end_in_the_bucket;
-use crate::{Backend, codes};
 
-/// The index is mostly cached, since the records were found by it. The client asks again after this.
-const LONGEST_LOOKUP: Duration = Duration::from_secs(2);
+/// How far a lookup may go beyond the hold of its fetch, whose records may have come at the last moment.
+const LONGEST_OVERRUN: Duration = Duration::from_secs(2);
 
-pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]) {
-    let is_concerned = |it: &&mut Part| it.outcome.as_ref().is_ok_and(|it| it.cold_bytes > 0);
-    join_all(parts.iter_mut().filter(is_concerned).map(async |part| {
-        let served = part.outcome.as_mut().expect("it has records");
-        if complete_one(call, served).await.is_none() {
-            part.outcome = Err(codes::UNREADY);
+/// Records whose aborts are not known in time are not ready. The downloads go on, and serve the next fetch.
+pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
+    let deadline = (Instant::now() + HOLD).min(limits.held_until + LONGEST_OVERRUN);
+    let concerned = parts.iter_mut().flat_map(|it| &mut it.outcome).filter(|it| it.cold_bytes > 0);
+    join_all(concerned.map(async |served| {
+        if timeout_at(deadline, complete_one(call, served)).await.ok().flatten().is_none() {
+            served.records.clear();
         }
     }))
     .await;
+    if record_bytes(parts) == 0 {
+        // A lookup can fail at once, and the client would be back as quickly.
+        sleep_until(deadline.min(Instant::now() + READ_AGAIN_AFTER)).await;
+    }
 }
 
 async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
@@ -41,12 +48,53 @@ async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Op
     }
     // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
     let (stable, sealed_end) = served.went_cold_at?;
-    let sealed_end = end_in_the_bucket(&call.view().catalog, served.asked.partition, sealed_end);
-    cut(served, stable.min(sealed_end));
-    let (user, offsets) = (call.client.sharer(), served.asked.offset..end_of(&served.records)?);
-    let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
-    served.aborted.extend(timeout(LONGEST_LOOKUP, lookup).await.ok()??);
+    let (catalog, partition) = (call.view().catalog.clone(), served.asked.partition);
+    let sealed_end = end_in_the_bucket(&catalog, partition, sealed_end);
+    let known_end = catalog.history().sealed_end(partition);
+    drop(catalog);
+    cut(served, stable);
+    if look_up_below(call, served, sealed_end).await.is_some() {
+        return Some(());
+    }
+    // A catalog that lags has yet to hear of some markers, which the shard has already dropped.
+    (known_end < sealed_end).then_some(())?;
+    look_up_below(call, served, known_end).await?;
+    if let Some(first) = first_of_unknown_fate(served) {
+        cut(served, first);
+    }
     Some(())
+}
+
+/// Keeps the records below `end`, and adds their aborts whose markers lie below it.
+async fn look_up_below<B: Backend>(
+    call: &Call<'_, B>,
+    served: &mut Served,
+    end: Offset,
+) -> Option<()> {
+    cut(served, end);
+    let (user, offsets) = (call.client.sharer(), served.asked.offset..end_of(&served.records)?);
+    let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, end);
+    served.aborted.extend(lookup.await?);
+    Some(())
+}
+
+/// The first batch of a transaction that neither ends among these records nor is known to be aborted.
+fn first_of_unknown_fate(served: &Served) -> Option<Offset> {
+    let mut open = BTreeMap::new();
+    for batch in served.batches().filter(|it| it.is_transactional()) {
+        let producer = batch.sequence().map(|it| it.producer);
+        if batch.is_marker() {
+            open.remove(&producer);
+        } else {
+            open.entry(producer).or_insert(batch.base_offset());
+        }
+    }
+    for it in &served.aborted {
+        if open.get(&Some(it.producer)).is_some_and(|at| (it.first..it.marker).contains(at)) {
+            open.remove(&Some(it.producer));
+        }
+    }
+    open.into_values().min()
 }
 
 fn cut(served: &mut Served, end: Offset) {

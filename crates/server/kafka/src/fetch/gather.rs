@@ -5,7 +5,9 @@
 //! records end so far. The node holds that question until it has the bytes that are missing. So a
 //! consumer at the tail takes one round. In a session, only the partitions that have news then get a part.
 //!
-//! Invariants: a cold partition never holds up a warm one. Records that wait for another round are
+//! A read ends with its range. So a slow consumer's fetch goes on to *fill* its response with the records that exist.
+//!
+//! Invariants: a cold partition holds up a warm one only for that filling. Records that wait for another round are
 //! copies, and count against their user, so they pin neither the cold reader's memory nor the tail's.
 
 use std::future::poll_fn;
@@ -16,7 +18,7 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
-use weir_types::Offset;
+use weir_types::{Demand, Offset};
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
 use super::portions::Portions;
@@ -27,7 +29,7 @@ use crate::codes::{self, Code};
 use crate::fetcher::{Positions, end_of};
 
 /// The cold reader has made its own retries by the time that a read fails.
-const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
+pub(super) const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) async fn gather<B: Backend>(
     call: &Call<'_, B>,
@@ -39,6 +41,7 @@ pub(super) async fn gather<B: Backend>(
     fetch.take_first(positions, answers);
     let (awaited, mut round) = (&call.client.member.awaited_coordinators, round);
     let (mut held, mut progress, mut can_go_on) = (None, Progress::default(), true);
+    let mut to_hold = limits.min_bytes;
     loop {
         let before = std::mem::replace(&mut progress, fetch.progress());
         match keep_within_the_room(call, &mut fetch.parts, progress.bytes) {
@@ -52,14 +55,16 @@ pub(super) async fn gather<B: Backend>(
         if awaited.any() {
             break fetch.interrupt();
         }
-        let Some(next) =
-            fetch.next_round(round, progress.bytes, progress == before).filter(|_| can_go_on)
-        else {
+        let needed =
+            fetch.next_round(round, progress.bytes, progress == before).filter(|_| can_go_on);
+        let needed = needed.map(|next| (next, fetch.warm_places(|_| true)));
+        let Some((next, places)) = needed.or_else(|| fetch.filling_round(progress.bytes)) else {
             break;
         };
         if progress.bytes > 0 {
             let waiting = &call.wire.config.fairness.waiting_records;
-            if !waiting.try_hold(&call.client.user(), &mut held, limits.min_bytes) {
+            to_hold = to_hold.max(progress.bytes);
+            if !waiting.try_hold(&call.client.user(), &mut held, to_hold) {
                 break;
             }
             fetch
@@ -69,11 +74,11 @@ pub(super) async fn gather<B: Backend>(
                 .for_each(Served::copy_records);
         }
         round = next;
-        let asked = fetch.question(round);
+        let asked = fetch.question(round, &places);
         let may_wait = !asked.max_wait.is_zero();
         tokio::select! {
             biased;
-            answers = ask(call, asked) => can_go_on = fetch.take_more(answers),
+            answers = ask(call, asked) => can_go_on &= fetch.take_more(&places, answers),
             () = poll_fn(|cx| fetch.take_from_bucket(cx)) => {}
             () = awaited.until_any(), if may_wait => {}
         }
@@ -168,6 +173,32 @@ impl<B: Backend> Gathering<'_, B> {
         (has_room && now < limits.deadline).then_some(Limits { min_bytes, max_bytes, ..limits })
     }
 
+    /// A round for the records that exist and would fit, and the places of the parts to ask the node for.
+    fn filling_round(&self, taken: usize) -> Option<(Limits, Vec<usize>)> {
+        let limits @ Limits { fills_until: deadline, .. } = self.limits;
+        if taken == 0 || Instant::now() >= deadline || self.parts.iter().any(Part::needs_action) {
+            return None;
+        }
+        let max_bytes = limits.max_bytes.saturating_sub(taken);
+        let wants_more = |it: &Served| {
+            !it.is_full
+                && continuation(self.call, it).offset < it.readable_end
+                && it.largest_batch() <= it.room()
+        };
+        let places = self.warm_places(wants_more);
+        let has_room = || served(&self.parts).all(|it| it.largest_batch() <= max_bytes);
+        (!(places.is_empty() && self.cold_reads.is_empty()) && has_room())
+            .then_some((Limits { min_bytes: 1, max_bytes, deadline, ..limits }, places))
+    }
+
+    fn warm_places(&self, is_wanted: impl Fn(&Served) -> bool) -> Vec<usize> {
+        let is_asked = |part: &Part| {
+            !part.needs_action()
+                && part.outcome.as_ref().is_ok_and(|it| !it.is_cold && is_wanted(it))
+        };
+        (0..self.parts.len()).filter(|&place| is_asked(&self.parts[place])).collect()
+    }
+
     /// A FindCoordinator waits behind this fetch.
     fn interrupt(&mut self) {
         let (client, Limits { min_bytes, deadline, .. }) = (self.call.client, self.limits);
@@ -180,8 +211,8 @@ impl<B: Backend> Gathering<'_, B> {
         }
     }
 
-    fn question(&self, round: Limits) -> Fetch {
-        let warm = served(&self.parts).filter(|it| !it.is_cold);
+    fn question(&self, round: Limits, places: &[usize]) -> Fetch {
+        let warm = places.iter().flat_map(|&place| &self.parts[place].outcome);
         round.fetch(warm.map(|it| continuation(self.call, it)).collect())
     }
 
@@ -219,17 +250,19 @@ impl<B: Backend> Gathering<'_, B> {
 
     /// Takes the answer to [`Self::question`], which may exceed the response's limits by a batch. False if a part
     /// that has records can get no more.
-    fn take_more(&mut self, mut answers: Vec<Result<Fetched, Refusal>>) -> bool {
+    fn take_more(&mut self, places: &[usize], mut answers: Vec<Result<Fetched, Refusal>>) -> bool {
+        assert_eq!(answers.len(), places.len(), "one answer for each partition");
         let mut portions = Portions::of(self.call, &self.parts, self.limits);
-        let (mut answers, mut can_go_on, mut now_cold) = (answers.iter_mut(), true, Vec::new());
-        for place in 0..self.parts.len() {
-            let part = &self.parts[place];
-            if !part.needs_action() && part.outcome.as_ref().is_ok_and(|it| !it.is_cold) {
-                let answer = answers.next().expect("one answer for each partition");
-                can_go_on &= self.take(place, answer, Some(&mut portions), &mut now_cold);
+        let has_news = |it: &Fetched| it.tail_bytes() > 0 || matches!(it.records, Records::Cold);
+        let was_in_vain = !answers.iter().flatten().any(has_news);
+        let (mut can_go_on, mut now_cold) = (true, Vec::new());
+        for (&place, answer) in places.iter().zip(&mut answers) {
+            let may_get_more = self.take(place, answer, Some(&mut portions), &mut now_cold);
+            can_go_on &= may_get_more;
+            if let Ok(served) = &mut self.parts[place].outcome {
+                served.is_full |= was_in_vain || !may_get_more;
             }
         }
-        assert_eq!(answers.len(), 0, "one partition for each answer");
         portions.take_back_the_excess(&mut self.parts, &mut self.cold_reads);
         self.take_from_elsewhere(now_cold);
         can_go_on
@@ -289,6 +322,7 @@ impl<B: Backend> Gathering<'_, B> {
     /// Takes at once what is cached, so that each read is sized by what those before it have left.
     fn begin_cold_reads(&mut self, places: Vec<usize>) {
         let mut portions = Portions::of(self.call, &self.parts, self.limits);
+        let fills = Instant::now() < self.limits.fills_until;
         for place in places {
             if portions.left() == 0 && !portions.is_first_in_line(place) {
                 break;
@@ -296,7 +330,7 @@ impl<B: Backend> Gathering<'_, B> {
             let part = &mut self.parts[place];
             let from = continuation(self.call, part.outcome.as_ref().expect("it is cold"));
             let from = FetchPartition { max_bytes: from.max_bytes.min(portions.left()), ..from };
-            let mut read: ColdRead = Box::pin(read_cold(self.call, from));
+            let mut read: ColdRead = Box::pin(read_cold(self.call, from, fills));
             match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(records) => take_cold(&mut portions, place, part, records),
                 Poll::Pending => self.cold_reads.push((place, read)),
@@ -345,10 +379,12 @@ fn take_cold(
 async fn read_cold<B: Backend>(
     call: &Call<'_, B>,
     FetchPartition { partition, offset, max_bytes }: FetchPartition,
+    fills: bool,
 ) -> Result<Vec<Bytes>, Code> {
     let (user, connection) = (call.client.sharer(), call.client.connection);
+    let demand = Demand { max_bytes, fills };
     loop {
-        let read = call.wire.backend.read_cold(&user, connection, partition, offset, max_bytes);
+        let read = call.wire.backend.read_cold(&user, connection, partition, offset, demand);
         if let Some(records) = read.await.filter(|records| !records.is_empty()) {
             return Ok(records);
         }

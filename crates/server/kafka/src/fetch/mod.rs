@@ -29,6 +29,9 @@ use crate::fetcher::{Part, Positions, Served, Session};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
+/// A consumer that is back sooner loses little by a short response.
+const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
+
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
@@ -42,11 +45,13 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
     let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
     let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
+    let fills_until = began + patience(call.client.fetcher.answered.get(), began);
     let mut limits = Limits {
         min_bytes: request.min_bytes.min(max_bytes),
         max_bytes,
         deadline,
-        held_until: deadline + if_unready.hold(),
+        held_until: fills_until.max(deadline + if_unready.hold()),
+        fills_until,
         may_follow: reader_rack == ReaderRack::Same && view.may_serve_as_follower(me),
         committed_only: request.committed_only,
         pace: FetchPace::default(),
@@ -86,13 +91,16 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut parts = gather::gather(call, positions, limits).await;
     drop(in_crowd);
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
-        Box::pin(committed::complete(call, &mut parts)).await;
+        Box::pin(committed::complete(call, &mut parts, limits)).await;
     }
     continuity::withhold_mismatches(call, &mut parts);
     let (taken, took) = (record_bytes(&parts), began.elapsed());
     let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
+    if limits.may_follow {
+        racks::refuse_the_long_unserved(call, &mut parts, began);
+    }
     if_unready.apply(&mut parts, limits, taken);
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
@@ -110,7 +118,17 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let session_id = session.as_ref().map_or(0, Session::id);
     call.client.fetcher.session.replace(session);
     parts.retain(|part| !part.is_left_out);
+    call.client.fetcher.answered.set(Some(Instant::now()));
     Ok(response::write(call, session_id, &parts))
+}
+
+/// How long a fetch that has its `min_bytes` may wait for the other records that exist.
+///
+/// Kafka fills every response, and a consumer that fetches rarely keeps up only by that. A wait in proportion to
+/// its absence slows it by a fifth at most, even while the bucket is down.
+fn patience(last_answered: Option<Instant>, now: Instant) -> Duration {
+    let absence = last_answered.map(|at| now - at).filter(|&it| it >= LEAST_SLOW_ABSENCE);
+    absence.map_or(Duration::ZERO, |it| (it / 4).min(unready::HOLD))
 }
 
 #[derive(Clone, Copy)]
@@ -120,6 +138,8 @@ struct Limits {
     deadline: Instant,
     /// The deadline of a fetch that has no records yet, though some exist.
     held_until: Instant,
+    /// The deadline of one that has enough, but has room for more that exist.
+    fills_until: Instant,
     may_follow: bool,
     committed_only: bool,
     pace: FetchPace,

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use weir_node::{Lookup, View};
 use weir_types::{BrokerId, PartitionId, ShardId};
 
-use super::Part;
+use super::{Part, served};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
@@ -22,6 +22,9 @@ use crate::names::locate_at;
 
 /// franz-go goes wherever it is sent without a pause, and would spin while no replica has a leader.
 const PAUSE_WITHOUT_A_LEADER: Duration = Duration::from_millis(100);
+
+/// Enough for a slow page of the index and a slow extent. A GET that gets no answer fails much later.
+const LONGEST_WAIT_AT_A_FOLLOWER: Duration = Duration::from_secs(5);
 
 /// Where a consumer is, seen from this broker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +91,29 @@ pub(super) async fn send_to_followers<B: Backend>(
             *redirect = Some(Box::new((follower, found)));
             redirects.note(now, partition, offset);
         }
+    }
+}
+
+/// Refuses the parts that wait for the bucket at a follower, once one has done so for too long, over however
+/// many fetches. The trouble may be this broker's alone.
+pub(super) fn refuse_the_long_unserved<B: Backend>(
+    call: &Call<B>,
+    parts: &mut [Part],
+    began: Instant,
+) {
+    let unserved = |part: &Part| {
+        let it = part.outcome.as_ref().ok().filter(|it| it.is_cold && it.records.is_empty())?;
+        leader_elsewhere(call, it.asked.partition).map(|_| (it.asked.partition, it.asked.offset))
+    };
+    // If the bucket has served one, the others only lack room or time.
+    let has_failed = served(parts).all(|it| it.cold_bytes == 0 || it.records.is_empty());
+    let waiting = || parts.iter().filter_map(unserved).filter(|_| has_failed);
+    let watched = &call.client.fetcher.unserved;
+    let still = watched.get().filter(|&(id, offset, _)| waiting().any(|it| it == (id, offset)));
+    watched.set(still.or_else(|| waiting().next().map(|(id, offset)| (id, offset, began))));
+    if watched.get().is_some_and(|(.., since)| since.elapsed() >= LONGEST_WAIT_AT_A_FOLLOWER) {
+        let refused = parts.iter_mut().filter(|part| unserved(part).is_some());
+        refused.for_each(|part| part.outcome = Err(Code::NotLeaderOrFollower));
     }
 }
 

@@ -16,6 +16,7 @@ use crate::frame::Frame;
 use crate::leaders::{Hints, end_partition};
 use crate::meters::{FetchSource, Tally};
 use crate::names::TopicKey;
+use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.
@@ -43,7 +44,7 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
         }
         writer.count(parts.len());
         for part in parts {
-            write_fields(&mut writer, part, version);
+            write_fields(&mut writer, part, version, call.client.profile.get());
             writer.count(part.record_bytes());
             for records in part.records() {
                 match records.len() < COPY_BELOW {
@@ -129,9 +130,12 @@ fn begin<'a>(
     writer
 }
 
-fn write_fields(writer: &mut Writer, part: &Part, version: i16) {
+fn write_fields(writer: &mut Writer, part: &Part, version: i16, profile: ClientProfile) {
+    let is_only_sent_on =
+        part.preferred.is_some() && profile.changes_replica_only_without_an_error();
     let (code, [start, stable, end]) = match &part.outcome {
         Ok(it) => (0, [it.start, it.stable, it.end].map(|offset| offset.0 as i64)),
+        Err(Code::NotLeaderOrFollower) if is_only_sent_on => (0, [-1; 3]),
         Err(code) => (code.code(), [-1; 3]),
     };
     writer.i32(part.wanted.index);

@@ -16,7 +16,7 @@ use crate::codes;
 use crate::quirks::profile::ClientProfile;
 
 /// sarama's heartbeats wait behind its fetches, and its session lasts ten seconds.
-const HOLD: Duration = Duration::from_secs(3);
+pub(super) const HOLD: Duration = Duration::from_secs(3);
 assert_ascending!(HOLD, clients::HEARTBEAT_SLACK);
 
 #[derive(Clone, Copy, PartialEq)]

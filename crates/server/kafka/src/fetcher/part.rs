@@ -35,6 +35,8 @@ pub struct Served {
     pub records: Slices,
     /// What follows those records is in the bucket.
     pub is_cold: bool,
+    /// It gets no more records in this response.
+    pub is_full: bool,
     /// How much it has been given from the bucket.
     pub cold_bytes: usize,
     /// How many of the first pieces of `records` are copies.
@@ -103,6 +105,7 @@ impl Served {
             aborted: Vec::new(),
             records,
             is_cold: false,
+            is_full: false,
             cold_bytes: 0,
             copies: 0,
         }

@@ -67,6 +67,11 @@ impl ClientProfile {
         self.fetches_like_kafkajs(fetch_version, session_epoch)
     }
 
+    /// kafka-python ignores a replica that is named beside an error, and stays at the follower that refuses it.
+    pub fn changes_replica_only_without_an_error(self) -> bool {
+        self.0 == Library::KafkaPython
+    }
+
     /// In a response to a fetch that has no session. Java, sarama and kafka-go reject such a response.
     pub fn accepts_a_partition_left_out(self, fetch_version: i16, session_epoch: i32) -> bool {
         self.is_librdkafka() || self.fetches_like_kafkajs(fetch_version, session_epoch)

@@ -32,10 +32,19 @@ async fn poll(
     lagging: Result<Fetched, Refusal>,
 ) -> (i16, Bytes) {
     let began = Instant::now();
+    let waits_for_the_bucket = matches!(lagging, Ok(Fetched { records: Records::Cold, .. }));
     client.send(&fetch(&[(0, 89), (1, offset)]), 12).await;
     fake.answer(Reply::Fetched(vec![tail(&[batch_at(89, 1)]), lagging])).await;
+    settle().await;
+    // The range does not come while the fetch tries to fill its response.
+    let fills = |(it, _): &mut _| matches!(it, Request::Fetch(it) if it.max_wait <= 3 * AWAY);
+    let filling = fake.asked.borrow_mut().pop_back_if(fills);
+    if let Some((_, reply)) = filling {
+        reply.send(Reply::Fetched(vec![tail(&[])])).unwrap();
+    }
     let response: FetchResponse = client.receive().await;
-    assert!(began.elapsed() < Duration::from_millis(10), "the fetch was held");
+    let patience = if waits_for_the_bucket { AWAY / 4 } else { Duration::ZERO };
+    assert!(began.elapsed() < patience + Duration::from_millis(10), "the fetch was held");
     let said = &response.responses[0].partitions[1];
     (said.error_code, said.records.clone().unwrap())
 }

@@ -301,7 +301,7 @@ impl Backend for Fake {
         _: ConnectionId,
         _: PartitionId,
         offset: Offset,
-        _: usize,
+        _: Demand,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
         let (delay, mut records) = self.cold_read.borrow().clone();
         records.iter_mut().for_each(|records| place(records, offset));

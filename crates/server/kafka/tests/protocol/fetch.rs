@@ -533,3 +533,42 @@ async fn records_that_do_not_continue_the_offset_that_was_asked_for_are_withheld
         assert_eq!(meters.totals(&fake.view().catalog).mismatches, count);
     }
 }
+
+/// A client that has fetched once, so long ago.
+async fn back_after(absence: Duration, fake: &Fake) -> Client {
+    let mut client = Client::of(fake);
+    client.call(&fetch(&[(1, 88)]), 12).await;
+    sleep(absence).await;
+    fake.by_hand.set(true);
+    client
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_slow_consumers_response_is_filled_across_ranges_and_beside_a_live_partition() {
+    let fake = Fake::new();
+    let mut client = back_after(Duration::from_secs(12), &fake).await;
+    let latency = Duration::from_secs(2);
+    fake.cold_read.replace((latency, Some(vec![batch(1)])));
+    client.send(&fetch(&[(0, 86), (1, 89)]), 12).await;
+    serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
+    sleep(latency).await;
+    fake.cold_read.borrow_mut().0 = Duration::ZERO;
+    for (offset, range) in [(87, cold()), (88, tail(&[batch(1)])), (89, tail(&[batch(1)]))] {
+        assert_eq!(serve(&fake, vec![range]).await, [(0, offset)]);
+    }
+    let response = timeout(SLOW, client.receive()).await.expect("it has all that exists");
+    assert_eq!(said(&response), [(0, 0, 90, batch(1).repeat(4).into()), (1, 0, 90, batch(2))]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_bucket_that_is_down_holds_a_slow_consumer_for_a_quarter_of_its_absence_at_most() {
+    for (absence, held) in [(4 * WAIT, WAIT), (20 * HOLD, HOLD)] {
+        let fake = Fake::new();
+        let mut client = back_after(absence, &fake).await;
+        let began = Instant::now();
+        client.send(&fetch(&[(0, 20), (1, 89)]), 12).await;
+        serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new()), (1, 0, 90, batch(2))]);
+        assert!((held..held + SLOW).contains(&began.elapsed()));
+    }
+}

@@ -65,7 +65,8 @@ async fn kafkajs_is_not_sent_to_a_follower() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn no_reader_is_sent_to_a_follower_that_is_not_fit() {
     const IT: BrokerId = BrokerId(2);
-    let harms: [fn(&mut View); 6] = [
+    let harms: [fn(&mut View); 7] = [
+        |view| view.brokers.iter_mut().for_each(|(&id, it)| it.bucket.is_in_reach = id != IT),
         |view| {
             view.health.unfit =
                 [(IT, Condition { symptom: Some(Symptom::SlowDisk), since: Moment::START })].into()
@@ -133,6 +134,32 @@ async fn a_follower_that_cannot_read_the_bucket_sends_its_reader_to_the_leader()
     client.send(&from("rack-0", &[(0, 20)]), 12).await;
     fake.answer(Reply::Fetched(vec![cold()])).await;
     assert_eq!(said(client.receive().await), [(6, -1, 2)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_whose_bucket_is_silent_sends_its_reader_to_the_leader_after_some_seconds() {
+    let fake = in_racks(Fake::by_hand());
+    fake.move_leaders(Some(BrokerId(2)), TERM);
+    *fake.cold_read.borrow_mut() = (Duration::from_secs(80), None);
+    let mut client = Client::of(&fake);
+    for expected in [(0, 90, -1), (0, 90, -1), (6, -1, 2)] {
+        client.send(&from("rack-0", &[(0, 20), (1, 89)]), 12).await;
+        fake.answer(Reply::Fetched(vec![cold(), tail(&[batch(1)])])).await;
+        assert_eq!(said(client.receive().await), [expected, (0, 90, -1)]);
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_refuses_kafka_python_names_the_leader_without_an_error() {
+    let fake = in_racks(Fake::by_hand());
+    fake.move_leaders(Some(BrokerId(2)), TERM);
+    let mut client = Client::of(&fake);
+    let greeting = ApiVersionsRequest::default().with_client_software_name(name("kafka-python"));
+    client.call(&greeting, 3).await;
+    client.send(&from("rack-0", &[(0, 5)]), 12).await;
+    fake.answer(Reply::Fetched(vec![Err(Refusal::NotLeader)])).await;
+    assert_eq!(said(client.receive().await), [(0, -1, 2)]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

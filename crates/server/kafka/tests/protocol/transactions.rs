@@ -282,6 +282,11 @@ async fn a_committed_read_of_the_bucket_stops_where_the_aborts_are_known_and_nam
     fake.answer(fetched(Records::Cold, 80, Vec::new())).await;
     let response: FetchResponse = client.receive().await;
     assert_eq!((response.responses[0].partitions[0].error_code, read(&response).1), (6, vec![]));
+
+    // KafkaJS would rejoin its group at that error.
+    client.send(&request, 11).await;
+    fake.answer(fetched(Records::Cold, 80, Vec::new())).await;
+    assert_eq!(client.receive::<FetchResponse>().await.responses, []);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -69,7 +69,11 @@ impl Schedule {
     fn grant_to_a_consumer(&mut self, may_read_ahead: bool) -> Result<Option<Grant>, NoMemory> {
         while let Some((need, id)) = self.first_in_line() {
             let consumer = &self.consumers[&id];
-            if need == Need::Now && !consumer.has_a_read_waiting() && consumer.may_be_put_back() {
+            // A fetch may end long before its turn comes. Only memory is a reason to take its one turn away.
+            let is_short = self.cache.pinned() > self.config.ahead_bytes();
+            let gives_way =
+                (is_short || consumer.claimed_bytes() > 0) && consumer.may_be_put_back();
+            if need == Need::Now && !consumer.has_a_read_waiting() && gives_way {
                 self.with_consumer(id, |_, consumer| consumer.is_away = true);
                 continue;
             }

@@ -32,6 +32,9 @@ use planning::Lookups;
 
 /// A cursor that nobody has asked for in this long is closed, and its claims with it.
 const ABANDONED: Duration = Duration::from_secs(10);
+/// While memory is plentiful, a consumer may be away this long and still find what it was left waiting for.
+/// It is Kafka's default for `max.poll.interval.ms`.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Schedule {
     config: ColdConfig,
@@ -71,10 +74,16 @@ impl Schedule {
     pub fn close_abandoned(&mut self, now: Instant) -> usize {
         let (mut abandoned, mut left) = (Vec::new(), 0);
         let is_short = std::mem::take(&mut self.cache.has_run_short);
+        let has_spare_cursors = self.weight() < self.config.cursor_bytes() / 16;
+        let has_spare_blocks = !is_short && self.cache.pinned() < self.config.ahead_bytes() / 2;
         for (&id, consumer) in &self.consumers {
+            let last_seen = consumer.cursors().map(|(_, it)| it.last_asked).max().unwrap_or(now);
             for (&key, cursor) in consumer.cursors() {
                 let away = now - cursor.last_asked;
-                if away >= ABANDONED || (is_short && cursor.lingers(&self.cache)) {
+                let is_owed = cursor.is_awaited && last_seen - cursor.last_asked < ABANDONED;
+                let has_room = has_spare_cursors && (has_spare_blocks || cursor.holds_nothing());
+                let kept_for = if is_owed && has_room { LONGEST_ABSENCE } else { ABANDONED };
+                if away >= kept_for || (is_short && cursor.lingers(&self.cache)) {
                     abandoned.push((id, key));
                     continue;
                 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::futures::OwnedNotified;
 use tokio::time::Instant;
 use weir_index::History;
-use weir_types::{Offset, PartitionId};
+use weir_types::{Demand, Offset, PartitionId};
 
 use super::Schedule;
 use crate::consumer::{Consumer, CursorKey};
@@ -20,7 +20,7 @@ pub(crate) struct Read {
     pub consumer: ConsumerId,
     pub partition: PartitionId,
     pub offset: Offset,
-    pub max_bytes: usize,
+    pub demand: Demand,
 }
 
 pub(crate) enum Served {
@@ -131,8 +131,11 @@ impl Schedule {
         offset: &mut Offset,
         pages: &CachedOnly,
     ) -> Result<Option<Vec<Bytes>>, ColdError> {
+        if read.demand.fills {
+            cursor.read_ahead.demanded = read.demand.max_bytes as u64;
+        }
         self.plan(read, cursor, pages);
-        let batches = cursor.serve(&mut self.cache, offset, read.max_bytes)?;
+        let batches = cursor.serve(&mut self.cache, offset, read.demand.max_bytes)?;
         cursor.is_awaited = batches.is_empty();
         if cursor.is_awaited {
             if !cursor.has_plan() && cursor.lookup == LookupState::Idle {
@@ -143,7 +146,8 @@ impl Schedule {
         // Another read of the same offset must now open a cursor of its own.
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
-        cursor.read_ahead.note(now, read.offset, batches.iter().map(|b| b.len() as u64).sum());
+        let bytes = batches.iter().map(|b| b.len() as u64).sum();
+        cursor.read_ahead.note(now, read.offset, bytes, now - cursor.awaited_since);
         self.plan(read, cursor, pages);
         Ok(Some(batches))
     }

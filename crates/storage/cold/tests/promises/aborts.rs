@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::prelude::*;
-use weir_bucket::MemoryBucket;
+use tokio::time::timeout;
+use weir_bucket::{Faults, MemoryBucket};
 use weir_cold::{ColdConfig, ColdError, UserId};
 use weir_types::{Aborted, Offset, ProducerId};
 
@@ -67,4 +69,22 @@ async fn a_search_for_aborts_fails_if_a_list_is_lost_or_not_yet_in_this_catalog(
         weir_bucket::Bucket::delete(&stage.bucket, &[key]).await.unwrap();
     }
     assert!(matches!(search(&stage, everything, 600).await, Err(ColdError::Read(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_of_aborts_are_downloaded_once_though_every_search_gives_up_before_they_come() {
+    let gets_until_found = async |patience| {
+        let (stage, _) = stage(1).await;
+        let latency = Duration::from_secs(3);
+        stage.bucket.set_faults(Faults { latency_p50: latency, latency_p99: latency, ..slow() });
+        for _ in 0..100 {
+            if let Ok(found) = timeout(patience, search(&stage, Offset(0)..Offset(600), 600)).await
+            {
+                return (found.unwrap(), stage.bucket.counts().gets);
+            }
+        }
+        panic!("each search began from nothing");
+    };
+    let patient = gets_until_found(Duration::from_secs(1000)).await;
+    assert_eq!(gets_until_found(Duration::from_secs(1)).await, patient);
 }

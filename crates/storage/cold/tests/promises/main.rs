@@ -7,5 +7,6 @@ mod replays;
 mod sealed;
 mod searches;
 mod sharing;
+mod slow_consumers;
 mod slow_link;
 mod stage;

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use weir_kafka::{Backend, Closed, ConnectionId, Wire, WireConfig};
 use weir_node::{Refusal, Reply, Request, View};
-use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Demand, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::Target;
 use crate::brokers::Brokers;
@@ -100,7 +100,7 @@ impl Backend for Broker {
         _: ConnectionId,
         _: PartitionId,
         _: Offset,
-        _: usize,
+        _: Demand,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
         ready(None)
     }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Crowd, Wire, WireConfig};
 use weir_node::{Reply, Request, View};
-use weir_types::{Aborted, Moment, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Aborted, Demand, Moment, Offset, PartitionId, RecordTime, Timestamp};
 
 use super::node_client::NodeClient;
 use super::{Machine, World, wall};
@@ -86,11 +86,11 @@ impl Backend for KafkaPort {
         connection: ConnectionId,
         partition: PartitionId,
         offset: Offset,
-        max_bytes: usize,
+        demand: Demand,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
         let consumer = ConsumerId { connection: connection.0, user: UserId::of(user) };
         let history = self.view().history_of(partition);
-        let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
+        let read = history.map(|it| self.cold.read_as(it, consumer, partition, offset, demand));
         async { read?.await.ok() }
     }
 
