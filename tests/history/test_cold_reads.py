@@ -404,3 +404,23 @@ def test_200_groups_seek_at_once_in_a_history_ten_times_cold_memory(start_cluste
     print(f"seeks: {len(wrong)} failed, the last took {slowest:.1f} s, {gets} GETs, {fetched >> 20} MiB")
     assert not wrong
     assert fetched > COLD_MEMORY, "too little came from the bucket to tell"
+
+
+# --- A search by time finds no record that has no timestamp, as in Kafka.
+
+
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["log", "bucket"])
+def test_a_search_by_time_passes_over_records_that_have_no_timestamp(start_cluster, is_sealed):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "1s" if is_sealed else "10min"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    date = int(time.time() * 1000) - 60_000
+    with wire.Connection(cluster.brokers[0].kafka) as connection:
+
+        def answer(ask, argument):
+            return wait_until(lambda: not (it := ask("scans", 0, argument)).error and it, "an answer without an error")
+
+        *_, dated = [answer(connection.produce, wire.batch(wire.record(b"scan"), first=it)).base for it in (-1, -1, -1, date)]
+        if is_sealed:
+            cluster.wait_sealed()
+        newest, earliest = -3, -2
+        assert [answer(connection.list_offset, it).offset for it in (0, date, date + 1, newest, earliest)] == [dated, dated, -1, dated, 0]

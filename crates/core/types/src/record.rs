@@ -21,7 +21,18 @@ pub struct RecordTime {
 
 impl<'a> BatchView<'a> {
     /// The first record at or after offset `from` whose timestamp is at least `time`.
+    ///
+    /// One that has no timestamp is found only if the broker has dated its whole batch: see
+    /// [`BatchRules::dates_the_undated`](crate::BatchRules). A search counts on finding what a header tells of.
     pub fn find_time(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
+        if self.max_timestamp() < time || self.end_offset() <= from {
+            return None;
+        }
+        self.choose(|it, found| found.is_none() && it.offset >= from && it.timestamp >= time)
+    }
+
+    /// Likewise for retention, to which a record with no timestamp is as young as its batch.
+    pub fn find_young(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
         if self.max_timestamp() < time || self.end_offset() <= from {
             return None;
         }
@@ -55,16 +66,31 @@ impl<'a> BatchView<'a> {
 
     /// The first record among `offsets` that has their highest timestamp.
     pub fn newest_among(self, offsets: Range<Offset>) -> Option<RecordTime> {
-        let mut newest: Option<RecordTime> = None;
+        self.choose(|it, newest| {
+            offsets.contains(&it.offset)
+                && newest.is_none_or(|newest| it.timestamp > newest.timestamp)
+        })
+    }
+
+    /// The last record that `replaces` the choice so far. If any has a timestamp, those without are left out.
+    fn choose(
+        self,
+        replaces: impl Fn(RecordTime, Option<RecordTime>) -> bool,
+    ) -> Option<RecordTime> {
+        let (mut dated, mut undated, mut has_dates) = (None, None, false);
         self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
-            let offset = self.base_offset() + delta.into();
-            let timestamp = self.time_of_record(written);
-            if offsets.contains(&offset) && newest.is_none_or(|it| timestamp > it.timestamp) {
-                newest = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
+            let (offset, timestamp) =
+                (self.base_offset() + delta.into(), self.time_of_record(written));
+            let record = RecordTime { offset, timestamp, epoch: self.leader_epoch() };
+            let is_dated = written != Timestamp::UNSET || self.append_time().is_some();
+            has_dates |= is_dated;
+            let choice = if is_dated { &mut dated } else { &mut undated };
+            if timestamp != Timestamp::UNSET && replaces(record, *choice) {
+                *choice = Some(record);
             }
         })
         .ok()?;
-        newest
+        if has_dates { dated } else { undated }
     }
 
     /// Of a stored batch: what [`Batch::fingerprint`](crate::Batch::fingerprint) gives for its retry.

@@ -111,7 +111,7 @@ impl DownloadedFront {
             bytes_so_far <= surplus
         });
         let kept = wanted.find_map(|batch| {
-            let dated = batch.find_time(front.start, since).map(|it| (it.timestamp, it.offset));
+            let dated = batch.find_young(front.start, since).map(|it| (it.timestamp, it.offset));
             let (oldest, kept_for) = dated.or_else(|| {
                 Some((young_arrival(&extent, since)?, batch.find_aging_from_arrival(front.start)?))
             })?;

@@ -21,6 +21,9 @@ const HEADER: usize = 8;
 /// The largest message is the catalog's checkpoint.
 const LARGEST: usize = 512 << 20;
 const READ_SIZES: std::ops::RangeInclusive<usize> = (4 << 10)..=(1 << 20);
+/// A frame keeps at most so many times its own size alive. A quiet log holds its entries for long, and
+/// they arrive in buffers that a busy log has made large.
+const MOST_KEPT_ALIVE: usize = 16;
 
 /// An empty frame that announces nothing, and only asks for a receipt.
 pub(super) const PING: [u8; 2 * HEADER] = [0; 2 * HEADER];
@@ -71,13 +74,15 @@ impl Frame {
 
 pub(super) struct FrameReader {
     buffer: BytesMut,
+    /// Of the whole allocation, of which `buffer` is the rest.
+    allocated: usize,
     last_size: usize,
     receipts: Receipts,
 }
 
 impl FrameReader {
     pub fn new() -> Self {
-        Self { buffer: BytesMut::new(), last_size: 0, receipts: Receipts::new() }
+        Self { buffer: BytesMut::new(), allocated: 0, last_size: 0, receipts: Receipts::new() }
     }
 
     pub async fn next(
@@ -99,7 +104,11 @@ impl FrameReader {
         }
         self.last_size = size;
         self.fill(stream, size, announced == size).await?;
-        Ok(Frame { bytes: self.buffer.split_to(size).freeze(), checksum })
+        let mut bytes = self.buffer.split_to(size).freeze();
+        if size * MOST_KEPT_ALIVE < self.allocated {
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        Ok(Frame { bytes, checksum })
     }
 
     async fn fill(
@@ -115,7 +124,7 @@ impl FrameReader {
             if self.buffer.capacity() < needed {
                 let mut larger = BytesMut::with_capacity(needed.max(4 * likely));
                 larger.extend_from_slice(&self.buffer);
-                self.buffer = larger;
+                (self.allocated, self.buffer) = (larger.capacity(), larger);
             }
             if stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
@@ -153,6 +162,18 @@ mod tests {
 
     use super::*;
     use crate::peers::receipts::watch;
+
+    #[tokio::test]
+    async fn a_small_frame_does_not_keep_the_buffer_of_large_ones_alive() {
+        let (mut near, mut far) = tokio::io::duplex(1 << 20);
+        let (mut reader, mut last) = (FrameReader::new(), Bytes::new());
+        for size in [900_000, 900_000, 9000] {
+            let body = [Bytes::from(vec![7; size])];
+            far.write_all(&[header_of(&body), body[0].clone()].concat()).await.unwrap();
+            last = reader.next(&mut near).await.unwrap().checked(&[]).unwrap();
+        }
+        assert!(last.try_into_mut().is_ok_and(|it| it.capacity() == 9000));
+    }
 
     #[test]
     fn a_frame_has_the_same_checksum_whether_or_not_its_entries_are_read_again() {

@@ -28,8 +28,8 @@ use weir_group::KnownTopics;
 use weir_node::{Refusal, Reply, Request, View};
 use weir_types::timing::clients;
 use weir_types::{
-    BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, ProducerEpoch, Sequence, Timestamp,
-    TopicId, TransactionProtocol, prefetch, prefetch_whole,
+    BadBatch, Batch, BatchRules, BatchView, ClusterVersion, Flow, PartitionId, ProducerEpoch,
+    Sequence, Timestamp, TopicId, TransactionProtocol, prefetch, prefetch_whole,
 };
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
@@ -298,6 +298,7 @@ impl Checking {
         let rules = BatchRules {
             in_transaction: transactional.is_some(),
             knows_time: !view.time.is_unknown,
+            dates_the_undated: view.catalog.cluster_version() < ClusterVersion::SIXTH,
             ..topic.settings.batch_rules()
         };
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());

@@ -20,6 +20,7 @@ mod pauses;
 mod produce;
 mod quotas;
 mod racks;
+mod random_fetches;
 mod reused_sequences;
 mod security;
 mod stranded;
