@@ -268,7 +268,10 @@ def is_all_sealed(cluster):
 DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="the catalog's leader cannot tell a whole copy from the bucket")
 
 
-@pytest.mark.parametrize("whose, other", [("the followers'", "a copy"), ("every broker's", "empty"), pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE)])
+@pytest.mark.parametrize(
+    "whose, other",
+    [("the followers'", "a copy"), ("every broker's", "empty"), pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE)],
+)
 def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, ports, tmp_path, whose, other):
     cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.interval": "500ms"})
     with contextlib.ExitStack() as stack:
