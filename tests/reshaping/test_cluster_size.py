@@ -3,6 +3,7 @@
 A cluster has a single broker, or three and more. `weir grow` makes the first kind into the second.
 """
 
+import itertools
 import json
 import re
 import signal
@@ -101,8 +102,10 @@ def test_a_disk_that_may_lack_records_is_not_grown(start_cluster, tmp_path, disk
     assert ("generation 1" if disk == "is from before the growth" else "`weir restore`") in said
 
 
-@pytest.mark.parametrize("step", ["-taken", "archive/slots/"], ids=["the proof", "the archive"])
-@pytest.mark.parametrize("meanwhile", ["nothing runs", "the broker is started"])
+@pytest.mark.parametrize(
+    "step, meanwhile",
+    [*itertools.product(["-taken", "archive/slots/"], ["nothing runs", "the broker is started"]), ("archive/slots/", "it is vouched for")],
+)
 def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(tmp_path, step, meanwhile):
     with Site(tmp_path) as site:
         topic = Topic(site.found(brokers=1))
@@ -126,6 +129,14 @@ def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(t
                 wait_until(lambda: "run `weir grow` again" in troubles_of(first), "the status to name the cure")
                 assert not re.search("an empty one|restored", troubles_of(first))
             first.kill(signal.SIGTERM)
+        if meanwhile == "it is vouched for":
+            first = site.brokers[0]
+            site.bucket.set_faults(down=True)
+            first.restart()
+            wait_until(lambda: "only the bucket can tell" in troubles_of(first), "it to miss the bucket")
+            assert "run `weir grow` again" in weir("vouch", site.admin(), succeeds=False)
+            first.kill(signal.SIGTERM)
+            site.bucket.set_faults()
         assert json.loads(site.run("grow", "--json").splitlines()[-1])["generation"] == 1
         site.start()
         topic.write(1000)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -20,6 +20,7 @@ use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
+use crate::founding::GrowthNote;
 use crate::node_handle::NodeHandle;
 use crate::orders::{Answer, Orders};
 use crate::pauses::PauseWatch;
@@ -189,9 +190,22 @@ fn misdirected(node: &NodeHandle, broker: BrokerId) -> Option<Answer> {
     (broker != me).then_some((StatusCode::CONFLICT, advice))
 }
 
-async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json<Vouch>) -> Answer {
+async fn vouch(
+    State(node): State<NodeHandle>,
+    Extension(GrowthNote(note)): Extension<GrowthNote>,
+    Json(Vouch { broker, log }): Json<Vouch>,
+) -> Answer {
     if let Some(refusal) = misdirected(&node, broker) {
         return refusal;
+    }
+    if note.exists() && node.view().is_single_broker() {
+        let why = format!(
+            "`weir grow` was interrupted, so a vouch could end this cluster for good. Once the bucket \
+             is up, stop this broker, and run `weir grow` again. Only if the cluster has gone on \
+             without this disk, delete {} and vouch again",
+            note.display()
+        );
+        return (StatusCode::CONFLICT, why);
     }
     // Each replica knows whether to heed it.
     node.tell(Event::Vouch(log));

@@ -237,6 +237,7 @@ impl<'a> Broker<'a> {
         };
         let observed = observe::routes(parts, self.pools.admin.handle())?;
         Ok(admin::routes(self.node.clone(), self.bucket.clone(), self.pools.admin.handle())
+            .layer(axum::Extension(founding::GrowthNote::of(self.settings)))
             .merge(observed))
     }
 
@@ -309,6 +310,12 @@ impl<'a> Broker<'a> {
         let inflating = self.pools.inflating.handle().clone();
         let this = maintenance::ThisBroker::new(self.node.clone(), inflating.clone());
         background.spawn(crate::cold_alarm::run(this, self.bucket.clone(), self.cold.clone()));
+        let (node, note) = (self.node.clone(), founding::GrowthNote::of(self.settings));
+        background.spawn(async move {
+            // Without a vouch, that takes the archive's word.
+            node.wait_for(|view| view.own.fitness.disk.has_caught_up()).await;
+            note.remove();
+        });
         let config = maintenance_config(self.settings);
         background.spawn(maintenance::run(
             self.node.clone(),

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -186,7 +187,30 @@ pub async fn grow(settings: &Settings, brokers: u16) -> Result<Result<Catalog, G
     }
     let (mut log, recovered) = open_log(settings, BootId(rand::random()))?;
     let bucket = S3Bucket::new(&settings.bucket)?;
-    Ok(weir_jobs::grow(&bucket, BrokerId(settings.id), &mut log, &recovered, brokers).await)
+    let (me, note) = (BrokerId(settings.id), GrowthNote::of(settings));
+    let grown = weir_jobs::grow(&bucket, me, &mut log, &recovered, brokers, || note.write()).await;
+    Ok(grown.inspect(|_| note.remove()))
+}
+
+/// A file beside the log that says that a growth's claim may be in the archive. If the single broker
+/// went on, that claim would end it, and the growth could not be finished either.
+#[derive(Clone)]
+pub(crate) struct GrowthNote(pub PathBuf);
+
+impl GrowthNote {
+    pub fn of(settings: &Settings) -> Self {
+        Self(settings.data_dir.join("growing"))
+    }
+
+    fn write(&self) -> std::io::Result<()> {
+        File::create(&self.0)?.sync_all()?;
+        File::open(self.0.parent().expect("it is in data_dir"))?.sync_all()
+    }
+
+    /// The next start tries again.
+    pub fn remove(&self) {
+        let _ = std::fs::remove_file(&self.0);
+    }
 }
 
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was

@@ -7,6 +7,7 @@
 //! has every record that was acknowledged, so no offset needs to be skipped.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use weir_bucket::{Bucket, retry};
 use weir_catalog::{ArchiveError, Catalog, REPLICAS};
@@ -40,6 +41,8 @@ pub enum GrowthError {
     NoProof,
     #[error("the log of {0} is damaged; start the broker, and follow `weir status`")]
     Damaged(LogId),
+    #[error("cannot write to data_dir: {0}")]
+    Note(io::Error),
     #[error(transparent)]
     Bucket(#[from] BucketError),
     #[error(transparent)]
@@ -55,6 +58,7 @@ pub async fn grow(
     log: &mut Log,
     recovered: &BTreeMap<LogId, Recovered>,
     brokers: u16,
+    before_the_claim: impl FnOnce() -> io::Result<()>,
 ) -> Result<Catalog, GrowthError> {
     let of_catalog = recovered.get(&LogId::Catalog).ok_or(GrowthError::NoCluster)?;
     let own = match read_catalog(log, of_catalog) {
@@ -85,6 +89,7 @@ pub async fn grow(
         return Err(GrowthError::NoProof);
     }
 
+    before_the_claim().map_err(GrowthError::Note)?;
     let grown = weir_archive::grow(bucket, &own, brokers, by).await?;
     let mut changes = first_changes(me, &grown);
     // Just before the `Reset`, so that no crash leaves the disk with neither catalog.

@@ -64,8 +64,14 @@ async fn grow_offline(world: &Rc<World>, machine: &Rc<Machine>) {
     let grow = async || {
         machine.disk.restart();
         let (mut log, found) = machine.open_log(world).expect("the disk is sound");
-        let growing =
-            weir_jobs::grow(&*world.bucket, machine.id, &mut log, &found, world.plan.brokers);
+        let growing = weir_jobs::grow(
+            &*world.bucket,
+            machine.id,
+            &mut log,
+            &found,
+            world.plan.brokers,
+            || Ok(()),
+        );
         // The operator may interrupt it at any step.
         let grown = tokio::time::timeout(world.dice.millis(0..=5000), growing).await.ok()?;
         grown.inspect_err(|error| world.note(format_args!("growth fails: {error}"))).ok()
