@@ -1,6 +1,7 @@
 """Kafka's protocol by hand, to see the codes that clients hide, and to say what none would."""
 
 import contextlib
+import json
 import socket
 import struct
 import time
@@ -138,3 +139,10 @@ def probe(broker, topic):
     """Likewise, for one small record that stays outside the topic's account."""
     with contextlib.suppress(ConnectionRefusedError):
         return produce(broker, topic.name, topic.partitions[0], batch(record(b"a probe")))
+
+
+def undelete_frame(asked):
+    """A DeleteTopics v4 that names no topic, with this as short JSON in its tagged field 120."""
+    field = json.dumps(asked).encode()
+    body = struct.pack(">hhihBBiBBB", 20, 4, 1, -1, 0, 1, 3000, 1, 120, len(field)) + field
+    return struct.pack(">i", len(body)) + body

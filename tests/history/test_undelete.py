@@ -8,6 +8,7 @@ import time
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
+import raw_kafka
 from cluster import wait_until, weir
 from kits import any_request
 from kits.late_commands import Operator
@@ -162,8 +163,15 @@ def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cl
         operator.run("topic delete scans")
         trial = {"Topics": [{"Name": "scans", "NumPartitions": 1, "ReplicationFactor": -1}], "validateOnly": True, "timeoutMs": 5000}
         wait_until(lambda: any_request.ask(others[0].kafka, "CreateTopics", 7, **trial)["Topics"][0]["ErrorCode"] == 0, "a free name")
+        (deletion,) = operator.json("topic list --deleted")
+
+        def is_back():
+            # `weir` would ask the catalog's leader, which may be one of the pair. The others then hold an election.
+            raw_kafka.exchange(others[0].kafka, raw_kafka.undelete_frame({"undelete_topic": {"id": deletion["id"], "name": name}}))
+            return any_request.ask(others[0].kafka, "Metadata", 12, Topics=[{"Name": name}])["Topics"][0]["Partitions"]
+
         with network.cut([link for it in pair for link in between(cluster.brokers[it], others)]):
-            operator.run(f"topic undelete scans --as {name}")
+            wait_until(is_back, "the undeletion")
             for _ in range(25):
                 code, offset = fetched_offset(coordinator, group, name)
                 assert code != 0 or offset == 5

@@ -2,7 +2,6 @@
 
 import json
 import os
-import struct
 import subprocess
 import time
 
@@ -297,11 +296,8 @@ def test_rights_that_are_granted_after_a_deletion_do_not_reach_what_was_deleted(
         return weir(*line.split(), f"--dir={cluster.dir}")
 
     def ask(broker, asked):
-        field = json.dumps(asked).encode()
-        # A DeleteTopics v4 with no topic, and tagged field 120.
-        frame = struct.pack(">hhihBBiBBB", 20, 4, 1, -1, 0, 1, 20_000, 1, 120, len(field)) + field
         with cluster.logged_in(broker.kafka, login) as connection:
-            connection.sendall(struct.pack(">i", len(frame)) + frame)
+            connection.sendall(raw_kafka.undelete_frame(asked))
             answer = raw_kafka.receive(connection.makefile("rb"))
         return json.loads(answer[answer.index(b'{"') :])
 

@@ -427,6 +427,18 @@ fn a_new_topic_fails_no_commit_in_a_partition_that_the_member_keeps() {
 }
 
 #[test]
+#[should_panic(expected = "its commit fails")] // A known issue.
+fn a_new_topic_fails_no_commit_that_also_crosses_a_change_of_coordinator() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["depots", "scans"]));
+    converge(&mut stage, [&mut ann]);
+    let earlier = ann.caller();
+    stage.topics.create("depots");
+    converge(&mut stage, [&mut ann]);
+    stage.fail_over();
+    assert_eq!(stage.ask(commit(Some(&earlier), &[(SCANS, 7)])), accepted(), "its commit fails");
+}
+
+#[test]
 fn static_members_that_were_stopped_start_with_the_other_protocol() {
     let mut stage = with_scans(2);
     stage.settle([instance("ann"), instance("bob")]);

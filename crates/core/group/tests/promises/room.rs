@@ -165,3 +165,17 @@ fn a_running_classic_group_has_room_for_a_larger_assignment_and_is_named_when_ev
         assert_eq!(stage.coordinator.trouble(&stage.groups).unwrap().contains(GROUP), !fits);
     }
 }
+
+#[test]
+#[should_panic(expected = "it reads none of its topics")] // A known issue.
+fn a_classic_group_that_outgrows_its_reserve_keeps_some_assignment() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_quota(3 << 20);
+    let [member] = stage.settle([newcomer()]);
+    let ticket = stage.send(GroupRequest::Join(again(&member)));
+    let (caller, assignments) =
+        (caller(&stage.joined(ticket)), vec![(member.member, vec![0; 120_000].into())]);
+    let sync = SyncGroup { group: GROUP.into(), caller, assignments, ..SyncGroup::default() };
+    let reply = stage.ask_in_turn(GroupRequest::Sync(sync));
+    assert!(matches!(reply, GroupReply::Synced(_)), "it reads none of its topics");
+}

@@ -107,3 +107,14 @@ fn a_group_rebalances_for_each_growth_by_the_same_number_of_partitions() {
         member = take(&mut stage, again(&member), partitions);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is left as it is")] // A known issue.
+fn a_member_that_was_given_a_deleted_topic_starts_over_though_its_coordinator_goes_as_that_returns()
+{
+    let mut stage = with_scans(0);
+    let member = take(&mut stage, newcomer(), 1);
+    stage.topics.undelete(SCANS.topic);
+    stage.fail_over();
+    assert_ne!(stage.heartbeat(&member), GroupReply::Done, "it is left as it is");
+}
