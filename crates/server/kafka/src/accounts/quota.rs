@@ -20,7 +20,7 @@ use super::Account;
 /// What goes unused may be made up for over this long, which covers the delay of the reports.
 const MADE_UP_FOR: Duration = Duration::from_millis(500);
 /// The most that produces may be ahead of the rate.
-const MOST_OWED: Duration = Duration::from_secs(30);
+pub(super) const MOST_OWED: Duration = Duration::from_secs(30);
 /// The most that `request_percentage` is in debt, as in Kafka. It holds heartbeats too, and goes by the clock,
 /// so a pause of the broker counts as work.
 const MOST_TIME_OWED: Duration = Duration::from_secs(1);
@@ -73,8 +73,11 @@ impl Quota {
         self.balance().rate
     }
 
+    /// A debt takes no longer to pay at a lower rate. It may be half a minute of the old one.
     pub(super) fn set_rate(&self, rate: f64) {
-        self.balance().rate = rate;
+        let it = &mut *self.balance();
+        it.paid += (it.charged - it.paid).max(0.0) * (1.0 - rate / it.rate).max(0.0);
+        it.rate = rate;
     }
 
     /// Charges for what is about to be used.

@@ -10,7 +10,7 @@ use futures::future::{LocalBoxFuture, join_all};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Catalog, Command, QuotaKind};
 
-use super::quota::Ticket;
+use super::quota::{MOST_OWED, Ticket};
 use super::{Account, Usage};
 use crate::api::Api;
 
@@ -121,7 +121,12 @@ impl Account {
         if !self.has_quotas() {
             return 0;
         }
-        let delays = api.quotas().iter().filter_map(|&kind| Some(self.quota(kind)?.delay()));
+        let delays = api.quotas().iter().filter_map(|&kind| {
+            let owed = self.quota(kind)?.delay();
+            // No longer than it would be held, or a client that obeys would pay for the others' credit.
+            let on_credit = owed.saturating_sub(MOST_OWED).max(PATIENCE_OF_A_PRODUCE);
+            Some(if kind == QuotaKind::ProducerByteRate { owed.min(on_credit) } else { owed })
+        });
         let delay = delays.max().unwrap_or_default();
         self.count(
             thread,

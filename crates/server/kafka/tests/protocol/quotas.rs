@@ -160,7 +160,30 @@ async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
     send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
     sleep(Duration::from_secs(1)).await;
     let (_, told) = send(&mut Client::on(&cluster.brokers[1]), 100).await;
-    assert_eq!((began.elapsed().as_secs(), told.as_secs()), (10, 30));
+    assert_eq!((began.elapsed().as_secs(), told.as_secs()), (10, 2));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_debt_within_the_credit_holds_produces_at_another_broker_until_it_is_paid() {
+    let (cluster, began) = (Cluster::with_quota(10_000.0).await, Instant::now());
+    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    sleep(Duration::from_secs(1)).await;
+    for seconds in [3, 5, 5] {
+        send(&mut Client::on(&cluster.brokers[1]), 100).await;
+        assert_eq!(began.elapsed().as_secs(), seconds);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_debt_takes_no_longer_to_pay_once_its_quota_is_lowered() {
+    let cluster = Cluster::with_quota(2500.0).await;
+    let mut client = Client::on(&cluster.brokers[0]);
+    send(&mut client, SIZE).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.set_quota(Some(250.0)).await;
+    for broker in &cluster.brokers {
+        assert_eq!(send(&mut Client::on(broker), 1).await.0, 0);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -177,7 +200,7 @@ async fn a_request_that_waits_for_a_quota_goes_as_soon_as_that_is_raised_or_remo
     for later in [Some(1e9), None] {
         let cluster = Cluster::with_quota(1000.0).await;
         let mut client = Client::on(&cluster.brokers[0]);
-        assert_eq!(send(&mut client, SIZE).await.1.as_secs(), 50);
+        assert_eq!(send(&mut client, SIZE).await.1.as_secs(), 20);
         let began = Instant::now();
         let change = async {
             sleep(Duration::from_secs(5)).await;
@@ -196,7 +219,7 @@ async fn a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_
         let burst = (0..20).map(async |_| Client::on(&cluster.brokers[0]).call(&request, 9).await);
         let answers = futures::future::join_all(burst).await;
         assert!(began.elapsed().as_millis() <= longest_ms + 10, "{:?}", began.elapsed());
-        assert!(answers.iter().any(|it| it.throttle_time_ms > 17_000));
+        assert!(answers.iter().any(|it| it.throttle_time_ms == 2000));
         assert_eq!(cluster.fake.batches_taken.get(), 20);
     }
 }
@@ -246,7 +269,7 @@ async fn produces_that_get_no_credit_are_refused_before_their_client_gives_up_an
         assert_eq!(response.responses[0].partition_responses[0].error_code, 19);
         told = response.throttle_time_ms / 1000;
     }
-    assert_eq!((began.elapsed().as_secs(), told, cluster.fake.batches_taken.get()), (10, 90, 1));
+    assert_eq!((began.elapsed().as_secs(), told, cluster.fake.batches_taken.get()), (10, 60, 1));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -283,9 +306,9 @@ async fn a_debt_is_reported_beside_more_busy_clients_than_one_report_holds() {
             }
         });
     }
-    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+    send(&mut Client::on(&cluster.brokers[0]), 2 * SIZE).await;
     sleep(Accounts::SETTLE_EVERY * 3).await;
-    assert!(send(&mut Client::on(&cluster.brokers[1]), 1).await.1.as_secs() > 20);
+    assert_eq!(send(&mut Client::on(&cluster.brokers[1]), 1).await.0, 19);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -295,10 +318,10 @@ async fn a_client_id_that_gets_its_own_quota_leaves_its_users_debt_as_it_was() {
     cluster.alter(each_user(None), kind, Some(2000.0)).await;
     let [mut van, mut hub] = ["van", "hub"].map(|id| Client::on(&cluster.brokers[0]).named(id));
     send(&mut hub, 1).await;
-    send(&mut van, SIZE).await;
+    send(&mut van, 2 * SIZE).await;
     cluster.alter(each_user(Some(EntityName::Named("hub".into()))), kind, Some(RATE)).await;
     assert_eq!(send(&mut hub, 1).await.1.as_secs(), 0);
-    assert!(send(&mut van, 1).await.1.as_secs() > 20);
+    assert_eq!(send(&mut van, 1).await.0, 19);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
