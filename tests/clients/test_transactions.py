@@ -157,6 +157,32 @@ def test_the_operator_finds_the_transaction_that_holds_readers_back_and_aborts_i
 
 
 @pytest.mark.weir_only
+def test_a_producer_that_the_operator_has_fenced_cannot_get_a_new_epoch_with_its_old_one(topic, shared_cluster):
+    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
+    was = json.loads(weir("transaction", "describe", topic.name, "--json", f"--bootstrap={topic.bootstrap}"))
+    weir("transaction", "abort", topic.name, "--json", f"--bootstrap={topic.bootstrap}")
+    again = {"TransactionalId": topic.name, "TransactionTimeoutMs": 60_000, "ProducerId": was["producer"], "ProducerEpoch": was["epoch"]}
+
+    def verdicts():
+        codes = {wire.ask(it.kafka, "InitProducerId", 4, **again)["ErrorCode"] for it in shared_cluster.brokers}
+        return codes - {*wire.RETRIABLE, KafkaError.CONCURRENT_TRANSACTIONS}
+
+    assert wait_until(verdicts, "the coordinator's answer") == {KafkaError.PRODUCER_FENCED}
+
+
+@pytest.mark.weir_only
+def test_every_replica_describes_a_partitions_producers(topic, shared_cluster):
+    """`kafka-transactions.sh find-hanging --broker-id` asks followers too."""
+    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
+
+    def open_from(broker):
+        answer = wire.ask(broker.kafka, "DescribeProducers", 0, Topics=[{"Name": topic.name, "PartitionIndexes": [0]}])
+        return [it["CurrentTxnStartOffset"] for it in answer["Topics"][0]["Partitions"][0]["ActiveProducers"]]
+
+    wait_until(lambda: all(open_from(it) == [0] for it in shared_cluster.brokers), "every replica to name the producer")
+
+
+@pytest.mark.weir_only
 def test_the_metrics_show_a_transaction_that_stays_open(topic, shared_cluster):
     begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
 

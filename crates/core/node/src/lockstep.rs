@@ -53,6 +53,10 @@ impl<T> Lockstep<T> {
         self.node.set_wall(now, wall);
     }
 
+    pub fn led_shards(&mut self) -> Vec<crate::LedShard> {
+        self.shards.values_mut().flat_map(|it| it.sample().led).collect()
+    }
+
     /// Only after the first round, which brings the first view.
     pub fn ask(&mut self, now: Moment, request: Request, name: T) -> RequestKey {
         let view = self.view.as_ref().expect("there has been a round");

@@ -24,7 +24,17 @@ impl ShardMachine {
         }
         match self.placement.replica.as_mut().and_then(|it| it.transactions()) {
             Some((lead, _)) => lead.request(now, ticket, request),
-            None => self.around.out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader))),
+            None => {
+                // As in Kafka, whose `find-hanging` asks a broker about all its replicas.
+                let producers = match (request, &self.placement.replica) {
+                    (TransactionRequest::Producers(id), Some(it)) => {
+                        it.shard().describe_producers(id)
+                    }
+                    _ => None,
+                };
+                let reply = producers.map(TransactionReply::Producers).ok_or(Refusal::NotLeader);
+                self.around.out.reply(ticket, Reply::Transaction(reply))
+            }
         }
     }
 

@@ -17,6 +17,10 @@ pub fn pack_markers(markers: &[(PartitionId, Batch)]) -> Bytes {
 }
 
 impl Shard {
+    pub fn takes_markers(&self, id: PartitionId) -> bool {
+        self.ledger.takes_markers(id)
+    }
+
     pub fn transactions(&self) -> &Transactions {
         &self.ledger.transactions
     }

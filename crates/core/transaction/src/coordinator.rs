@@ -36,6 +36,8 @@ pub struct Coordinator {
     completed: Vec<Change>,
     /// When each open transaction times out.
     open: BTreeMap<Arc<str>, (TransactionNumber, Moment)>,
+    /// When this leader first saw each of them, and how old it was then.
+    first_seen: BTreeMap<Arc<str>, (Moment, Duration)>,
     ending: BTreeMap<Arc<str>, Vec<Ending>>,
     /// The ids that have been touched since the last poll.
     stirred: BTreeSet<Arc<str>>,
@@ -97,6 +99,7 @@ impl Coordinator {
             changes,
             completed,
             open,
+            first_seen: BTreeMap::new(),
             ending,
             stirred,
             held,
@@ -283,6 +286,12 @@ impl Coordinator {
         (self.open.len(), self.ending.values().map(Vec::len).sum())
     }
 
+    /// The age and the id of the transaction that has been open for longest, as of the next sweep.
+    pub fn oldest(&self) -> Option<(Duration, &Arc<str>)> {
+        let age = |(seen, age): (Moment, Duration)| age + (self.sweep_at.max(seen) - seen);
+        self.first_seen.iter().map(|(id, it)| (age(*it), id)).max()
+    }
+
     /// Every client that is still unanswered, for a leader that gives up.
     pub fn unanswered(&self) -> impl Iterator<Item = Ticket> {
         let held = self.held.values().flatten().map(|it| &it.asker);
@@ -312,10 +321,11 @@ impl Coordinator {
             Some((open, timeout)) => {
                 // The time of day counts only for what passed under other leaders.
                 let age = wall.map_or(0, |wall| wall.0.saturating_sub(open.began.0).max(0));
-                let left = timeout.saturating_sub(Duration::from_millis(age as u64));
-                self.open.insert(id.clone(), (open.number, now + left));
+                let age = Duration::from_millis(age as u64);
+                self.open.insert(id.clone(), (open.number, now + timeout.saturating_sub(age)));
+                self.first_seen.insert(id.clone(), (now, age));
             }
-            None => _ = self.open.remove(id),
+            None => _ = (self.open.remove(id), self.first_seen.remove(id)),
         }
         let mut known = self.ending.remove(id).unwrap_or_default();
         let endings = state.iter().flat_map(|it| &it.ending).map(|(decision, transaction)| {

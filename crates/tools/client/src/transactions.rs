@@ -97,9 +97,10 @@ impl Client {
     pub async fn abort_transaction(&self, described: &Transaction) -> Result<()> {
         let was =
             Sequence { producer: described.listing.producer, epoch: described.epoch, next: 0 };
-        self.init_transactions(&described.listing.id, described.timeout_ms, Some(was))
-            .await
-            .map(drop)
+        let (id, timeout_ms) = (&described.listing.id, described.timeout_ms);
+        self.init_transactions(id, timeout_ms, Some(was)).await?;
+        // That looked like the producer's own request (KIP-360), so the producer can have the new epoch too.
+        self.init_transactions(id, timeout_ms, None).await.map(drop)
     }
 
     pub(crate) async fn init_transactions(

@@ -36,7 +36,7 @@ pub struct TransactionReport {
     pub percent_of_limit: u32,
     pub open: u64,
     pub ending: u64,
-    /// The id whose transaction has held this shard's readers back for longest, and for how long at least.
+    /// The id of the oldest transaction that it coordinates or that holds its readers back, and its least age.
     pub oldest: Option<(String, Duration)>,
 }
 

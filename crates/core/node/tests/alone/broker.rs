@@ -23,7 +23,7 @@ pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 pub struct Broker {
     pub disk: MemoryDisk,
     pub log: Log,
-    node: Lockstep<Ticket>,
+    pub node: Lockstep<Ticket>,
     bucket_jobs: BucketJobs,
     pub now: Moment,
     pub view: Option<Arc<View>>,

@@ -490,6 +490,51 @@ async fn a_batch_that_waits_for_room_goes_when_its_transaction_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_shards() {
+    let broker = &mut two_shards().await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    producer.write(broker, SCANS).await;
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
+    // The archive stops at the hand-over, so the partition does not arrive.
+    for turns in 0.. {
+        let catalog = broker.view.as_ref().unwrap().catalog.clone();
+        if catalog.shard_of(SCANS) == Some(ShardId(1)) {
+            break;
+        }
+        assert!(turns < 10_000, "it was never handed over");
+        let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+        if turns % 10 == 0 {
+            broker.tell(Request::Catalog(Command::Archived { segment, through }));
+        }
+        broker.turn().await;
+    }
+    assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    broker.written.clear();
+    broker.run().await;
+    assert!(broker.written.len() < 20, "{} writes in five seconds", broker.written.len());
+
+    broker.run_and_archive().await;
+    broker.run().await;
+    let Fetched { end, isolation, .. } = fetch(broker, SCANS, Offset(0)).await;
+    assert_eq!((end, isolation.map_or(end, |it| it.stable)), (Offset(2), Offset(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_keeps_its_age_under_a_new_leader() {
+    let mut broker = two_shards().await;
+    Producer::start(&mut broker, "stuck", EpochForEach).await.write(&mut broker, SCANS).await;
+    for _ in 0..20 {
+        broker.run().await;
+    }
+    let mut next = Broker::new(broker.disk.clone(), BootId(1));
+    (next.now, next.has_a_clock, next.bucket) = (broker.now, true, broker.bucket.take());
+    next.run().await;
+    let oldest =
+        next.node.led_shards().into_iter().filter_map(|it| it.transactions?.oldest).max().unwrap();
+    assert!(oldest.0 == "stuck" && (100..150).contains(&oldest.1.as_secs()), "{oldest:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_offset_cannot_be_deleted_while_a_transaction_would_bring_it_back() {
     let broker = &mut two_shards().await;
     let mut producer = Producer::start(broker, "biller", EpochForEach).await;

@@ -244,7 +244,13 @@ impl TransactionLead {
     }
 
     /// It proposes only what the log `takes`.
-    pub fn propose(&mut self, turn: &Turn, takes: Takes, raft: &mut Replica) -> Proposed {
+    pub fn propose(
+        &mut self,
+        turn: &Turn,
+        takes: Takes,
+        shard: &Shard,
+        raft: &mut Replica,
+    ) -> Proposed {
         let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
         let time = turn
             .view
@@ -267,7 +273,7 @@ impl TransactionLead {
         let marks = markers.iter().filter_map(|(_, marker)| mark_for_groups(marker));
         changes.extend(marks.map(|it| (it, Asker::Nobody)));
         self.propose_changes(now, &mut log, changes);
-        log.propose_markers(markers.iter().map(|(_, marker)| marker));
+        log.propose_markers(shard, markers.iter().map(|(_, marker)| marker));
         let ended = markers.iter().map(|(_, marker)| marker.key.instance).collect();
         self.unasked.extend(markers.into_iter().map(|(from, it)| Question::Marker(from, it)));
         if !self.unasked.is_empty() {
@@ -294,12 +300,15 @@ impl TransactionLead {
     pub fn report(&self, shard: &Shard, raft: &Replica) -> Option<TransactionReport> {
         let (state, (open, ending)) = (shard.transactions(), self.coordinator.counts());
         let limit = limits::stored_bytes(raft.smallest_wanted_quota());
+        // The gate knows only the time under this leader, and the coordinator only what is undecided.
+        let in_the_gate = self.gate.oldest().map(|(key, age)| (age, &key.id));
+        let oldest = in_the_gate.max(self.coordinator.oldest());
         (state.ids.count() > 0 || !state.parts.is_empty()).then(|| TransactionReport {
             ids: state.ids.count() as u64,
             percent_of_limit: state.ids.fullest_user(limit).map_or(0, |it| it.1 as u32),
             open: open as u64,
             ending: ending as u64,
-            oldest: self.gate.oldest().map(|(key, age)| (key.id.to_string(), age)),
+            oldest: oldest.map(|(age, id)| (id.to_string(), age)),
         })
     }
 
@@ -474,15 +483,17 @@ impl Log<'_> {
     }
 
     /// The answer to a marker goes by what the ledger has afterwards, so this may fail.
-    fn propose_markers<'a>(&mut self, markers: impl Iterator<Item = &'a Marker>) {
+    fn propose_markers<'a>(&mut self, shard: &Shard, markers: impl Iterator<Item = &'a Marker>) {
         let Some(time) = self.time.filter(|_| self.takes >= Takes::AbortsAndMarkers) else {
             return;
         };
         let mut rows = Vec::new();
         for Marker { key, decision, participants } in markers {
             let batch = Batch::marker(key.instance, MarkerTag::new(key.number, *decision), time);
+            // A marker that the ledger refuses comes again, and each copy would take room in the log.
+            let partitions = participants.iter().filter_map(Participant::partition);
             rows.extend(
-                participants.iter().filter_map(|it| Some((it.partition()?, batch.clone()))),
+                partitions.filter(|&it| shard.takes_markers(it)).map(|it| (it, batch.clone())),
             );
         }
         rows.chunks(MARKERS_IN_AN_ENTRY).for_each(|rows| _ = self.propose(pack_markers(rows)));

@@ -38,7 +38,7 @@ impl ShardReplica {
             (false, true) => Takes::Aborts,
             (false, false) => Takes::Nothing,
         };
-        Some(leader.transactions.propose(turn, takes, &mut self.raft))
+        Some(leader.transactions.propose(turn, takes, &self.shard, &mut self.raft))
     }
 
     pub fn end_transaction(&mut self, turn: &mut Turn, of: ProducerEpoch) {

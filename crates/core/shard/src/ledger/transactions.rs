@@ -48,7 +48,16 @@ impl Ledger {
         outcome
     }
 
-    /// A deleted topic takes it too, since it may be brought back.
+    /// A deleted topic takes them too, since it may be brought back.
+    pub fn takes_markers(&self, id: PartitionId) -> bool {
+        // Since version 6 the leader decides whether a log that takes no records takes markers.
+        let is_open = (self.writable || self.is_at_version_6)
+            && !self.outgoing_moves.is_frozen(id)
+            && self.allowance.covers_a_marker();
+        // A producer's row may be among the chunks that are awaited.
+        is_open && self.partitions.get(&id).is_some_and(|it| it.producers.awaited_chunks == 0)
+    }
+
     fn append_marker(
         &mut self,
         id: PartitionId,
@@ -56,16 +65,10 @@ impl Ledger {
         producer: ProducerId,
         tag: MarkerTag,
     ) -> AppendOutcome {
-        // Since version 6 the leader decides whether a log that takes no records takes markers.
-        let is_open = (self.writable || self.is_at_version_6)
-            && !self.outgoing_moves.is_frozen(id)
-            && self.allowance.covers_a_marker();
-        // Its producer's row may be among the chunks that are awaited.
-        let Some(partition) =
-            self.partitions.get_mut(&id).filter(|it| is_open && it.producers.awaited_chunks == 0)
-        else {
+        if !self.takes_markers(id) {
             return NO_PART;
-        };
+        }
+        let partition = self.partitions.get_mut(&id).expect("it takes markers");
         let (start, base) = (partition.start, partition.open.end);
         let Some(first) = self.transactions.mark(id, producer, tag, base) else { return NO_PART };
         if tag.decision() == Decision::Abort {

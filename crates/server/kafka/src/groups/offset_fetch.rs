@@ -25,6 +25,7 @@ use super::membership::{caller, same_client};
 use super::{ResponseSize, TOPIC_IDS_FROM, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
+use crate::fairness::LARGE_READ;
 use crate::names::{TopicKey, locate, topic_uuid};
 use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
@@ -103,10 +104,19 @@ async fn fetch_group<B: Backend>(
 ) -> OffsetFetchResponseGroup {
     let asked = asked.map(each_once);
     let found = async {
+        let named = only_stable.then(|| ids(&call.view(), &asked)).flatten();
+        let named = named.filter(|it| it.len() <= limits::PARTITIONS_AT_ONCE);
         // First, or a transaction could end in between, and leave its older offset unmarked.
-        let mut unstable =
-            if only_stable { ask_for_unstable(call, group).await? } else { BTreeSet::new() };
+        let mut unstable = if only_stable {
+            ask_for_unstable(call, group, named.clone()).await?
+        } else {
+            BTreeSet::new()
+        };
         let (offsets, view) = read(call, group, caller, &asked, size).await?;
+        // A name has come to mean another topic.
+        if named.is_some() && named != ids(&view, &asked) {
+            return Err(Code::CoordinatorLoadInProgress);
+        }
         let set_aside = set_aside(call, &view, &asked, offsets.keys().chain(&unstable));
         let waits_for_unstable = only_stable
             || call.client.profile.get().gives_up_fetching_offsets()
@@ -293,13 +303,21 @@ async fn ask_for_offsets<B: Backend>(
     }
 }
 
-/// The partitions in which a transaction has an offset pending. Asking for all depends on no name.
+/// Those of `partitions`, or without a list of all, in which a transaction has an offset pending.
 async fn ask_for_unstable<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
+    partitions: Option<Vec<PartitionId>>,
 ) -> Result<BTreeSet<PartitionId>, Code> {
-    match ask(call, GroupRequest::Unstable { group: group.to_owned(), partitions: None }).await? {
-        GroupReply::Unstable(partitions) => Ok(partitions.into_iter().collect()),
+    let rows = partitions.as_ref().map_or(limits::PARTITIONS_AT_ONCE, |it| it.len().max(1));
+    let turns = (rows * LARGE_READ).div_ceil(limits::PARTITIONS_AT_ONCE);
+    let _turns =
+        call.wire.config.fairness.transaction_reads.turns(&call.client.user(), turns).await;
+    match ask(call, GroupRequest::Unstable { group: group.to_owned(), partitions }).await? {
+        GroupReply::Unstable(partitions) => {
+            make_room(call, 2 * size_of_val(&partitions[..]))?;
+            Ok(partitions.into_iter().collect())
+        }
         other => mismatched(other),
     }
 }

@@ -295,3 +295,25 @@ async fn none_that_was_let_wait_is_cut_off_because_the_others_look() {
         _ = idle => {}
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_user_has_few_questions_about_transactions_at_the_node_at_a_time() {
+    use kafka_protocol::messages::DescribeTransactionsRequest;
+    let fake = Fake::by_hand();
+    let listener = weir_kafka::Listener { has_transactions: true, ..Default::default() };
+    let mut client = Client::through(listener, &Wire::new(fake.clone(), WireConfig::default()));
+    let ids = (0..40).map(|it| crate::client::name(&it.to_string())).collect();
+    client.send(&DescribeTransactionsRequest::default().with_transactional_ids(ids), 0).await;
+    settle().await;
+    assert_eq!(fake.asked.borrow().len(), 2);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_stable_fetch_asks_only_about_the_partitions_that_it_names() {
+    let fake = Fake::by_hand();
+    let mut client =
+        Client::through(Default::default(), &Wire::new(fake.clone(), WireConfig::default()));
+    client.send(&crate::groups::offset_fetch("scans").with_require_stable(true), 7).await;
+    let (weir_node::Request::Group(_, call), _) = fake.next().await else { panic!() };
+    assert!(matches!(call.request, weir_group::GroupRequest::Unstable { partitions: Some(_), .. }));
+}

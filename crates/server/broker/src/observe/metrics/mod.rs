@@ -142,12 +142,11 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
         "Those that it coordinates, and that are open or ending.",
     )
     .by("shard", transactions().map(|(shard, it)| (shard, it.open + it.ending)));
-    out.family("weir_shard_oldest_transaction_seconds", "How long one has held its readers back.")
-        .by(
-            "shard",
-            transactions()
-                .map(|(shard, it)| (shard, it.oldest.as_ref().map_or(0, |it| it.1.as_secs()))),
-        );
+    out.family("weir_shard_oldest_transaction_seconds", "The age of its oldest open one.").by(
+        "shard",
+        transactions()
+            .map(|(shard, it)| (shard, it.oldest.as_ref().map_or(0, |it| it.1.as_secs()))),
+    );
     out.family("weir_shard_unsealed_bytes", "Acknowledged, and not yet safe in the bucket.")
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.unsealed_bytes?))));
     out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.").by(
