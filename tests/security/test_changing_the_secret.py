@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-from concurrent.futures import wait
 
 import pytest
 from confluent_kafka import admin
@@ -55,7 +54,10 @@ def assert_admitted_everywhere(cluster, logins):
 def add_vans(cluster, count):
     how, client = admin.ScramCredentialInfo(MECHANISMS[0], 4096), cluster.client()
     vans = [admin.UserScramCredentialUpsertion(f"van-{number}", how, b"diesel") for number in range(count)]
-    assert not any(it.exception() for it in wait(client.alter_user_scram_credentials(vans).values()).done)
+    # The client hashes every password of a request within that request's timeout.
+    for first in range(0, count, 100):
+        for added in client.alter_user_scram_credentials(vans[first : first + 100]).values():
+            added.result()
     return [cluster.login(f"van-{number}", "diesel") for number in range(0, count, 20)]
 
 

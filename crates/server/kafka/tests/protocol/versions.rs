@@ -179,6 +179,10 @@ impl Tour {
         self.visit(0..=1, AlterPartitionReassignmentsRequest::default(), |r| r.error_code == 35)
             .await;
         self.visit([1], ShareGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
+        self.visit([0], DescribeUserScramCredentialsRequest::default(), |r| {
+            r.error_code == 0 && r.results.is_empty()
+        })
+        .await;
     }
 
     async fn consoles(&mut self) {
