@@ -73,16 +73,11 @@ async fn response(client: &mut Client, frame: &[u8]) -> Bytes {
 pub async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
     let mut frames = Tour::take().await.frames;
     let deletion = alter_user_scram_credentials_request::ScramCredentialDeletion::default();
-    frames.extend([
-        frame(
-            &DescribeUserScramCredentialsRequest::default().with_users(Some(vec![
-                describe_user_scram_credentials_request::UserName::default().with_name(name("x")),
-            ])),
-            0,
-            0,
-        ),
-        frame(&AlterUserScramCredentialsRequest::default().with_deletions(vec![deletion]), 0, 0),
-    ]);
+    frames.extend([frame(
+        &AlterUserScramCredentialsRequest::default().with_deletions(vec![deletion]),
+        0,
+        0,
+    )]);
     let keyed =
         frames.into_iter().map(|frame| ((&frame[4..]).get_i16().try_into().unwrap(), frame));
     let mut requests: Vec<(ApiKey, Vec<u8>)> = keyed.collect();

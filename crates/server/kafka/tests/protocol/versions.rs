@@ -179,9 +179,13 @@ impl Tour {
         self.visit(0..=1, AlterPartitionReassignmentsRequest::default(), |r| r.error_code == 35)
             .await;
         self.visit([1], ShareGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
-        self.visit([0], DescribeUserScramCredentialsRequest::default(), |r| {
-            r.error_code == 0 && r.results.is_empty()
-        })
+        let user =
+            describe_user_scram_credentials_request::UserName::default().with_name("x".into());
+        self.visit(
+            [0],
+            DescribeUserScramCredentialsRequest::default().with_users(Some(vec![user])),
+            |r| r.error_code == 0 && r.results[0].error_code == 91,
+        )
         .await;
     }
 
