@@ -271,10 +271,18 @@ fn take_bounds(
     expected: Expected,
     bounds: std::ops::Range<Offset>,
 ) {
-    let (records, view) = (&mut world.oracle.borrow_mut().records, broker.node_client.view());
-    let settings = view.catalog.topic_by_id(expected.partition.topic).map(|topic| &topic.settings);
+    check_start(world, &broker.node_client.view().catalog, expected.partition, bounds.start);
+    world.oracle.borrow_mut().records.bounds(expected, bounds);
+}
+
+pub(super) fn check_start(
+    world: &World,
+    catalog: &weir_catalog::Catalog,
+    id: PartitionId,
+    start: Offset,
+) {
+    let settings = catalog.topic_by_id(id.topic).map(|topic| &topic.settings);
     if let Some(settings) = settings.filter(|settings| settings.retention_bytes.is_none()) {
-        records.check_start(expected.partition, bounds.start, settings.retention, world.wall());
+        world.oracle.borrow_mut().records.check_start(id, start, settings.retention, world.wall());
     }
-    records.bounds(expected, bounds);
 }

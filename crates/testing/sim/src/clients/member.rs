@@ -15,7 +15,7 @@ use weir_node::{Lookup, Reply, Request};
 use weir_types::{Offset, PartitionId};
 
 use super::admin::is_kept;
-use super::consumer::look_up;
+use super::consumer::{check_start, look_up};
 use super::producer::write_one;
 use super::{leader, next_turn, patiently};
 use crate::plan::{OUTSIDERS, groups};
@@ -215,9 +215,12 @@ async fn commit_offset(
 pub(super) async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupReply> {
     let (era, floors) = (world.oracle.borrow().era(), world.oracle.borrow().offsets.floors(group));
     let fetch = GroupRequest::FetchOffsets { group: group.into(), partitions: None, caller: None };
-    let (world, reply) = (world.clone(), send(world, &*coordinator(world, group)?, group, fetch)?);
+    let broker = coordinator(world, group)?;
+    let (world, reply) = (world.clone(), send(world, &broker, group, fetch)?);
+    let node = broker.node_client.clone();
+    drop(broker);
     patiently(async move {
-        let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());
+        let reply = reply.await?;
         let found = match &reply {
             GroupReply::Offsets(found) => found,
             GroupReply::Refused(GroupRefusal::OnAnotherShard | GroupRefusal::Unavailable) => {
@@ -227,10 +230,16 @@ pub(super) async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Opt
         };
         let found = found.iter().filter_map(|(id, at)| {
             let at = at.as_ref()?;
-            Some((*id, (at.offset, at.leader_epoch.expect("every commit has a serial"))))
+            // Every commit has a serial. This is a place that was kept through a deletion.
+            if at.leader_epoch.is_none() {
+                check_start(&world, &node.view().catalog, *id, at.offset);
+            }
+            Some((*id, (at.offset, at.leader_epoch)))
         });
-        if era == oracle.era() {
-            oracle.offsets.fetched(group, &floors, &BTreeMap::from_iter(found));
+        if era == world.oracle.borrow().era() {
+            let found = BTreeMap::from_iter(found);
+            let mut oracle = world.oracle.borrow_mut();
+            oracle.offsets.fetched(group, &floors, &found);
             world.counts.borrow_mut().offsets_expired = oracle.offsets.expired;
         }
         Some(reply)

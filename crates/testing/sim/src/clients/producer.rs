@@ -5,8 +5,11 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use tokio::time::Instant;
+use weir_catalog::Lifecycle;
 use weir_node::{Appended, Refusal, Reply, Request};
-use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId, UserKey};
+use weir_types::{
+    CatalogVersion, Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId, UserKey,
+};
 
 use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
 use crate::oracle::{BatchId, Era, Padding};
@@ -97,6 +100,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
     // When its last acknowledged batch was made. Its row is no older than that.
     let now = || (Instant::now(), world.oracle.borrow().records.producers.writable_time(partition));
     let mut known_since = now();
+    let mut oldest_seen = None;
     while next_turn(world).await && world.dice.chance(0.97) {
         for _ in 0..world.dice.within(1..=3).min(MOST_IN_FLIGHT - unacknowledged.len()) {
             let (sequence, count) =
@@ -105,6 +109,8 @@ async fn session(world: &Rc<World>) -> Option<()> {
             next += count as i32;
         }
         let Some(leader) = leader_of(world, &cluster, partition) else { continue };
+        oldest_seen =
+            oldest_seen.into_iter().chain([leader.node_client.view().catalog.version()]).min();
         let mut requests = Vec::new();
         for &(batch, _) in &unacknowledged {
             let era = Some(era).filter(|&era| era == world.oracle.borrow().era())?;
@@ -142,6 +148,12 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 {
                     return None;
                 }
+                // After an undeletion, as after a hole, no next sequence number is known.
+                Some(Err(Refusal::UnknownProducer))
+                    if undeleted_at(&leader, partition) > oldest_seen =>
+                {
+                    return None;
+                }
                 Some(Err(Refusal::UnknownProducer)) => {
                     panic!("I2: {partition} has forgotten producer {producer}")
                 }
@@ -150,6 +162,13 @@ async fn session(world: &Rc<World>) -> Option<()> {
         }
     }
     Some(())
+}
+
+fn undeleted_at(broker: &Process, partition: PartitionId) -> Option<CatalogVersion> {
+    match broker.node_client.view().catalog.topic_by_id(partition.topic)?.lifecycle {
+        Lifecycle::Undeleted { version, .. } => Some(version),
+        _ => None,
+    }
 }
 
 /// Where the partition's last hole ends, by that broker's catalog.

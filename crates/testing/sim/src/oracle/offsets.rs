@@ -94,11 +94,12 @@ impl Offsets {
         Floors(floors.collect(), Instant::now())
     }
 
+    /// An offset without a serial is a log start that the coordinator stored. The caller checks that.
     pub fn fetched(
         &mut self,
         group: &str,
         Floors(floors, sent): &Floors,
-        found: &BTreeMap<PartitionId, (Offset, Serial)>,
+        found: &BTreeMap<PartitionId, (Offset, Option<Serial>)>,
     ) {
         self.excuse_what_may_have_expired(group);
         for (&id, &floor) in floors {
@@ -108,9 +109,9 @@ impl Offsets {
         }
         for (&id, &(offset, serial)) in found {
             let committed = self.of(group, id);
-            let is_possible = committed.possible.get(&serial) == Some(&offset);
+            let is_possible = serial.is_none_or(|it| committed.possible.get(&it) == Some(&offset));
             assert!(is_possible, "I2: {group} has {offset} for {id}, which was never committed");
-            committed.fetched.insert(serial);
+            committed.fetched.extend(serial);
             if committed.excused_at < Some(*sent) {
                 committed.floor = committed.floor.max(Some(offset));
             }

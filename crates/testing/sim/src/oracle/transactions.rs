@@ -196,13 +196,12 @@ impl Transactions {
             stable >= stable_before,
             "{partition} was stable up to {stable_before}, now {stable}"
         );
-        assert!(
-            read.aborted.is_sorted_by_key(|it| it.0),
-            "aborts are unsorted: {:?}",
-            read.aborted
-        );
+        // Each is listed by the time that a reader meets it, though KafkaJS takes only one for each batch.
+        let mut listed = read.aborted.clone().into_iter().peekable();
+        let (mut sorted, mut heard_of) = (read.aborted, Vec::new());
+        sorted.sort_unstable();
         self.stable.insert(partition, stable.max(self.stable(partition)));
-        let (mut upcoming, mut aborting) = (read.aborted.into_iter().peekable(), Vec::new());
+        let (mut upcoming, mut aborting) = (sorted.into_iter().peekable(), Vec::new());
         for batch in batches(read.records) {
             let base = batch.base_offset();
             let is_after_a_hole =
@@ -216,13 +215,17 @@ impl Transactions {
             while let Some((_, producer)) = upcoming.next_if(|it| it.0 <= base) {
                 aborting.push(producer);
             }
+            heard_of.extend(listed.next_if(|it| it.0 <= base).map(|it| it.1));
             let producer = batch.sequence().map(|it| it.producer);
             if batch.is_marker() {
                 if decision_of(batch) == Decision::Abort {
                     aborting.retain(|&it| Some(it) != producer);
+                    heard_of.retain(|&it| Some(it) != producer);
                 }
             } else if batch.record_count() > 0 {
                 let is_aborted = producer.is_some_and(|it| aborting.contains(&it));
+                let in_listed_order = producer.is_some_and(|it| heard_of.contains(&it));
+                assert_eq!(in_listed_order, is_aborted, "aborts are out of order at {base}");
                 self.read_write(partition, batch, is_aborted);
             }
         }

@@ -73,7 +73,7 @@ async fn fetch_offsets(client: &Client, coordinator: &mut Connection) -> Option<
         for it in topic.partitions {
             (it.error_code == 0).then_some(())?;
             let id = PartitionId::new(catalog.topic(&topic.name)?.id, it.partition_index as u32);
-            found.insert(id, (Offset(it.committed_offset as u64), it.committed_leader_epoch));
+            found.insert(id, (Offset(it.committed_offset as u64), Some(it.committed_leader_epoch)));
         }
     }
     client.world.oracle.borrow_mut().offsets.fetched(GROUP, &floors, &found);
