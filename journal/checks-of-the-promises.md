@@ -1,6 +1,7 @@
 # Checks of the promises
 
 What each check found, newest first. [tests/PROMISES.md](../tests/PROMISES.md) numbers the promises, and has their present verdicts.
+The ids below are those of the list before it, which `git show 3e6cb107:tests/PROMISES.md` prints.
 
 ## After the hot path was rewritten
 

@@ -95,7 +95,7 @@ def test_a_broker_that_wakes_from_a_pause_does_not_take_the_next_topic(start_clu
         assert_kept(operator)
 
 
-# --- Deletions that are late take nothing that came after them, and nor do repeated writes to the bucket (B8, B14).
+# --- Deletions that are late take nothing that came after them, and nor do repeated writes to the bucket (T8, A11).
 
 GROUP, TOPIC = "billing", "scans"
 ONE_PARTITION = raw_groups.array([string(TOPIC) + raw_groups.array([struct.pack(">i", 0)])])

@@ -217,7 +217,7 @@ def test_a_classic_member_that_left_is_not_waited_for_by_the_next_coordinator(st
     assert waited < 30, f"its partitions went unread for {waited:.0f} s, which is its whole session"
 
 
-# --- A group reads a topic that is created again, also if it rebalanced while the topic was gone (F9).
+# --- A group reads a topic that is created again, also if it rebalanced while the topic was gone (G7).
 
 
 def test_a_librdkafka_group_that_rebalanced_while_its_topic_was_gone_reads_the_next(start_cluster):

@@ -121,7 +121,7 @@ def test_unsealed_records_are_read_while_the_buckets_name_cannot_be_looked_up(st
             assert found == topic.count(), f"in 15 s, {found} of {topic.count()} unsealed records were read"
 
 
-# --- One request that the bucket never answers does not stop sealing in silence (C2, I1), or a majority from serving (H3).
+# --- One request that the bucket never answers does not stop sealing in silence (B1, O3), or a majority from serving (D3).
 
 # Twice the time after which a GET, a LIST or a DELETE is given up.
 PATIENCE = 60

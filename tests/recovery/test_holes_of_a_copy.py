@@ -97,7 +97,7 @@ def test_no_retry_is_acknowledged_ahead_of_that_of_a_lost_batch(start_cluster, l
 
 
 def test_the_records_that_a_restore_from_a_copy_keeps_are_dense_but_for_the_holes_that_it_names(start_cluster):
-    """Offsets are dense but for the holes that a disaster leaves and names (tests/PROMISES.md, A3 and L5)."""
+    """Offsets are dense but for the holes that a disaster leaves and names (tests/PROMISES.md, A5 and L5)."""
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     topic = Topic(cluster, partitions=1)

@@ -155,7 +155,7 @@ def test_voters_that_were_given_up_come_back_and_reuse_no_offset(start_cluster, 
 
 
 def test_a_shards_revival_waits_out_an_election_of_the_catalog(start_cluster):
-    """The runbook revives shards straight after the catalog, whose survivor may just then be handing on its lead (I4)."""
+    """The runbook revives shards straight after the catalog, whose survivor may just then be handing on its lead."""
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     cluster.wait_in_sync()
     *others, survivor = cluster.brokers
