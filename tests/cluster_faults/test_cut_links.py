@@ -11,6 +11,7 @@ import ssl
 import struct
 import subprocess
 import time
+from urllib.error import HTTPError
 
 import pytest
 from confluent_kafka import KafkaException
@@ -317,3 +318,16 @@ def test_a_shard_drains_though_the_catalogs_leader_cannot_reach_it(start_cluster
                 f"{leader.status()['catalog']['leader']} leads the catalog, and their shard has "
                 f"{seen['unsealed_bytes']} bytes unsealed: {seen}"
             )
+
+
+def test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers(start_cluster, ports):
+    """The shard is in sync, but would have no majority once its leader was stopped."""
+    cluster = start_cluster(shards=1, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        leader = cluster.leader()
+        one, other = (it for it in cluster.brokers if it is not leader)
+        with network.cut(between(one, [other])):
+            assert within(PATIENCE, lambda: f"broker {one.id}: it does not reach broker {other.id}" in str(leader.status()["troubles"]))
+            with pytest.raises(HTTPError, match="503"):
+                http(f"{leader.admin}/readyz?cluster")
+        cluster.wait_for_all(lambda it: not it["troubles"], "the link to be back")

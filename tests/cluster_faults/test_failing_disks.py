@@ -9,8 +9,10 @@ import os
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from kafka import KafkaProducer
 
 import raw_kafka
 from cluster import pause_all, wait_until, weir
@@ -239,3 +241,56 @@ def test_files_that_are_deleted_while_reads_fail_are_put_back_whole(
     broker.restart()
     assert holds_within(20, lambda: len(topic.read(seconds=5)[0])) == 200
     topic.check()
+
+
+def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):
+    """It is elected, and has to read the unsealed records back. The other survivor has them all."""
+    cluster = start_cluster(shards=1, settings={"log.capacity": "512MiB", "memory": "256MiB"})
+    switches = preload_faults(cluster, tmp_path)
+    topic = Topic(cluster, partitions=1)
+    cluster.bucket.set_faults(down=True)
+    topic.write(60_000)
+    cluster.wait_in_sync()
+    leader = cluster.leader()
+    # The voter with the lowest id campaigns first.
+    ill, well = (it for it in cluster.brokers if it is not leader)
+    (switches[ill.id] / "reads_hang").touch()
+    leader.kill()
+    wait_until(lambda: well.status()["shards"][0]["leader"] in (ill.id, well.id), "an election")
+    cluster.bucket.set_faults()
+
+    def is_out_of_the_way():
+        shard = well.status()["shards"][0]
+        return shard["leader"] != ill.id or shard["unsealed_bytes"] == 0
+
+    gives_way = holds_within(90, is_out_of_the_way)
+    # Its writes may come to wait for a read too, and the shard has no majority without it.
+    (switches[ill.id] / "reads_hang").unlink()
+    assert gives_way
+    topic.check()
+
+
+def test_every_producer_finds_a_topic_that_is_newer_than_a_stalled_disk(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    switches = preload_faults(cluster, tmp_path)
+    ill = cluster.brokers[cluster.status()["catalog"]["leader"]]
+    well = cluster.brokers[(ill.id + 1) % 3]
+
+    def leads_nothing():
+        status = well.status()
+        return all(log["leader"] not in (None, ill.id) and ill.id not in log["in_sync"] for log in [status["catalog"], *status["shards"]])
+
+    def send(_):
+        producer = KafkaProducer(bootstrap_servers=cluster.bootstrap)
+        try:
+            producer.send("newer", b"a scan").get(60)
+        finally:
+            producer.close(1)
+
+    with Topic(cluster).writing(per_second=100):
+        (switches[ill.id] / "writes_hang").touch()
+        wait_until(leads_nothing, "the others to take over")
+        weir("topic", "create", "newer", f"--bootstrap={well.kafka}")
+        with ThreadPoolExecutor(15) as pool:
+            list(pool.map(send, range(15)))
+        (switches[ill.id] / "writes_hang").unlink()

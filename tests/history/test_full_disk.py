@@ -1,6 +1,7 @@
 """A disk that has less than `log.capacity` holds producers back, and stops no broker."""
 
 import contextlib
+import os
 import re
 import signal
 import time
@@ -250,3 +251,18 @@ def test_a_log_goes_on_in_its_own_space_where_there_is_no_fallocate(tmp_path, ki
         topic.settle(producer)
         topic.check()
         assert left == 0, f"{left} of 5,000 records waited for 30 s, until space was freed: {troubles}"
+
+
+def test_a_leader_whose_disk_holds_over_half_of_the_log_gives_way_before_it_refuses(tmp_path):
+    with contextlib.ExitStack() as stack:
+        disks = [stack.enter_context(FileSystem(tmp_path / f"disk-{id}", "tmpfs", size)) for id, size in enumerate([76, 200, 200])]
+        cluster = stack.enter_context(cluster_on(tmp_path, disks, shards=1, settings={"log.capacity": "128MiB"}))
+        cluster.start().wait_in_sync()
+        topic = Topic(cluster, partitions=1)
+        cluster.bucket.set_faults(down=True)
+        # This is less than the 70% of the others' share from which producers are slowed.
+        producer = topic.producer()
+        for _ in range(224):
+            producer.produce(topic.name, os.urandom(250_000))
+            assert producer.flush(60) == 0, cluster.status()["troubles"]
+        cluster.wait_for_all(lambda it: (it["shards"][0]["unsealed_bytes"] or 0) >= 56_000_000, "the log to have them all")

@@ -150,3 +150,20 @@ def test_a_rolling_restart_stops_at_a_broker_that_alone_uploads_too_slowly(start
         wait = [WEIR, "status", "--wait", "--timeout=3s", f"--admin={broker.admin}"]
         waited = subprocess.run(wait, capture_output=True, text=True)
         assert waited.returncode != 0, f"the next broker would get that endpoint too:\n{waited.stdout}"
+
+
+def test_the_age_of_the_oldest_unsealed_record_outlasts_a_change_of_leader(start_cluster):
+    cluster = start_cluster(shards=1)
+    topic = Topic(cluster)
+    cluster.wait_in_sync()
+    cluster.bucket.set_faults(down=True)
+    topic.write(100)
+    cluster.wait_for_all(lambda it: (it["shards"][0]["unsealed_ms"] or 0) >= 10_000, "the records to age")
+    leader = cluster.leader()
+    leader.kill(signal.SIGTERM)
+
+    def under_its_successor():
+        shard = cluster.status()["shards"][0]
+        return shard["leader"] not in (None, leader.id) and shard["unsealed_ms"]
+
+    assert wait_until(under_its_successor, "an election") >= 10_000

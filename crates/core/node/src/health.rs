@@ -8,7 +8,7 @@ use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among}
 use weir_machine::interface::message::Body;
 use weir_machine::interface::traffic::Strain;
 use weir_machine::output::Output;
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment, ShardId};
 
 use crate::Health;
 use crate::gathering::Pressure;
@@ -28,6 +28,8 @@ pub(crate) struct HealthMonitor {
     me: BrokerId,
     plan: PlanRules,
     quarantines: Quarantines,
+    /// The leaders that got their shards as hosts.
+    hosts: BTreeMap<ShardId, BrokerId>,
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
     led: Option<(Moment, usize)>,
@@ -42,6 +44,7 @@ impl HealthMonitor {
             me: config.me,
             plan: config.plan,
             quarantines: Quarantines::default(),
+            hosts: BTreeMap::new(),
             tick_at: now,
             led: None,
         }
@@ -112,7 +115,7 @@ impl HealthMonitor {
         (limping, everywhere)
     }
 
-    /// A quarantine is not worth a stand-in that struggles under twice its load.
+    /// A quarantine is not worth a stand-in that struggles under twice its load. A host is no stand-in.
     fn relieve_stand_in(
         &mut self,
         now: Moment,
@@ -121,6 +124,17 @@ impl HealthMonitor {
         limping: &Suspects,
         peers: &PeerTable,
     ) {
+        // A host may have withdrawn its offer by the time that it limps, so that is remembered.
+        if let (Some(leader), LogId::Shard(shard, _)) = (peers.leader(log), log) {
+            let leader = leader.broker;
+            if peers.brokers.get(&leader).is_some_and(|it| it.gathers.contains(&shard)) {
+                self.hosts.insert(shard, leader);
+            }
+            if self.hosts.get(&shard) == Some(&leader) {
+                return;
+            }
+            self.hosts.remove(&shard);
+        }
         if !peers.health.is_fit_to_lead(preferred)
             && let Some(stand_in) = peers.leader(log).map(|leader| leader.broker)
             && stand_in != preferred
@@ -168,7 +182,7 @@ fn juries(catalog: &Catalog, peers: &PeerTable) -> impl Iterator<Item = Jury> {
 #[cfg(test)]
 mod tests {
     use weir_health::Symptom;
-    use weir_types::{Incarnation, ShardId};
+    use weir_types::Incarnation;
 
     use super::*;
     use crate::{BrokerReport, LogReport, Traffic};
@@ -181,6 +195,7 @@ mod tests {
             me: BrokerId(0),
             plan: PlanRules::default(),
             quarantines: Quarantines::default(),
+            hosts: BTreeMap::new(),
             tick_at: Moment::START,
             led: None,
         }
@@ -225,6 +240,21 @@ mod tests {
         let (limping, _) = monitor().verdicts(juries, &peers);
         let loses = [shard(0), shard(1), LogId::Catalog].map(|log| limping[&log].contains(&ill));
         assert_eq!(loses, [true, false, true]);
+    }
+
+    #[test]
+    fn a_hosts_trouble_ends_no_quarantine() {
+        let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowAnswers)]);
+        let log = LogId::Shard(ShardId(0), Incarnation(0));
+        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
+        monitor.quarantines.update(now, &on(0), |_| true);
+        monitor.quarantines.update(now, &Suspects::new(), |_| true);
+        peers.health.unfit = monitor.quarantines.conditions();
+        for gathers in [[ShardId(0)].into(), BTreeSet::new()] {
+            peers.brokers.get_mut(&BrokerId(1)).unwrap().gathers = gathers;
+            monitor.relieve_stand_in(now, log, BrokerId(0), &on(1), &peers);
+        }
+        assert!(!monitor.quarantines.conditions().is_empty());
     }
 
     #[test]

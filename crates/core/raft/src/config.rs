@@ -95,6 +95,8 @@ pub(crate) struct NodeOrders {
     /// Its log has been given up, or is about to be.
     pub is_silenced: bool,
     pub stood_in_for: BTreeSet<BrokerId>,
+    /// For how long a read of its log has made no progress, once that counts as a failure.
+    pub reads_hang_for: Option<Duration>,
     pub limping: BTreeSet<BrokerId>,
     pub quarantined: BTreeSet<BrokerId>,
 }

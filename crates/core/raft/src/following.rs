@@ -7,7 +7,6 @@
 use weir_log::{Checkpoint, Entry, Standing};
 use weir_types::{BrokerId, LogIndex, Position, Term};
 
-use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::message::{AppendRequest, FollowerReport, HeartbeatRequest, HeartbeatResponse, Rpc};
 use crate::raft_core::{Fit, RaftCore, RaftInput};
 use crate::{Quota, RaftEvent};
@@ -113,6 +112,5 @@ fn drop_what_does_not_fit(raft: &mut RaftCore, entries: &mut Vec<Entry>, leaders
     let most = if lags_in_truncating { available - available / 8 } else { limit };
     let spare = limit.saturating_sub(most).max(store.space.reserve() / 2);
     let Fit { held, fitting } = raft.fit(entries, spare);
-    let is_swamped = raft.writes.backlog() >= FOLLOWER_BACKLOG_BYTES;
-    entries.truncate(if is_swamped { held } else { fitting });
+    entries.truncate(if raft.is_swamped() { held } else { fitting });
 }

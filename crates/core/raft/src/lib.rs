@@ -50,4 +50,4 @@ pub use leader::NotLeader;
 pub use message::{Lane, Message, ReadRound};
 pub use raft_event::{RaftEvent, TransferReason};
 pub use replica::{DamageNews, Remains, Replica};
-pub use trouble::{DamagedPart, Trouble};
+pub use trouble::{DISK_STALLED, DamagedPart, Trouble};

@@ -209,7 +209,9 @@ impl Display for TransferReason {
             Self::Removed => "this replica is to be removed",
             Self::Limping => "the other voters find this broker clearly slower than each other",
             Self::DiskStalled => "this broker's disk has stalled",
-            Self::DiskUnreadable => "this broker's disk cannot read what has just been repaired",
+            Self::DiskUnreadable => {
+                "this broker's disk cannot read what has just been repaired, or its reads hang"
+            }
             Self::LogFull => "this replica's log is full",
             Self::WrongBucket => "this broker has the wrong bucket",
             Self::DiskShort => "this broker's disk has less space than the others",

@@ -6,6 +6,9 @@ use weir_types::{BrokerId, LogIndex};
 
 use crate::message::WantedCopy;
 
+/// Other brokers know a stalled disk by these words.
+pub const DISK_STALLED: &str = "its disk has not finished a";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
     #[error("it has no log, and no peer that has one has answered; start the other brokers")]
@@ -43,8 +46,10 @@ pub enum Trouble {
     MajorityLost(Vec<BrokerId>),
     #[error("it has no leader; check that a majority of brokers {} is up and connected", list(.0))]
     NoLeader(Vec<BrokerId>),
-    #[error("its disk has not finished a write for {millis} ms; check the disk")]
+    #[error("{DISK_STALLED} write for {millis} ms; check the disk")]
     DiskStalled { millis: u64 },
+    #[error("{DISK_STALLED} read for {millis} ms; check the disk")]
+    ReadsHang { millis: u64 },
     #[error("it has no room for more entries; check its disk, and that sealing keeps up")]
     Full,
 }

@@ -67,7 +67,7 @@ pub use stand_in::StandIn;
 pub use tail::Tail;
 pub use tail::contents::Contents;
 pub use tail::follower::FollowerTail;
-pub use tail::read_back::{CheckpointRebuild, ReadBack};
+pub use tail::read_back::{CheckpointRebuild, ReadBack, ReadWatch};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};

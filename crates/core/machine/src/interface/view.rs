@@ -21,6 +21,7 @@ use weir_types::{
 
 use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
 use crate::interface::traffic::Strain;
+use crate::links::Links;
 use crate::quotas;
 use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
 
@@ -294,6 +295,25 @@ impl View {
     pub fn takes_writes(&self, shard: ShardId) -> bool {
         self.leader(shard).or(self.leader_by_hearsay(shard)).is_some()
             && self.has_voters(shard, self.catalog.voters_needed())
+    }
+
+    /// Whether the broker could be filled with this log, as far as its disk and its links go.
+    pub fn can_take_replica(&self, broker: BrokerId, log: LogId) -> bool {
+        let voters = self.logs.get(&log).into_iter().flat_map(|it| &it.in_sync);
+        let links = voters.filter_map(|it| Some(&self.brokers.get(it)?.reaches));
+        let is_reached = links.filter(|it| !it.is_empty()).map(|it| it.contains(&broker)).max();
+        is_reached != Some(false) && !self.has_stalled_disk(broker)
+    }
+
+    pub fn has_stalled_disk(&self, broker: BrokerId) -> bool {
+        let mut troubles = self.brokers.get(&broker).into_iter().flat_map(|it| &it.troubles);
+        troubles.any(|it| it.contains(weir_raft::DISK_STALLED))
+    }
+
+    /// Two of these brokers are up, and do not hear each other.
+    pub fn has_cut_link_among(&self, brokers: &[BrokerId]) -> bool {
+        let up = || brokers.iter().copied().filter(|&it| self.is_up(it));
+        up().any(|a| up().any(|b| a < b && !Links(&self.brokers).hear_each_other(a, b)))
     }
 
     /// Such a shard can take no writes, even if its leader has yet to step down.

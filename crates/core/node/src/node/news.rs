@@ -206,6 +206,14 @@ impl Node {
         let bucket = &self.bucket_check;
         troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));
+        let (me, links) = (self.config.me, self.peer_table.links());
+        for peer in self.peer_table.cuts.lasting(now) {
+            if !links.hear_each_other(me, peer) {
+                troubles.push(format!(
+                    "it does not reach broker {peer}, though others do; check that link"
+                ));
+            }
+        }
         troubles.extend(self.revival_troubles());
         troubles.extend(self.clocks.trouble(now));
         troubles.extend(self.quotas.trouble());

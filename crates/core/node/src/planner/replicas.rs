@@ -109,6 +109,9 @@ impl<'a> Layout<'a> {
             let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
             let best = swaps.filter_map(|(at, out)| {
                 let spare = self.best_spare(&self.logs[at], Some(out))?;
+                if self.is_doubtful(&self.logs[at], spare) {
+                    return None;
+                }
                 // Moving a follower costs no client anything.
                 let follows = self.logs[at].wanted[0] != out;
                 Some((self.gain(&self.logs[at], out, spare)?, follows, at, out, spare))
@@ -168,12 +171,20 @@ impl<'a> Layout<'a> {
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
         spares.min_by_key(|&spare| {
             let has_the_log = log.report.in_sync.contains(&spare);
-            (self.rack_mates(log, out, spare), Reverse(has_the_log), self.held(spare))
+            let rack_mates = self.rack_mates(log, out, spare);
+            (self.is_doubtful(log, spare), rack_mates, Reverse(has_the_log), self.held(spare))
         })
     }
 
-    /// Who may stand in for a newcomer with a short disk, in a rack that is no more crowded. Only a
-    /// log that lacks a voter gets one: a step of spreading would be planned again if it were undone.
+    /// It gets the log only if nobody else can. One in quarantine may have stopped limping only
+    /// because it holds nothing.
+    fn is_doubtful(&self, log: &PlannedLog, spare: BrokerId) -> bool {
+        !self.view.can_take_replica(spare, log.id) || !self.view.health.is_fit_to_lead(spare)
+    }
+
+    /// Who may stand in for a newcomer that is stuck. A short disk may yet do, so for that it must
+    /// be in a rack that is no more crowded. Only a log that lacks a voter gets one: a step of
+    /// spreading would be planned again if it were undone.
     fn second_choice(
         &self,
         log: &PlannedLog,
@@ -187,11 +198,13 @@ impl<'a> Layout<'a> {
         if voters.iter().filter(stays).count() >= log.size {
             return None;
         }
+        let is_hopeless = !self.view.can_take_replica(short, log.id);
         let rack_mates = |of| self.rack_mates(log, Some(short), of);
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
         spares
             .filter(|&it| short_disks.may_fit(self.view, log.id, it))
-            .filter(|&it| rack_mates(it) <= rack_mates(short))
+            .filter(|&it| !self.is_doubtful(log, it))
+            .filter(|&it| is_hopeless || rack_mates(it) <= rack_mates(short))
             .min_by_key(|&it| (rack_mates(it), self.held(it)))
     }
 
@@ -220,12 +233,14 @@ impl<'a> Layout<'a> {
         self.held.get(&broker).copied().unwrap_or(0)
     }
 
-    /// Whether a newcomer is fetching the log. One that is down does not count, or it would hold up
-    /// every other repair.
+    /// Whether a newcomer is fetching the log. One that is down, or cannot take it, does not count,
+    /// or it would hold up every other repair.
     fn is_copying(&self, log: &PlannedLog) -> bool {
         let LogReport { members, in_sync, .. } = log.report;
         let is_changing = !members.iter().eq(BTreeSet::from_iter(&log.wanted));
-        let is_behind = |it: &BrokerId| self.view.is_up(*it) && !in_sync.contains(it);
+        let is_behind = |it: &BrokerId| {
+            self.view.is_up(*it) && !in_sync.contains(it) && self.view.can_take_replica(*it, log.id)
+        };
         log.id != LogId::Catalog && is_changing && log.wanted.iter().any(is_behind)
     }
 

@@ -1,4 +1,4 @@
-//! Notices a shard's newcomer that gets no vote while its broker says that its disk is short.
+//! Notices a shard's newcomer that gets no vote while its disk is short or stalled, or it is cut off.
 //!
 //! Invariant: such a broker is remembered until the shard has the voters that it wants. It stops
 //! saying so once it has dropped the log, and two short spares would otherwise take turns for ever.
@@ -34,7 +34,8 @@ impl ShortDisks {
                 self.seen.retain(|&(of, _), _| of != log);
             }
             let is_new = |it: &_| !voters.contains(it) && !view.logs[&log].in_sync.contains(it);
-            for &broker in info.replicas.iter().filter(|it| is_new(it) && is_short(view, **it)) {
+            let is_stuck = |it| is_short(view, it) || !view.can_take_replica(it, log);
+            for &broker in info.replicas.iter().filter(|it| is_new(it) && is_stuck(**it)) {
                 if now - *self.seen.entry((log, broker)).or_insert(now) >= PASS_OVER_AFTER {
                     self.overdue.insert(log, broker);
                 }

@@ -64,7 +64,9 @@ impl Format for Trouble {
             }),
             Self::MajorityLost(brokers) => Kind::MajorityLost(list(brokers)),
             Self::NoLeader(brokers) => Kind::NoLeader(list(brokers)),
-            Self::DiskStalled { millis } => Kind::DiskStalledMillis(*millis),
+            Self::DiskStalled { millis } | Self::ReadsHang { millis } => {
+                Kind::DiskStalledMillis(*millis)
+            }
             Self::Full => Kind::Full(Unit {}),
         };
         proto::Trouble { kind: Some(kind) }

@@ -176,6 +176,15 @@ impl LeaderState {
                 transfer::transferee_if_short_of_disk(raft, self.followers())
             {
                 self.transfer_leadership(raft, Some(transferee), TransferReason::DiskShort);
+            } else if raft.orders.reads_hang_for.is_some() {
+                let followers = self.followers();
+                let fit = followers
+                    .transferees(raft)
+                    .map(|(voter, _)| voter)
+                    .find(|&it| transfer::is_fit(raft, followers, it, raft.now));
+                if fit.is_some() {
+                    self.transfer_leadership(raft, fit, TransferReason::DiskUnreadable);
+                }
             }
         }
         self.step_toward_wanted(raft);

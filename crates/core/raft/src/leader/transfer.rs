@@ -78,7 +78,11 @@ pub(super) fn is_fit(raft: &RaftCore, followers: &Followers, voter: BrokerId, no
             && follower.is_ready()
             && follower.kept_up_within(timing.heartbeat * 2, now)
             && follower.report.disk_lag < timing.quick_write() + raft.writes.lag(now) * 2
-            && follower.report.available >= quota::with_every_voter(raft, followers) / 3 * 2
+            && !is_shorter(
+                raft,
+                follower.report.available,
+                quota::with_every_voter(raft, followers),
+            )
             && (follower.report.unspent > 0 || raft.store().space.unspent() == 0)
     })
 }
@@ -122,7 +126,11 @@ pub(super) fn transferee_if_short_of_disk(
     raft: &RaftCore,
     followers: &Followers,
 ) -> Option<BrokerId> {
-    if quota::without_the_leader(raft, followers)? / 2 <= raft.store().space.quota.available {
+    let (space, others) = (&raft.store().space, quota::without_the_leader(raft, followers)?);
+    let own = space.quota.available;
+    // Producers are about to be slowed, so a smaller gain is then worth a transfer.
+    let is_filling = space.used() > own / 3 * 2;
+    if own >= if is_filling { others - others / 16 } else { others / 2 } {
         return None;
     }
     let fit = followers
@@ -136,5 +144,11 @@ pub(super) fn transferee_if_short_of_disk(
 pub(super) fn has_a_shorter_disk(raft: &RaftCore, followers: &Followers, voter: BrokerId) -> bool {
     let configured = quota::smallest_configured(raft, followers, raft.store().voters());
     let own = raft.store().space.quota.available.min(configured);
-    followers.get(voter).is_some_and(|it| it.report.available < own / 3 * 2)
+    followers.get(voter).is_some_and(|it| is_shorter(raft, it.report.available, own))
+}
+
+/// It leaves a margin beside [`transferee_if_short_of_disk`], so that no lead goes back and forth.
+fn is_shorter(raft: &RaftCore, available: u64, than: u64) -> bool {
+    let would_be_filling = raft.store().space.used() > available / 2;
+    available < if would_be_filling { than - than / 32 } else { than / 3 * 2 }
 }

@@ -148,6 +148,7 @@ impl RaftCore {
     pub fn avoids_leading(&self) -> bool {
         self.orders.avoids_leading
             || self.is_disk_unreadable()
+            || self.orders.reads_hang_for.is_some()
             || self.orders.limping.contains(&self.config.me)
     }
 

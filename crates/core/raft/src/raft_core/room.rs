@@ -7,6 +7,7 @@ use weir_types::Position;
 
 use super::{Fit, LogStore, RaftCore};
 use crate::Quota;
+use crate::config::FOLLOWER_BACKLOG_BYTES;
 
 impl RaftCore {
     pub fn set_quota(&mut self, quota: Quota) {
@@ -19,9 +20,22 @@ impl RaftCore {
         self.note_fit(footprint + space.reserve(), space.room())
     }
 
+    /// Whether more entries from a peer would only pile up in memory (I5).
+    pub fn is_swamped(&self) -> bool {
+        let share = if self.is_disk_stalled() { self.config.memory.entries } else { u64::MAX };
+        self.writes.backlog() >= share.min(FOLLOWER_BACKLOG_BYTES)
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.writes.delay(self.now) >= self.config.timing.stall
+    }
+
+    /// For a peer's checkpoint. They do not queue up behind a stalled disk (I5).
     pub fn has_room_for(&mut self, checkpoint: &Checkpoint) -> bool {
         let size = checkpoint.state.len() as u64;
-        self.parts == Some((checkpoint.position, size)) || self.has_room_for_state(size)
+        let would_queue = self.is_disk_stalled() && !self.writes.is_checkpoint_durable();
+        self.parts == Some((checkpoint.position, size))
+            || (!would_queue && self.has_room_for_state(size))
     }
 
     /// A checkpoint that has grown must leave room for the next one, which may be the one that empties

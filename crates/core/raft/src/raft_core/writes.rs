@@ -28,6 +28,8 @@ pub(crate) struct DiskWrites {
     identified: WriteId,
     /// The latest write of a repair.
     repair: WriteId,
+    /// The latest write of a checkpoint.
+    checkpoint: WriteId,
     pending: VecDeque<PendingWrite>,
     backlog: u64,
     persisted: LogIndex,
@@ -85,6 +87,10 @@ impl DiskWrites {
         self.gate <= self.durable
     }
 
+    pub(super) fn is_checkpoint_durable(&self) -> bool {
+        self.checkpoint <= self.durable
+    }
+
     pub(super) fn is_repair_durable(&self) -> bool {
         self.repair <= self.durable
     }
@@ -100,6 +106,7 @@ impl DiskWrites {
                 self.gate = self.latest;
             }
             Change::Identify(_) => (self.gate, self.identified) = (self.latest, self.latest),
+            Change::Reset(_) | Change::Truncate(_) => self.checkpoint = self.latest,
             Change::Repair(_) => self.repair = self.latest,
             _ => {}
         }

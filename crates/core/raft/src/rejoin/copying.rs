@@ -6,13 +6,12 @@
 use weir_log::Checkpoint;
 use weir_types::{BrokerId, LogIndex, Moment, Position};
 
-use crate::config::FOLLOWER_BACKLOG_BYTES;
 use crate::message::{CopyRequest, Nonce, Piece, Rpc};
 use crate::raft_core::{Fit, RaftCore};
 use crate::{RaftEvent, Trouble};
 
 pub(super) struct Copying {
-    source: BrokerId,
+    pub source: BrokerId,
     target: Position,
     /// The two logs are known to agree this far.
     reached: Position,
@@ -43,7 +42,7 @@ impl Copying {
     }
 
     pub fn ask_if_due(&mut self, raft: &mut RaftCore, nonce: Nonce) {
-        if raft.now < self.ask_at || raft.writes.backlog() >= FOLLOWER_BACKLOG_BYTES {
+        if raft.now < self.ask_at || raft.is_swamped() {
             return;
         }
         self.ask_at = raft.now + raft.config.timing.election_min;

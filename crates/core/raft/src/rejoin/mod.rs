@@ -45,6 +45,8 @@ pub(crate) struct Rejoin {
     registered: Option<DiskId>,
     /// It has a log, and has heard that another disk has taken its place.
     is_superseded: bool,
+    /// The sources that have stopped giving. Each is tried again once all others have been.
+    lost_sources: BTreeSet<BrokerId>,
     /// `None` while it is still asking.
     conditions: Option<Conditions>,
 }
@@ -108,6 +110,7 @@ impl Rejoin {
                 raft.resume_in(Vote { term, voted_for: Some(raft.config.me) });
                 return Some(*probation);
             } else if copying.is_source_lost(raft) {
+                self.lost_sources.insert(copying.source);
                 self.begin_round(raft);
             } else {
                 copying.ask_if_due(raft, self.nonce);
@@ -176,7 +179,15 @@ impl Rejoin {
             self.waiting_since = raft.now;
             self.begin_round(raft);
         } else if may_finish {
-            let (copying, term) = (Copying::new(raft, source, best), responses.highest_term());
+            let untried = [source]
+                .into_iter()
+                .chain(responses.likely_to_hold(best))
+                .find(|it| *it != me && !self.lost_sources.contains(it));
+            if untried.is_none() {
+                self.lost_sources.clear();
+            }
+            let (copying, term) =
+                (Copying::new(raft, untried.unwrap_or(source), best), responses.highest_term());
             if !is_voter {
                 self.start_as_learner(raft);
             }
@@ -242,6 +253,7 @@ impl Rejoin {
             }
             Rpc::CopyGone(nonce) => {
                 if nonce == self.nonce {
+                    self.lost_sources.extend(self.conditions.as_ref().map(|it| it.copying.source));
                     self.begin_round(raft);
                 }
             }

@@ -103,6 +103,12 @@ impl RecoveryResponses {
         self.counted().filter_map(|(&voter, answer)| Some((answer.last?, voter))).max()
     }
 
+    /// The voters whose logs end in the term of `best`. They hold it, or will if its leader lives.
+    pub fn likely_to_hold(&self, best: Position) -> impl Iterator<Item = BrokerId> {
+        let is_near = move |it: &RecoveryResponse| it.last.is_some_and(|it| it.term == best.term);
+        self.counted().filter(move |(_, it)| is_near(it)).map(|(&voter, _)| voter)
+    }
+
     /// Whether the log has gone on without the voters that are known. One that was removed has
     /// dropped its log, and would otherwise pass for a voter that has nothing newer.
     pub fn is_outdated(&self, best: Position) -> bool {

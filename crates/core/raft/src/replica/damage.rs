@@ -1,5 +1,7 @@
 //! What a replica does about damage on its disk, whatever its role, and what it tells the node.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -41,6 +43,11 @@ impl Replica {
             // If no other voter will have it, it keeps the lead, and asks again at the next failed read.
             self.transfer_leadership(None, TransferReason::DiskUnreadable);
         }
+    }
+
+    /// A disk whose reads hang leads no more than one whose reads fail.
+    pub fn set_reads_hang_for(&mut self, so_long: Option<Duration>) {
+        self.raft.orders.reads_hang_for = so_long;
     }
 
     /// What is known to be damaged, and has not been repaired.

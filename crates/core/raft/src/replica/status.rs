@@ -197,6 +197,8 @@ impl Replica {
         let delay = raft.writes.delay(raft.now);
         if delay >= raft.config.timing.stall {
             Some(Trouble::DiskStalled { millis: delay.as_millis() as u64 })
+        } else if let Some(so_long) = raft.orders.reads_hang_for {
+            Some(Trouble::ReadsHang { millis: so_long.as_millis() as u64 })
         } else if let Some(damaged) = self.repair.trouble(raft) {
             Some(damaged)
         } else if raft.is_full {

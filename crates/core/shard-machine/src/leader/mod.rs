@@ -33,7 +33,7 @@ use weir_machine::interface::message::Body;
 use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_machine::{Refusal, Reply, memory};
 use weir_raft::Replica;
-use weir_shard::{Applied, Room, Shard, Tail};
+use weir_shard::{Applied, ReadWatch, Room, Shard, Tail};
 use weir_types::{Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
 use self::assignment_proposer::AssignmentProposer;
@@ -99,7 +99,8 @@ impl ShardLeader {
             id,
             incarnation,
             assignment_proposer: AssignmentProposer::new(shard),
-            sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
+            sealing: Sealing::new(turn, UploadOwner::Leader(term), shard)
+                .succeeding(turn.view.shard(id)),
             is_seal_overdue: false,
             eviction: Eviction::default(),
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
@@ -158,6 +159,7 @@ impl ShardLeader {
         shard: &Shard,
         replica: &mut Replica,
         uploader: &mut Uploader,
+        read_watch: &mut ReadWatch,
     ) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
         let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
@@ -191,7 +193,7 @@ impl ShardLeader {
             shard,
             replica,
         );
-        self.supply_the_tail(turn, shard, replica);
+        self.supply_the_tail(turn, shard, replica, read_watch);
     }
 
     /// Whether the log has every assignment, as far as the catalog here can tell.
@@ -235,8 +237,8 @@ impl ShardLeader {
         self.sealing.sealer.awaited_checkpoint
     }
 
-    /// The age of the oldest unsealed record.
-    pub fn unsealed_for(&self, now: Moment) -> Duration {
+    /// How long the oldest unsealed record has waited under this leader.
+    fn unsealed_for(&self, now: Moment) -> Duration {
         self.sealing.unsealed_for(now)
     }
 
@@ -306,9 +308,16 @@ impl ShardLeader {
     }
 
     /// Starts the jobs that bring it a range from the log, and fresh memory.
-    fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
+    fn supply_the_tail(
+        &mut self,
+        turn: &mut Turn,
+        shard: &Shard,
+        replica: &Replica,
+        read_watch: &mut ReadWatch,
+    ) {
         let (log, owner) = (LogId::Shard(self.id, self.incarnation), TailOwner::Leader(self.term));
         if let Some(range) = self.tail.poll(turn.now, shard, replica.persisted()) {
+            read_watch.watch(turn.now, &range);
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
         }
         if let Some(order) = self.tail.order_slab() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_index::{BucketError, Seal};
+use weir_machine::LogReport;
 use weir_machine::duties::Duty;
 use weir_machine::interface::job::{BucketJob, TailOwner, UploadContents, UploadOwner};
 use weir_machine::interface::shard_event::Purpose;
@@ -27,12 +28,20 @@ pub(crate) struct Sealing {
     look_at: Option<Moment>,
     /// A recorded seal whose objects the bucket lacks, so that its range goes up again.
     missing: Option<Seal>,
+    /// How far the last leader had sealed, and for how long the record after that had waited.
+    inherited: Option<(LogIndex, Duration)>,
 }
 
 impl Sealing {
     pub fn new(turn: &Turn, owner: UploadOwner, shard: &Shard) -> Self {
         let sealer = Sealer::new(turn.now, turn.config.seal, shard);
-        Self { sealer, owner, failure: None, look_at: None, missing: None }
+        Self { sealer, owner, inherited: None, failure: None, look_at: None, missing: None }
+    }
+
+    pub fn succeeding(self, last: Option<&LogReport>) -> Self {
+        let inherited =
+            last.and_then(|it| Some((it.sealed?, Duration::from_millis(it.unsealed_ms))));
+        Self { inherited, ..self }
     }
 
     pub fn cut_if_due(
@@ -156,6 +165,13 @@ impl Sealing {
     pub fn failure(&self, shard: &Shard) -> Option<&BucketError> {
         let (to, error) = self.failure.as_ref()?;
         shard.range(*to).map(|_| error)
+    }
+
+    /// With what it has waited under earlier leaders.
+    pub fn oldest_record_age(&self, now: Moment, shard: &Shard) -> Duration {
+        let Some(since) = self.sealer.unsealed_since() else { return Duration::ZERO };
+        let earlier = self.inherited.filter(|&(sealed, _)| sealed == shard.sealed_through());
+        now - since + earlier.map_or(Duration::ZERO, |(_, age)| age)
     }
 
     pub fn unsealed_for(&self, now: Moment) -> Duration {

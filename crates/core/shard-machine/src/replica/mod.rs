@@ -24,7 +24,7 @@ use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::query::Query;
 use weir_machine::{Holding, LogReport, NodeConfig, Refusal, Reply};
 use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
-use weir_shard::{ProposalQueue, RecentEntries, Shard};
+use weir_shard::{ProposalQueue, ReadWatch, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
 use self::draining::Draining;
@@ -73,6 +73,8 @@ pub(crate) struct ShardReplica {
     /// When the sweep of the producers' table may go on.
     sweep_at: Moment,
     has_put_off_reads: bool,
+    /// It outlasts the lead, so that a disk which still hangs is not given that back.
+    read_watch: ReadWatch,
 }
 
 impl ShardReplica {
@@ -102,6 +104,7 @@ impl ShardReplica {
             rebuild_at: Moment::START,
             sweep_at: Moment::START,
             has_put_off_reads: false,
+            read_watch: ReadWatch::default(),
         }
     }
 
@@ -205,6 +208,7 @@ impl ShardReplica {
         if let Some(follower) = &mut self.follower {
             follower.ask_if_due(turn.now, &mut self.raft);
         }
+        self.raft.set_reads_hang_for(self.read_watch.hangs_for(turn.now));
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         if self.is_restoring() {
@@ -221,7 +225,13 @@ impl ShardReplica {
         if let Some(leader) = &mut self.leader {
             leader.coordination.paced_until = self.next_entry_at;
             // Before any batch, so that a partition exists by the time that its first one applies.
-            leader.poll(turn, &self.shard, &mut self.raft, &mut self.uploader);
+            leader.poll(
+                turn,
+                &self.shard,
+                &mut self.raft,
+                &mut self.uploader,
+                &mut self.read_watch,
+            );
             self.propose_batches(turn);
             self.apply_committed(turn);
         }
@@ -260,7 +270,7 @@ impl ShardReplica {
         Some(LogReport {
             adopted: self.shard.adopted(),
             unsealed_bytes: self.unsealed_bytes(),
-            unsealed_ms: leader.unsealed_for(now).as_millis() as u64,
+            unsealed_ms: leader.sealing.oldest_record_age(now, &self.shard).as_millis() as u64,
             groups: Some(leader.coordination.room(&self.shard)),
             quota: Some(self.raft.smallest_quota()),
             sealed: Some(self.shard.sealed_through()),

@@ -4,13 +4,15 @@
 //! ledger is a pure function of the log (I1), starting from any checkpoint before the range gives
 //! exactly the records that were served the first time.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_log::Entry;
 use weir_types::format::Undecodable;
-use weir_types::{LogIndex, Offset, PartitionId};
+use weir_types::{LogIndex, Moment, Offset, PartitionId};
 
 use crate::{Contents, Range, RecentEntries, Shard};
 
@@ -19,6 +21,8 @@ pub struct ReadBack {
     pub to: LogIndex,
     source: Source,
     tail: Weak<()>,
+    /// How many of its reads have returned.
+    reads: Arc<AtomicU64>,
 }
 
 #[derive(Debug)]
@@ -42,7 +46,7 @@ impl ReadBack {
         let gives_checkpoint = shard.checkpoints.lacks(range.to.index);
         let source =
             Source::Log { start: Start::of(shard, range.from)?, only: None, gives_checkpoint };
-        Some(Self { to: range.to.index, source, tail: Arc::downgrade(tail) })
+        Some(Self { to: range.to.index, source, tail: Arc::downgrade(tail), reads: Arc::default() })
     }
 
     /// Some partitions' records, from the start of a range through the entry at `to`.
@@ -53,7 +57,7 @@ impl ReadBack {
         tail: &Arc<()>,
     ) -> Self {
         let source = Source::Log { start, only: Some(only), gives_checkpoint: false };
-        Self { to, source, tail: Arc::downgrade(tail) }
+        Self { to, source, tail: Arc::downgrade(tail), reads: Arc::default() }
     }
 
     /// With `only`, just those partitions' records, from those offsets on.
@@ -62,7 +66,12 @@ impl ReadBack {
         only: Option<FxHashMap<PartitionId, Offset>>,
         tail: &Arc<()>,
     ) -> Self {
-        Self { to: Self::RECENT, source: Source::Recent(recent, only), tail: Arc::downgrade(tail) }
+        Self {
+            to: Self::RECENT,
+            source: Source::Recent(recent, only),
+            tail: Arc::downgrade(tail),
+            reads: Arc::default(),
+        }
     }
 
     pub fn reads_the_log(&self) -> bool {
@@ -78,6 +87,11 @@ impl ReadBack {
         let (start, only, gives_checkpoint) = match self.source {
             Source::Log { start, only, gives_checkpoint } => (start, only, gives_checkpoint),
             Source::Recent(recent, only) => return Ok(Some(recent.into_contents(only)?)),
+        };
+        let mut read = |from| {
+            let entries = read(from);
+            self.reads.fetch_add(1, Ordering::Relaxed);
+            entries
         };
         let mut done = start.cut;
         let is_wanted = || self.tail.strong_count() > 0;
@@ -103,6 +117,33 @@ impl ReadBack {
         let mut contents = contents.finish();
         contents.checkpoint = gives_checkpoint.then(|| shard.copy_ledger().encode());
         Ok(Some(contents))
+    }
+}
+
+/// Notices that a read-back's disk has stopped answering.
+#[derive(Default)]
+pub struct ReadWatch {
+    reads: Weak<AtomicU64>,
+    /// Their count, and when it last rose.
+    seen: (u64, Moment),
+}
+
+impl ReadWatch {
+    /// Far longer than one read takes on a disk that is merely busy.
+    const HANGS_AFTER: Duration = Duration::from_secs(10);
+
+    pub fn watch(&mut self, now: Moment, range: &ReadBack) {
+        if range.reads_the_log() {
+            *self = Self { reads: Arc::downgrade(&range.reads), seen: (0, now) };
+        }
+    }
+
+    pub fn hangs_for(&mut self, now: Moment) -> Option<Duration> {
+        let reads = self.reads.upgrade()?.load(Ordering::Relaxed);
+        if reads != self.seen.0 {
+            self.seen = (reads, now);
+        }
+        Some(now - self.seen.1).filter(|&it| it >= Self::HANGS_AFTER)
     }
 }
 

@@ -66,6 +66,9 @@ pub struct LogStatus {
     /// A revival of it may yet take effect, even if it has a leader.
     #[serde(default)]
     pub is_being_revived: bool,
+    /// Two of its voters do not hear each other, so it may not outlast the stop of a third.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_cut_link: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,13 +191,14 @@ impl Status {
         self.brokers.iter().filter(|broker| broker.ready && !broker.draining)
     }
 
-    /// Every log has a leader, enough replicas for a write, and all of them in sync.
+    /// Every log has a leader, enough replicas for a write, and all of them in sync and in touch.
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
         let needs_three = self.cluster_version.demands_three_voters() && self.brokers.len() > 1;
         self.caught_up
             && logs.all(|log| {
                 log.leader.is_some()
+                    && !log.has_cut_link
                     && (!needs_three || log.in_sync.len() >= REPLICAS)
                     && log.replicas.iter().all(|it| log.in_sync.contains(it))
             })
@@ -314,6 +318,16 @@ impl LogStatus {
         // That takes no change meanwhile, so whoever waits for the cluster must go on waiting.
         let leader = leader.filter(|_| !(log == LogId::Catalog && is_being_revived));
         let survivors = leader.is_none().then(|| Survivors::of(view, log));
-        Self { leader, term, replicas, in_sync, fullness, survivors, is_being_revived }
+        let has_cut_link = view.has_cut_link_among(&replicas);
+        Self {
+            leader,
+            term,
+            replicas,
+            in_sync,
+            fullness,
+            survivors,
+            is_being_revived,
+            has_cut_link,
+        }
     }
 }

@@ -42,11 +42,18 @@ impl Stranded {
     }
 }
 
-/// Whether this broker is cut off, and its client may fare better with the others.
+/// Whether this broker is cut off or stalled, and its client may fare better with the others.
 pub fn should_leave<B: Backend>(wire: &Wire<B>, profile: ClientProfile) -> bool {
     let at_least =
         if profile.ends_if_it_cannot_connect() { Probed::Running } else { Probed::Unreachable };
     let view = wire.backend.view();
+    // Its copy of the catalog stands still, so it would never tell of a newer topic.
+    if view.may_lack_topics() && view.has_stalled_disk(wire.config.me) {
+        let mut peers = view.brokers.values().filter(|it| it.ready && it.reaches_catalog);
+        if peers.any(|it| it.catalog_version > view.catalog.version()) {
+            return true;
+        }
+    }
     view.is_cut_off(wire.config.me)
         && view
             .catalog

@@ -10,6 +10,11 @@ use crate::Holding;
 /// Returns the brokers that the only shard is given, in order. A `short` one says so only while it
 /// has the log, and never gets its vote.
 fn newcomers(stage: &mut Stage, short: &[u16]) -> Vec<u16> {
+    newcomers_if(stage, short, |_| {})
+}
+
+/// Likewise, with something else wrong in each view.
+fn newcomers_if(stage: &mut Stage, short: &[u16], fault: impl Fn(&mut View)) -> Vec<u16> {
     let wanted = |stage: &Stage| stage.catalog.shards()[&ShardId(0)].replicas.clone();
     let (mut voters, mut newcomers) = (BTreeSet::from_iter(wanted(stage)), Vec::new());
     for _ in 0..10 * REPAIR_AFTER {
@@ -35,6 +40,7 @@ fn newcomers(stage: &mut Stage, short: &[u16]) -> Vec<u16> {
         };
         let holding = Holding { remains, unsealed_bytes: 0, former_voters: BTreeSet::new() };
         view.brokers.get_mut(&report.leader.unwrap()).unwrap().holdings.insert(log, holding);
+        fault(&mut view);
         for step in stage.planner.plan(stage.now, &view) {
             stage.catalog.apply(step).unwrap();
         }
@@ -61,6 +67,45 @@ fn a_repair_or_a_drain_tries_each_short_spare_once() {
         let mut drained = with_spares_in(&[2, 2, 2]);
         drained.catalog.apply(Command::Drain(BrokerId(2))).unwrap();
         assert_eq!(newcomers(&mut drained, short), tried);
+    }
+}
+
+fn stall_broker_3(view: &mut View) {
+    let trouble = weir_raft::Trouble::DiskStalled { millis: 9000 };
+    view.brokers.get_mut(&BrokerId(3)).unwrap().troubles = vec![format!("catalog: {trouble}")];
+}
+
+fn cut_off_broker_3(view: &mut View) {
+    for report in view.brokers.values_mut() {
+        (report.reaches, report.troubles) = ([0, 1, 4].map(BrokerId).into(), Vec::new());
+    }
+}
+
+#[test]
+fn a_repair_passes_over_a_spare_that_is_stalled_cut_off_or_in_quarantine() {
+    let quarantine = |view: &mut View| {
+        view.health.unfit.insert(BrokerId(3), Condition { symptom: None, since: Moment::START });
+    };
+    for fault in [stall_broker_3, cut_off_broker_3, quarantine] {
+        let mut stage = with_spares_in(&[2, 1]);
+        stage.down.insert(2);
+        assert_eq!(newcomers_if(&mut stage, &[3], fault), [4]);
+    }
+}
+
+#[test]
+fn a_repair_chooses_again_if_its_spare_is_then_stalled_or_cut_off() {
+    for fault in [stall_broker_3, cut_off_broker_3] {
+        let mut stage = with_spares_in(&[2, 1]);
+        stage.down.insert(2);
+        let was_chosen = std::cell::Cell::new(false);
+        let once_chosen = |view: &mut View| {
+            if was_chosen.get() || view.replicas(ShardId(0)).contains(&BrokerId(3)) {
+                was_chosen.set(true);
+                fault(view);
+            }
+        };
+        assert_eq!(newcomers_if(&mut stage, &[3], once_chosen), [3, 4]);
     }
 }
 

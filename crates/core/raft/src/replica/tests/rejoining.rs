@@ -99,3 +99,15 @@ fn a_copy_takes_only_the_entries_that_follow_on_what_it_has_reached() {
         assert_eq!(copier.last(), after);
     }
 }
+
+#[test]
+fn a_source_that_gives_nothing_is_passed_over_until_the_others_have_been_tried() {
+    let mut copier = Subject::copier(None);
+    for next in [1, 2] {
+        copier.wait(2000);
+        let before = copier.said.len();
+        copier.is_answered(&[1, 2], THREE, 2, at(2, 9));
+        let asked = copier.said[before..].iter().find(|it| matches!(it.1, Rpc::CopyRequest(_)));
+        assert_eq!(asked.unwrap().0, next);
+    }
+}

@@ -65,3 +65,22 @@ fn two_states_of_one_size_are_never_offered_under_one_number() {
     });
     assert_ne!(offers[0], offers[1]);
 }
+
+#[test]
+fn neither_checkpoints_nor_entries_pile_up_behind_a_stalled_disk() {
+    let mut follower = Subject::open(disk(THREE));
+    follower.is_disk_stalled = true;
+    for index in [10, 20] {
+        let checkpoint = checkpoint(at(2, index)).into();
+        follower.hear(1, Rpc::InstallSnapshot { term: Term(2), checkpoint });
+        follower.wait(500);
+    }
+    assert_eq!(follower.base(), at(2, 10));
+
+    let half = Bytes::from(vec![0; config().memory.entries as usize / 2]);
+    for index in 10..20 {
+        let next = Entry::new(at(2, index + 1), EntryKind::Command, half.clone());
+        follower.hear(1, append(2, at(2, index), vec![next]));
+    }
+    assert_eq!(follower.last(), at(2, 12));
+}
