@@ -216,6 +216,80 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Two faults of Python producers](two-faults-of-python-producers.md).
 - [Verifying a former topic](verifying-a-former-topic.md).
 - [Records were acknowledged behind an entry that had no good copy](writes-behind-a-lost-entry.md).
+- [A classic group without room](a-classic-group-without-room.md).
+- [A commit in a deleted topic held up its group](a-commit-that-was-retried-for-ever.md).
+- [A deleted or unknown topic that held up live ones](a-deleted-topic-held-up-live-ones.md).
+- [A deleted topic's settings were not carried over](a-deleted-topics-settings-were-not-carried-over.md).
+- [A donor in an earlier log](a-donor-in-an-earlier-log.md).
+- [A revival's dry run counted records behind the damage](a-dry-run-after-damage.md).
+- [With an era, a dry run overlooked a running cluster](a-dry-run-with-an-era.md).
+- [A producer that was said to be fenced went on](a-fenced-producer-that-went-on.md).
+- [A first offset that fell back to nothing](a-first-offset-fell-back-to-nothing.md).
+- [A follower that knew of a restore helped to acknowledge records](a-follower-that-knows-of-a-restore.md).
+- [Readers stayed at a follower whose bucket was silent](a-follower-whose-bucket-is-silent.md).
+- [A leader whose reads hung kept the lead](a-leader-whose-reads-hang.md).
+- [A leader with a short disk refused producers](a-leaders-somewhat-short-disk.md).
+- [A move to a lost shard held up every other](a-move-to-a-lost-shard.md).
+- [A name's new owner could read its old topic](a-names-new-owner.md).
+- [A namesake that came and went between two heartbeats](a-namesake-between-two-heartbeats.md).
+- [A new topic that failed a commit in an old one](a-new-topic-failed-a-commit.md).
+- [A partition that was given out while its topic was deleted](a-partition-given-while-its-topic-was-deleted.md).
+- [A pending offset that outlived a deletion](a-pending-offset-outlived-a-deletion.md).
+- [`weir consume` dropped a plain batch inside an abort](a-plain-batch-inside-an-abort.md).
+- [A port that opened on an old catalog](a-port-that-opened-on-an-old-catalog.md).
+- [A producer that an undeletion ended](a-producer-after-an-undeletion.md).
+- [A slow bucket cost a broker the proof of its clean stop](a-proof-and-a-slow-bucket.md).
+- [A purged group that came back with a topic](a-purged-group-came-back.md).
+- [A quiet coordinator missed a revival](a-quiet-coordinator-missed-a-revival.md).
+- [A quiet partition lost its place through an undeletion](a-quiet-partition-through-an-undeletion.md).
+- [A rehearsed restore made a single broker call its disk old](a-rehearsal-that-calls.md).
+- [A rolling restart went on beside a cut link](a-restart-beside-a-cut-link.md).
+- [A restore ended a cluster that had just been grown](a-restore-just-after-a-growth.md).
+- [A restore that was taken for a growth](a-restore-that-was-taken-for-a-growth.md).
+- [A restored cluster deleted groups](a-restored-cluster-deleted-groups.md).
+- [A revival brought trimmed records back](a-revival-brought-trimmed-records-back.md).
+- [A revival named no torn transaction](a-revival-named-no-torn-transaction.md).
+- [A sealed backlog was passed over for good](a-sealed-backlog-that-was-passed-over.md).
+- [A search by time found records that have no timestamp](a-search-that-found-undated-records.md).
+- [A second growth that went unread](a-second-growth-went-unread.md).
+- [An empty disk copied only from a voter that could not read](a-source-that-cannot-read.md).
+- [A stalled disk hid new topics from producers](a-stalled-copy-of-the-catalog.md).
+- [A stand-in forgot its donor's deleted topics](a-stand-in-forgot-deleted-topics.md).
+- [A static member that changed its protocol](a-static-member-changes-protocol.md).
+- [A new leader forgot a stuck transaction's age](a-stuck-transactions-age.md).
+- [A transaction took an earlier one's fate](a-transaction-took-an-earlier-ones-fate.md).
+- [A transaction's offset in a recreated topic](a-transactions-offset-in-a-recreated-topic.md).
+- [An absent consumer never had a turn at the bucket](a-turn-for-an-absent-consumer.md).
+- [A vouch after an interrupted growth ended the cluster](a-vouch-during-a-growth.md).
+- [Committed reads waited for ever for their lists of aborts](aborts-from-a-slow-bucket.md).
+- [An old cluster hid its last records](an-old-cluster-hid-its-last-records.md).
+- [Batches that grew younger until a restart](batches-that-grew-younger.md).
+- [A flood of commits held up a light producer, who was blamed](commits-that-shut-out-producers.md).
+- [A quota's credit delayed clients that had not taken it](credit-that-others-paid-for.md).
+- [Deleted offsets that escaped a restore's fallback](deleted-offsets-escaped-a-restore.md).
+- [A quiet shard's entries kept a busy one's buffers alive](entries-that-kept-a-buffer-alive.md).
+- [Fallbacks that nobody weighed](fallbacks-that-nobody-weighed.md).
+- [`find-hanging` asks followers](find-hanging-asks-followers.md).
+- [kafka-python stayed at a follower that refused it](kafka-python-at-a-follower-that-refuses.md).
+- [Two readers that were led wrongly out of a hole](leading-readers-out-of-a-hole.md).
+- [Repeated markers filled an idle log](markers-that-filled-an-idle-log.md).
+- [A broker with a stalled disk outgrew its memory](memory-behind-a-stalled-disk.md).
+- [New partitions went to shards without a majority](new-partitions-on-lost-shards.md).
+- [Offsets that a transaction corrected, or had refused](offsets-that-a-transaction-corrects.md).
+- [One epoch covered two owners of a partition](one-epoch-for-two-owners.md).
+- [A slow consumer got one range for each fetch](one-range-for-each-fetch.md).
+- [One wide commit stopped every broker](one-wide-commit.md).
+- [Pending offsets that took all the groups' room](pending-offsets-took-all-the-room.md).
+- [Questions about transactions caused elections](questions-that-caused-elections.md).
+- [A member that was left revoking what it never had](revoking-what-it-never-had.md).
+- [Rows grew with each leader](rows-grew-with-each-leader.md).
+- [Repairs chose spares that could not be filled](spares-that-cannot-be-filled.md).
+- [The age of unsealed records began again with each leader](the-age-of-unsealed-records.md).
+- [A backup that was put back had its offsets used again](the-original-bucket.md).
+- [A topic that could not rejoin its twin](twins-from-version-4.md).
+- [KafkaJS misread two aborts that overlap](two-aborts-in-one-response.md).
+- [A grown cluster refused moves while one broker was down](voters-of-a-grown-shard.md).
+- [What is left to try for the known losses, wrong answers and leaks](what-is-left-to-try.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
