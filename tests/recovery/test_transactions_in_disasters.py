@@ -59,7 +59,6 @@ def test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_tran
     assert wait_until(lambda: read(cluster), "the transaction to time out") == ["committed"]
 
 
-@pytest.mark.xfail(strict=False, reason="the list of aborts is lost with the object that has their markers")
 def test_a_restore_from_a_copy_that_lacks_an_aborts_marker_shows_no_aborted_record(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "payments")
@@ -74,6 +73,8 @@ def test_a_restore_from_a_copy_that_lacks_an_aborts_marker_shows_no_aborted_reco
     restore_without(cluster, lambda: of_the_marker)
     weir("resume", f"--admin={cluster.brokers[0].admin}")
     assert read(cluster) == ["committed"]
+    assert read(cluster, "--uncommitted") == ["aborted", "committed"]
+    assert cluster.verify()["problems"] == []
 
 
 @pytest.mark.xfail(strict=False, reason="a coordinator remembers only its last eight runs of commits")

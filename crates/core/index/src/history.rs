@@ -250,6 +250,25 @@ impl History {
         Arc::make_mut(self.shards.entry(shard).or_default()).roots = roots;
     }
 
+    /// For a restore that makes up some of the extents that it has lost. Their range must not be folded.
+    pub fn add_to_range(&mut self, seal: &Seal) {
+        let roots = &mut Arc::make_mut(self.shards.entry(seal.range.shard).or_default()).roots;
+        let at = roots.partition_point(|it| it.name.range.to < seal.range.to);
+        if let Some(root) = roots.get_mut(at).filter(|it| it.name.range == seal.range) {
+            let objects = [root.table.objects(), seal.table.objects()].concat();
+            let extents = root.table.extents().chain(seal.table.extents()).collect();
+            root.table = Arc::new(crate::Table::new(objects, extents).expect("they lie in gaps"));
+        } else {
+            roots.insert(at, Root { name: seal.checkpoint.key.into(), table: seal.table.clone() });
+        }
+        for holding in
+            Arc::make_mut(&mut self.holdings).iter_mut().filter(|it| it.shard == seal.range.shard)
+        {
+            let ends = seal.table.extents_of(holding.partition).map(|it| it.end);
+            holding.end = ends.fold(holding.end, Offset::max);
+        }
+    }
+
     /// Puts an index object in place of the roots that it was made from, if all are still there.
     pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRejection> {
         let shard = fold.root.name.range.shard;

@@ -14,10 +14,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Era};
-use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
+use weir_index::{Attempt, Extent, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
+use crate::lost_markers::replace_lost_aborts;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
@@ -36,6 +37,8 @@ pub struct Arrived {
     pub segments_given_up: u64,
     /// The recent data objects that are not there, though some of their records were not released.
     pub missing: BTreeSet<ObjectKey>,
+    /// What those held.
+    lost: Vec<Extent>,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
     /// Until when those shards have every commit.
@@ -153,6 +156,7 @@ pub async fn restore_what_has_arrived(
     claim_if_unchanged(archive, &claim).await?;
 
     catalog.begin_era(era, brokers, by);
+    replace_lost_aborts(bucket, &mut catalog, &arrived.lost, Attempt(by.0)).await?;
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(by.0)).await?;
     arrived.set_times_back(&mut catalog);
     // Brokers know their bucket by its last segment. It comes first, so that no snapshot lacks it.
@@ -269,7 +273,15 @@ impl Stretch {
                 .await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
-        Ok(Arrived { catalog, end, segments_given_up, missing: late.keys, stand_ins, donors_times })
+        Ok(Arrived {
+            catalog,
+            end,
+            segments_given_up,
+            missing: late.keys,
+            lost: late.extents,
+            stand_ins,
+            donors_times,
+        })
     }
 
     /// How many segments are known to have been written from `first` on, but for claims that end an era.

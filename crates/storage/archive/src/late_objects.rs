@@ -35,6 +35,7 @@ pub(crate) struct Recent<'a> {
 #[derive(Default)]
 pub(crate) struct LateObjects {
     pub keys: BTreeSet<ObjectKey>,
+    pub extents: Vec<Extent>,
     /// The shards whose checkpoint may count records that are gone, each with one from before those.
     pub unfit: BTreeMap<ShardId, Option<ObjectKey>>,
 }
@@ -108,8 +109,8 @@ impl<'a> Recent<'a> {
         for shard in lost.iter().filter_map(|it| catalog.stored_shard_of(it.partition)) {
             late.unfit.entry(shard).or_default();
         }
-        catalog.lose_extents(kept, lost);
-        Ok(late)
+        catalog.lose_extents(kept, lost.clone());
+        Ok(LateObjects { extents: lost, ..late })
     }
 
     /// The shard's roots as they would be with no recent fold, and where the first begins whose object is missing.

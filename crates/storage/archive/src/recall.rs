@@ -74,7 +74,7 @@ fn may_be_retried(catalog: &Catalog, extent: &Extent) -> bool {
 
 /// An object that is lost must not stop the restore. No consumer can read its records, so it does no
 /// harm to store their retries.
-fn unless_lost<T: Default>(read: Result<T, ReadFailure>) -> Result<T, ReadFailure> {
+pub(crate) fn unless_lost<T: Default>(read: Result<T, ReadFailure>) -> Result<T, ReadFailure> {
     match read {
         Err(ReadFailure::Missing(_) | ReadFailure::Corrupt(_)) => Ok(T::default()),
         read => read,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_index::{Extent, Root};
+use weir_index::{Extent, Root, Seal};
 use weir_types::{Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
 
 use crate::Catalog;
@@ -43,6 +43,18 @@ impl Catalog {
             let holes = holes.filter(|it| it.to > numbering.start);
             holes.map(move |it| (partition, it.from.max(numbering.start)..it.to))
         })
+    }
+
+    /// Each of the seal's extents must begin where some [skipped records](Self::skipped_records) do.
+    pub fn fill_start_of_gap(&mut self, seal: &Seal) {
+        for Extent { partition, base, end, .. } in seal.table.extents() {
+            let topic =
+                Arc::make_mut(&mut self.topics).get_mut(partition.topic).expect("it has a gap");
+            let holes = &mut topic.numberings[partition.index as usize].holes;
+            holes.iter_mut().find(|it| it.from == base).expect("a gap begins there").from = end;
+            holes.retain(|it| it.from < it.to);
+        }
+        Arc::make_mut(&mut self.history).add_to_range(seal);
     }
 
     /// A partition cannot end before a record that is kept, a hole, or its arrival on its shard.
