@@ -188,11 +188,26 @@ impl ConsumerGroup {
         if partitions.any(is_in_doubt) { lowest } else { TopicIdFence::NONE }
     }
 
-    /// What the member is about to be relieved of, in topics that are deleted and may come back.
+    /// What the member is about to be relieved of, in topics that have come back or may do so.
     pub fn interrupted(&self, id: &str, topics: &dyn KnownTopics) -> PartitionSet {
-        let member = self.members.get(id).filter(|it| !it.is_settled && !self.busy.contains(id));
-        let runs = member.into_iter().flat_map(|it| it.saved.assigned.runs());
-        runs.filter(|it| topics.can_be_undeleted(it.topic)).cloned().collect()
+        let may_lose =
+            |it: &&Member| !it.is_settled || it.names_checked_at != Some(topics.next_id());
+        let Some(member) =
+            self.members.get(id).filter(may_lose).filter(|_| !self.busy.contains(id))
+        else {
+            return PartitionSet::default();
+        };
+        // Its target may have been worked out while the topic was gone.
+        let is_missed = |topic| {
+            self.targets.is_some_and(|it| topics.as_new_as(topic) >= it.next_topic)
+                && member.target.as_ref().is_some_and(|it| it.from(topic, 0).next().is_none())
+        };
+        let is_interrupted = |topic| {
+            topics.can_be_undeleted(topic)
+                || member.saved.fence.excludes(topic, topics)
+                || is_missed(topic)
+        };
+        member.saved.assigned.runs().iter().filter(|it| is_interrupted(it.topic)).cloned().collect()
     }
 
     /// Puts out the members that are silent, or too slow to give up partitions.

@@ -79,7 +79,7 @@ impl Coordinator {
         Ok(None)
     }
 
-    /// A member forgets its positions in a deleted topic when that is revoked. If the topic came back,
+    /// A member forgets its positions in a topic that is revoked for a deletion. Once the topic is back,
     /// it might start at the end wherever its group has no offset. So those partitions get their start.
     ///
     /// Returns the bytes to book, after the revocation itself has had its turn.
@@ -109,7 +109,9 @@ impl Coordinator {
             };
             self.outbox.propose(commit, Awaited::Nobody);
             let set_aside = GroupChange::SetAside { group: group.clone(), topic: part[0].topic };
-            self.outbox.propose(set_aside, Awaited::Nobody);
+            if topics.can_be_undeleted(part[0].topic) {
+                self.outbox.propose(set_aside, Awaited::Nobody);
+            }
         }
         Ok(lacking.len() * Committed::default().weight())
     }

@@ -512,3 +512,13 @@ fn a_partition_that_is_revoked_for_its_topics_deletion_has_an_offset_when_that_i
     converge(&mut stage, [&mut ann]);
     assert_eq!([0, 1, 2].map(|it| stage.committed(scans(it))), [70, 10, 10].map(Some));
 }
+
+#[test]
+fn a_partition_that_is_revoked_once_its_topic_is_back_has_an_offset_too() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    stage.topics.undelete(SCANS.topic);
+    stage.topics.start.0 = 10;
+    converge(&mut stage, [&mut ann]);
+    assert_eq!((ann.indexes(), stage.committed(SCANS)), (vec![0], Some(10)));
+}
