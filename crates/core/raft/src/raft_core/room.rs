@@ -30,12 +30,15 @@ impl RaftCore {
         self.writes.delay(self.now) >= self.config.timing.stall
     }
 
-    /// For a peer's checkpoint. They do not queue up behind a stalled disk (I5).
+    /// Checkpoints must not pile up behind a stalled disk (I5).
+    fn would_checkpoint_queue(&self) -> bool {
+        self.is_disk_stalled() && !self.writes.is_checkpoint_durable()
+    }
+
     pub fn has_room_for(&mut self, checkpoint: &Checkpoint) -> bool {
         let size = checkpoint.state.len() as u64;
-        let would_queue = self.is_disk_stalled() && !self.writes.is_checkpoint_durable();
         self.parts == Some((checkpoint.position, size))
-            || (!would_queue && self.has_room_for_state(size))
+            || (!self.would_checkpoint_queue() && self.has_room_for_state(size))
     }
 
     /// A checkpoint that has grown must leave room for the next one, which may be the one that empties
@@ -48,7 +51,8 @@ impl RaftCore {
         let next_size = size.max(self.coming_checkpoint);
         let needed_after =
             if size > last_size { next_size + space.quota.left_to_others } else { 0 };
-        self.has_room_for_state(size + needed_after.saturating_sub(freed))
+        !self.would_checkpoint_queue()
+            && self.has_room_for_state(size + needed_after.saturating_sub(freed))
     }
 
     pub fn has_room_for_state(&mut self, bytes: u64) -> bool {

@@ -183,6 +183,7 @@ impl Replica {
             self.election.timer.allow_for_slow_disks(now, vote_took);
         }
         self.follow_raft_rs();
+        self.retry_truncation();
     }
 
     pub fn read_done(&mut self, now: Moment, id: ReadId, result: Result<Vec<Entry>, ReadError>) {

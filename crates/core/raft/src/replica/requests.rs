@@ -184,6 +184,10 @@ impl Replica {
     /// It takes hold at once, whatever the log holds.
     pub fn set_quota(&mut self, quota: Quota) {
         self.raft.set_quota(quota);
+        self.retry_truncation();
+    }
+
+    pub(super) fn retry_truncation(&mut self) {
         if let Some((through, state)) = self.postponed_truncation.take() {
             self.truncate(through, state);
         }

@@ -84,3 +84,18 @@ fn neither_checkpoints_nor_entries_pile_up_behind_a_stalled_disk() {
     }
     assert_eq!(follower.last(), at(2, 12));
 }
+
+#[test]
+fn a_truncation_waits_while_the_last_one_is_behind_a_stalled_disk() {
+    let mut follower = Subject::open(Recovered { commit: LogIndex(4), ..disk(THREE) });
+    follower.is_disk_stalled = true;
+    for index in [2, 3] {
+        follower.replica.truncate(at(2, index), "state".into());
+        follower.wait(500);
+    }
+    assert_eq!(follower.base(), at(2, 2));
+    follower.is_disk_stalled = false;
+    follower.hear(1, append(2, at(2, 4), vec![entry(2, 5)]));
+    follower.wait(100);
+    assert_eq!(follower.base(), at(2, 3));
+}
