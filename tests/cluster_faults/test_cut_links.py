@@ -331,3 +331,20 @@ def test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers(start_clust
             with pytest.raises(HTTPError, match="503"):
                 http(f"{leader.admin}/readyz?cluster")
         cluster.wait_for_all(lambda it: not it["troubles"], "the link to be back")
+
+
+@pytest.mark.xfail(strict=False, reason="plain `/readyz` ignores a cut, since both of its ends still serve clients")
+def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_cluster, ports):
+    cluster = start_cluster(shards=1, settings=SMALL)
+
+    def refuses(broker):
+        with contextlib.suppress(HTTPError):
+            return not http(f"{broker.admin}/readyz")
+        return True
+
+    with relays_between(cluster, ports) as network:
+        leader = cluster.leader()
+        one, other = (it for it in cluster.brokers if it is not leader)
+        with network.cut(between(one, [other])):
+            wait_until(lambda: "does not reach" in str(leader.status()["troubles"]), "the cut to be named")
+            assert any(map(refuses, cluster.brokers))

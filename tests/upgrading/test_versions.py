@@ -6,12 +6,15 @@
 import hashlib
 import json
 import re
+import shutil
 import signal
 import subprocess
 
 import pytest
 
 from cluster import SMALL_LOG, wait_until, weir
+from kits.old_disks import holds_within
+from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
 OLD_VERSION = 4
@@ -142,3 +145,36 @@ def test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_t
     retired.restart()
     weir("status", "--wait", f"--admin={retired.admin}")
     topic.check()
+
+
+@pytest.mark.xfail(strict=False, reason="a broker ends when any of its peers speaks a version that it does not know")
+def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(start_cluster, tmp_path):
+    fifth = "--set=tuning.newest_version=5"
+    cluster = start_cluster(fifth, shards=1, settings=SMALL_LOG)
+    returning, lost, survivor = cluster.brokers
+    rolled_back = [list(it.command) + [fifth] for it in cluster.brokers]
+    for broker in cluster.brokers:
+        restart(broker, NEW)
+    survivor.kill(signal.SIGTERM)
+    cluster.bucket.set_faults(error_rate=1.0)
+    finish(cluster)
+    returning.kill()
+    lost.kill()
+    cluster.bucket.set_faults()
+    shutil.copytree(returning.data_dir, tmp_path / "kept")
+    upgraded = returning.command
+    for broker, command in zip(cluster.brokers, rolled_back):
+        broker.command = command
+    survivor.restart()
+    replace_disks(returning, lost)
+    follow_the_advice(survivor)
+
+    returning.kill()
+    returning.wipe()
+    shutil.move(tmp_path / "kept", returning.data_dir)
+    returning.command = upgraded
+    returning.restart()
+    has_ended = holds_within(10, lambda: not lost.running() and not survivor.running())
+    for broker in lost, survivor:
+        broker.pid = broker.pid if broker.running() else None
+    assert not has_ended
