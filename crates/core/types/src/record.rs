@@ -82,7 +82,7 @@ impl<'a> BatchView<'a> {
             let (offset, timestamp) =
                 (self.base_offset() + delta.into(), self.time_of_record(written));
             let record = RecordTime { offset, timestamp, epoch: self.leader_epoch() };
-            let is_dated = written != Timestamp::UNSET || self.append_time().is_some();
+            let is_dated = written > Timestamp::UNSET || self.append_time().is_some();
             has_dates |= is_dated;
             let choice = if is_dated { &mut dated } else { &mut undated };
             if timestamp != Timestamp::UNSET && replaces(record, *choice) {

@@ -162,7 +162,7 @@ async fn a_survivor_is_fenced_for_good_and_changes_nothing_that_its_successor_re
     settle().await;
     let assignment = old.now().assignment(SHARD);
     assert_eq!((assignment.sealed, assignment.writable), (sealed, false));
-    assert!(old.trouble("archive").contains("stop this cluster"));
+    assert!(old.trouble("archive").contains("read them out, then stop those"));
     let refusal = old.apply(Command::Seal(old.upload(SHARD).await));
     assert_eq!(refusal, Err(Rejection::Fenced { by: Generation(1) }));
     assert_eq!(new.read(scans).await, records);
