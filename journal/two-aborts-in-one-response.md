@@ -6,6 +6,6 @@
 
 **Fix.** The list is in the order of each transaction's first batch or marker in the response. Every batch belongs to one transaction, so each entry is taken in time. All clients get that order: Kafka's own is by marker, so the others sort the list.
 
-**Test.** `aborts_are_listed_in_the_order_in_which_a_reader_meets_them`
+**Test.** `aborts_are_listed_in_the_order_in_which_a_reader_meets_them`. The simulator required a list that is sorted. It now filters each response both as KafkaJS does and as the others do, and requires the same result.
 
 **Cost.** One more walk over the batches of a partition that has aborts.

@@ -10,9 +10,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
 
 from cluster import SMALL_LOG, http, wait_until, weir
+from kits.record_requests import create_topic
+from kits.single_links import settle
 from observer import Observer
 from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import Topic, records_of, wait_to_read
@@ -344,3 +346,36 @@ def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_clu
         time.sleep(1)
         left = commit(2, seconds=10)
         assert not left, f"{left} have not committed"
+
+
+# --- A change of leader at any earlier time keeps no client from a topic that is created again.
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="no record gets into"),
+    reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name",
+)
+def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
+    settle(cluster)
+    cluster.brokers[1].kill(signal.SIGTERM)
+    cluster.brokers[1].restart()
+    settle(cluster)
+    create_topic(cluster.bootstrap, "scans", 3)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap})
+
+    def unwritten():
+        left = {0, 1, 2}
+        for index in range(3):
+            producer.produce("scans", "scan", partition=index, on_delivery=lambda error, it: error or left.discard(it.partition()))
+        producer.flush(30)
+        producer.purge()
+        return left
+
+    wait_until(lambda: not unwritten(), "the first records")
+    observer = Observer(cluster.bootstrap)
+    observer.admin.delete_topics(["scans"])["scans"].result()
+    create_topic(cluster.bootstrap, "another")  # So that the partitions fall on other shards than before.
+    create_topic(cluster.bootstrap, "scans", 3)
+    assert not (left := unwritten()), f"no record gets into the partitions {left}"

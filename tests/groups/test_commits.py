@@ -13,7 +13,7 @@ import threading
 import time
 
 import pytest
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 
 import raw_groups as groups
 import raw_kafka as kafka
@@ -96,6 +96,36 @@ def test_a_partition_that_cannot_be_asked_refuses_only_new_offsets_and_only_for_
         broker.resume()
     assert commit_for_good(cluster, group, topic, {partition: 21}) == [groups.OFFSET_OUT_OF_RANGE]
     assert commit_for_good(cluster, group, topic, {partition: 20}) == [0]
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the application saw"),
+    reason="librdkafka gives up on error 14 before that shard is back",
+)
+def test_librdkafka_commits_what_it_has_read_while_that_partitions_shard_pauses(start_cluster):
+    cluster = start_cluster(brokers=6, shards=2, settings={"log.capacity": "64MiB"})
+    topic = Topic(cluster, partitions=2)
+    near, far = cluster.status()["shards"]
+    names = (f"readers-{number}" for number in itertools.count())
+    group = next(it for it in names if groups.coordinator(cluster, it).id in near["replicas"])
+    topic.keep_to_shard(far)
+    (partition,) = topic.partitions
+    with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as consumer:
+
+        def failure(offset):
+            try:
+                consumer.commit(offsets=[TopicPartition(topic.name, partition, offset)], asynchronous=False)
+            except KafkaException as error:
+                return error
+
+        wait_until(lambda: not failure(0), "a first commit")
+        topic.write(10)
+        pause_all(away := [cluster.brokers[each] for each in far["replicas"]])
+        (pause := threading.Timer(10, lambda: [it.resume() for it in away])).start()
+        error = failure(10)
+        pause.join()
+    assert not error, f"the application saw {error}"
 
 
 def test_a_group_of_ten_thousand_partitions_commits_and_reads_them_all_at_once(start_cluster):

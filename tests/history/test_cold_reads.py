@@ -134,6 +134,7 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
     broker.kill()
     broker.restart()
     cluster.wait_in_sync()
+    wait_until(lambda: "serving Kafka clients" in broker.log.read_text(), "its port, which may open after its status")
     before_the_replay = broker.peak_memory()
     replay_and_check_shares(cluster, allowed)
     grown = broker.peak_memory() - before_the_replay
