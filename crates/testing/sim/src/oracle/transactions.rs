@@ -79,6 +79,8 @@ pub struct CommittedRead<'a> {
     pub records: &'a [u8],
     /// Each with its first offset, and sorted by that.
     pub aborted: Vec<(Offset, ProducerId)>,
+    /// The list is in the order of a Fetch response. A node gives it in any.
+    pub is_from_the_wire: bool,
 }
 
 impl Transactions {
@@ -225,7 +227,9 @@ impl Transactions {
             } else if batch.record_count() > 0 {
                 let is_aborted = producer.is_some_and(|it| aborting.contains(&it));
                 let in_listed_order = producer.is_some_and(|it| heard_of.contains(&it));
-                assert_eq!(in_listed_order, is_aborted, "aborts are out of order at {base}");
+                if read.is_from_the_wire {
+                    assert_eq!(in_listed_order, is_aborted, "aborts are out of order at {base}");
+                }
                 self.read_write(partition, batch, is_aborted);
             }
         }

@@ -61,11 +61,19 @@ async fn read_at_any_replica(world: &Rc<World>) -> Option<()> {
     let fetched = answers.pop()?.ok()?;
     let Records::Tail(records) = &fetched.records else { return None };
     let aborted = fetched.isolation.iter().flat_map(|it| &it.aborted);
-    let mut aborted = Vec::from_iter(aborted.map(|it| (it.first, it.producer)));
-    aborted.sort();
+    let aborted = Vec::from_iter(aborted.map(|it| (it.first, it.producer)));
     let (stable, end, records) = (fetched.stable(), fetched.end, &records.concat());
-    let read =
-        CommittedRead { partition, era, stable_before, offset, stable, end, records, aborted };
+    let read = CommittedRead {
+        partition,
+        era,
+        stable_before,
+        offset,
+        stable,
+        end,
+        records,
+        aborted,
+        is_from_the_wire: false,
+    };
     let next = world.oracle.borrow_mut().transactions.read(read);
     world.counts.borrow_mut().transactions.reads_at_any_replica += u64::from(next > offset);
     Some(())
@@ -122,8 +130,17 @@ impl Reader {
         let (stable, end) =
             (Offset(part.last_stable_offset as u64), Offset(part.high_watermark as u64));
         let (records, has_aborts) = (&part.records.unwrap_or_default(), !aborted.is_empty());
-        let read =
-            CommittedRead { partition, era, stable_before, offset, stable, end, records, aborted };
+        let read = CommittedRead {
+            partition,
+            era,
+            stable_before,
+            offset,
+            stable,
+            end,
+            records,
+            aborted,
+            is_from_the_wire: true,
+        };
         self.offset = world.oracle.borrow_mut().transactions.read(read);
         let counts = &mut world.counts.borrow_mut().transactions;
         counts.reads_with_aborts += u64::from(has_aborts);
