@@ -12,7 +12,8 @@ because until then older builds apply the same log. Meanwhile a new leader dates
 Always writing the time would have been simpler, but it would have needed the version wherever a row is written or read.
 
 **Tests.** `a_replica_that_restarts_forgets_an_earlier_leaders_batches_when_the_others_do` and `at_version_5_a_new_leader_dates_its_batches_so_that_restarts_change_no_row`.
-The simulator had missed the bug because it judged only answers. It now compares every checkpoint that any replica encodes or rebuilds (`sim/world/agreement.rs`),
-and `scripts/plant` has the bug as `earlier-leaders-batches-grow-younger-until-a-restart`.
+The simulator had missed the bug because it judged only answers. It now compares every checkpoint that any replica encodes or rebuilds (`sim/world/agreement.rs`).
+That alone missed the bug in 400 seeds, since few runs outlast a retry window. So it also holds each ledger against what a restart would make of it.
+`scripts/plant` has the bug as `earlier-leaders-batches-grow-younger-until-a-restart`.
 
 **Cost.** The short way tests one more bit. At version 5, each change of leader can shorten the retry window by up to a second.

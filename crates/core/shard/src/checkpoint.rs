@@ -15,6 +15,16 @@ use crate::ledger::Ledger;
 pub struct LedgerCopy(pub(crate) Box<Ledger>);
 
 impl LedgerCopy {
+    /// Whether what a checkpoint leaves out is just what a restart would work out again (I1). It visits every row.
+    pub fn is_as_after_a_restart(&self) -> bool {
+        let (own, read) = (&*self.0, format::decode::<Ledger>(&format::encode(&*self.0)));
+        let mut rows = own.partitions.values().flat_map(|it| it.producers.table.rows());
+        rows.all(|row| row.has_its_oldest_time())
+            && read.is_ok_and(|read| {
+                read.arriving == own.arriving && format::encode(&read) == format::encode(own)
+            })
+    }
+
     pub fn encode(self) -> Bytes {
         format::encode(&*self.0)
     }

@@ -124,6 +124,12 @@ impl Words<'_> {
         UserKey::from_bits(split(self.0[1]).1)
     }
 
+    /// Whether its last word still has the time of its oldest batches, as it would after a restart.
+    pub fn has_its_oldest_time(self) -> bool {
+        let oldest = self.to_row().earlier.iter().map(|it| u64::from(it.last_seen.0)).min();
+        oldest.is_none_or(|it| self.0.last() == Some(&it))
+    }
+
     pub fn to_row(self) -> Row {
         let (changed, flags, rest) = (self.changed(), self.0[1], &mut &self.0[2..]);
         let known = (flags & KNOWN != 0).then(|| take_producer(rest, changed));

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use weir_node::job::{Done, Finished};
+use weir_node::job::{BlockingJob, Done, Finished};
 use weir_types::{BrokerId, LogId, Position};
 
 #[derive(Default)]
@@ -20,6 +20,16 @@ pub struct Agreement {
 type Place = (LogId, Option<Position>);
 
 impl Agreement {
+    /// A restart seldom comes at just the wrong time, so each checkpoint is also read back at once.
+    pub fn check_restart(broker: BrokerId, job: &BlockingJob) {
+        if let BlockingJob::EncodeCheckpoint { log, at, ledger } = job {
+            assert!(
+                ledger.is_as_after_a_restart(),
+                "I1: a restart would change {log} of broker {broker} at {at:?}"
+            );
+        }
+    }
+
     pub fn check(&self, broker: BrokerId, Done(log, finished): &Done) {
         let (at, state) = match finished {
             Finished::CheckpointEncoded(at, state)
