@@ -7,6 +7,7 @@
 **Cause.** A broker with a proof of its disk never asked the archive. But a proof shows only that the disk is as that broker left it.
 
 **Fix.** Every start asks the archive. The first attempt had only the catalog's elected leader ask. That one stopped, and the shard's leader went on.
+The second stopped every broker that lacked a segment, and so also one that had only been away while the catalog lost its majority. Now a disk with a proof stops only if it still lacks the segment after catching up with a leader.
 
 **Cost.** A GET and a listing at each start. A broker with a proof does not wait for the answer, so old disks still acknowledge until the bucket has given it.
 

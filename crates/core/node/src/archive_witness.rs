@@ -7,6 +7,7 @@
 //! Invariant (P9): from when the bucket has answered, a broker serves no client and leads no catalog
 //! until its copy has that segment. With a proof it does not wait for the answer, and without one only
 //! so long (I3). A sole voter of the catalog then waits for good, or a single broker until a vouch.
+//! A disk with a proof may only lag, so it serves until it has caught up with a leader.
 
 use std::sync::Arc;
 use std::time::Duration;

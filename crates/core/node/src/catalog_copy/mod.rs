@@ -75,6 +75,8 @@ pub(crate) struct CatalogCopy {
     pub borrowing: Borrowing,
     pub contact: Contact,
     pub witness: ArchiveWitness,
+    /// Its disk has a proof, and no leader has yet had the chance to bring it what the archive has.
+    pub may_only_lag: bool,
     me: BrokerId,
     /// The newest cluster version whose commands this build applies as every other does.
     knows: ClusterVersion,
@@ -143,6 +145,7 @@ impl CatalogCopy {
         replica.doubt_being_alone(true);
         Self {
             witness: ArchiveWitness::new(!replica.is_mute()),
+            may_only_lag: !replica.is_mute(),
             replays_through: Some(replica.remains().committed.index),
             replica,
             incarnation,
@@ -213,6 +216,8 @@ impl CatalogCopy {
             self.replaces = None;
         }
         self.witness.compare(&self.catalog);
+        let is_led = self.replica.leader().is_some() && self.replica.caught_up();
+        self.may_only_lag &= !is_led && !voters::is_sole_voter(&self.replica, self.me);
         let leading = self.elected_in().filter(|_| !self.witness.objects());
         if leading != self.leading {
             self.leading = leading;
@@ -231,6 +236,10 @@ impl CatalogCopy {
 
     pub fn elected_in(&self) -> Option<Term> {
         self.replica.leading().filter(|&term| term == self.applied.term)
+    }
+
+    pub fn is_behind_the_archive(&self) -> bool {
+        self.witness.objects() && !self.may_only_lag
     }
 
     /// It is the only voter of a larger cluster, after a revival or a growth.

@@ -28,7 +28,7 @@ impl Node {
 
     /// Call after each poll of the catalog.
     pub(super) fn notice_catching_up(&mut self, now: Moment) {
-        self.weigh(now, Evidence::BehindTheArchive(self.copy.witness.objects()));
+        self.weigh(now, Evidence::BehindTheArchive(self.copy.is_behind_the_archive()));
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
         if !self.disk.has_caught_up()
             && !self.copy.catalog.shards().is_empty()
@@ -117,7 +117,7 @@ impl Node {
     pub(super) fn awaits_the_archive(&self, now: Moment) -> bool {
         let leader = self.peer_table.leader(LogId::Catalog);
         let is_led = leader.is_some_and(|it| self.peer_table.is_ready(it.broker));
-        self.copy.witness.objects() || (self.copy.witness.is_awaited(now) && !is_led)
+        self.copy.is_behind_the_archive() || (self.copy.witness.is_awaited(now) && !is_led)
     }
 
     /// Also once every replica has rejoined: a log with one voter has no peer to shut a copy out.
@@ -147,6 +147,7 @@ impl Node {
             Ok(true) => {
                 if self.copy.replica.awaits_claim_of(stop) {
                     self.copy.witness.stop_waiting();
+                    self.copy.may_only_lag = true;
                 }
                 self.copy.replica.claimed(stop);
                 self.tell_shards(|| ShardEvent::Claimed(stop));
