@@ -24,6 +24,9 @@ use crate::turn::Turn;
 
 /// If sealing takes longer than this, the producers get their partition back for a while.
 const LONGEST_FREEZE: Duration = Duration::from_secs(2);
+/// The next freeze may last twice as long as the seal before it took, up to this. Or no partition would
+/// ever move over a slow bucket.
+const LONGEST_SECOND_FREEZE: Duration = Duration::from_secs(20);
 const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A refusal waits for the move to end, so that it can name the new leader, and so that a client
 /// with few retries does not spend them all on one pause.
@@ -46,6 +49,8 @@ pub(crate) struct Mover {
     here: ShardId,
     term: Term,
     stage: Stage,
+    /// The last freeze was too short.
+    has_thawed: bool,
     /// When the catalog may be told of each partition again, unless it has more than so many chunks by then.
     tell_at: BTreeMap<PartitionId, (Moment, usize)>,
     /// Likewise, when each move whose hand-over has begun is given up.
@@ -70,9 +75,9 @@ enum Stage {
     /// No move is begun before `until`.
     Idle { until: Moment },
     /// All up to `cut` is being sealed, while the partitions still take records.
-    Clearing { cut: LogIndex },
+    Clearing { cut: LogIndex, since: Moment },
     /// That is done, which shows that the bucket works.
-    Cleared,
+    Cleared { since: Moment },
     /// The partitions take no records, and their last range, up to `cut`, is being sealed.
     Frozen { cut: LogIndex, thaw_at: Moment },
 }
@@ -88,6 +93,7 @@ impl Mover {
             here,
             term,
             stage,
+            has_thawed: false,
             tell_at: BTreeMap::new(),
             cancel_at: BTreeMap::new(),
             unfit_since: BTreeMap::new(),
@@ -107,8 +113,10 @@ impl Mover {
     }
 
     pub fn sealed(&mut self, through: LogIndex) {
-        if matches!(self.stage, Stage::Clearing { cut } if cut <= through) {
-            self.stage = Stage::Cleared;
+        if let Stage::Clearing { cut, since } = self.stage
+            && cut <= through
+        {
+            self.stage = Stage::Cleared { since };
         }
     }
 
@@ -165,18 +173,22 @@ impl Mover {
         let next = match self.stage {
             Stage::Idle { until } if may_go && now >= until => {
                 propose(ShardCommand::Cut { age: Duration::ZERO })
-                    .map(|cut| Stage::Clearing { cut })
+                    .map(|cut| Stage::Clearing { cut, since: now })
             }
-            Stage::Cleared if may_go => {
+            Stage::Cleared { since } if may_go => {
+                let most = if self.has_thawed { LONGEST_SECOND_FREEZE } else { LONGEST_FREEZE };
+                let thaw_at = now + ((now - since) * 2).clamp(LONGEST_FREEZE, most);
                 propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
-                    .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE })
+                    .map(|cut| Stage::Frozen { cut, thaw_at })
             }
-            Stage::Cleared => Some(Stage::Idle { until: now }),
+            Stage::Cleared { .. } => Some(Stage::Idle { until: now }),
             // Only an assignment ends a freeze, and it may come well after the range was dropped.
             Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
+                self.has_thawed = false;
                 Some(Stage::Idle { until: now })
             }
             Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
+                self.has_thawed = true;
                 propose(ShardCommand::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
             }
             Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,

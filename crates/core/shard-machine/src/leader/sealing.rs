@@ -81,7 +81,10 @@ impl Sealing {
         let Some(oldest) = shard.unsealed().front() else { return };
         // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
-        self.look_for_uploads(turn, id, recorded > oldest.from);
+        // Whoever has taken the archive over deletes those objects as orphans.
+        let has_archive =
+            turn.view.own.fitness.may(Duty::Append).is_ok() && turn.catalog.fenced_by().is_none();
+        self.look_for_uploads(turn, id, has_archive && recorded > oldest.from);
         self.missing.take_if(|seal| shard.range(seal.range.to).is_none());
         let recorded = self.missing.as_ref().map_or(recorded, |seal| recorded.min(seal.range.from));
         uploader.forget_through(self.owner, recorded);
