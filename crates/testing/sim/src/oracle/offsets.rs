@@ -94,7 +94,7 @@ impl Offsets {
         Floors(floors.collect(), Instant::now())
     }
 
-    /// An offset without a serial is a log start that the coordinator stored. The caller checks that.
+    /// An offset without a serial is a log start that the coordinator stored, which goes with its topic. The caller checks it.
     pub fn fetched(
         &mut self,
         group: &str,
@@ -108,10 +108,11 @@ impl Offsets {
             assert!(holds, "P7: {group} had {floor} for {id}, and now {found:?}");
         }
         for (&id, &(offset, serial)) in found {
+            let Some(serial) = serial else { continue };
             let committed = self.of(group, id);
-            let is_possible = serial.is_none_or(|it| committed.possible.get(&it) == Some(&offset));
+            let is_possible = committed.possible.get(&serial) == Some(&offset);
             assert!(is_possible, "I2: {group} has {offset} for {id}, which was never committed");
-            committed.fetched.extend(serial);
+            committed.fetched.insert(serial);
             if committed.excused_at < Some(*sent) {
                 committed.floor = committed.floor.max(Some(offset));
             }
