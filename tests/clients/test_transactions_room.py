@@ -77,12 +77,14 @@ def test_a_move_whose_open_transactions_do_not_fit_is_refused_before_it_begins(s
         started = ask(cluster, "InitProducerId", 5, **fresh_start(id))
         batch = raw_kafka.batch(raw_kafka.record(b"x"), codec=TRANSACTIONAL_BATCH, sequence=(started["ProducerId"], started["ProducerEpoch"], 0))
         data = [{"Name": "output", "PartitionData": [{"Records": batch}]}]
-        ask(cluster, "Produce", 12, lambda it: it["Responses"][0]["PartitionResponses"][0], TransactionalId=id, Acks=-1, TimeoutMs=10_000, TopicData=data)
+        fields = {"TransactionalId": id, "Acks": -1, "TimeoutMs": 10_000, "TopicData": data}
+        ask(cluster, "Produce", 12, lambda it: it["Responses"][0]["PartitionResponses"][0], **fields)
     weir("add-shards", "--total=2", f"--dir={cluster.dir}")
     small = join(cluster)
     small.kill()
     small.command.append("--set=log.capacity=20MiB")
     small.restart()
     cluster.wait_for_all(lambda it: len(it["brokers"]) == 4, "it to join")
-    ran = subprocess.run([WEIR, "move", "--topic=output", "--partition=0", "--to=1", f"--dir={cluster.dir}"], capture_output=True, text=True, timeout=60)
+    command = [WEIR, "move", "--topic=output", "--partition=0", "--to=1", f"--dir={cluster.dir}"]
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert ran.returncode == 0 or "has room for" in ran.stderr, ran.stderr
