@@ -9,7 +9,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import WEIR, http, wait_until
+from cluster import WEIR, http, wait_until, weir
 from kits.bucket_objects import keys, s3
 from kits.settling import settle
 from relay import Relay, host_and_port
@@ -319,3 +319,36 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
         assert not has_a_gap()
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 900
+
+
+@pytest.mark.xfail(strict=False, reason="a range is laid out by its topics' present settings, so the bytes differ")
+def test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged(start_cluster, ports, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB", "seal.interval": "1s"})
+    folder, address = tmp_path / "other", f"127.0.0.1:{next(ports)}"
+    (folder / "weir").mkdir(parents=True)
+    with contextlib.ExitStack() as stack:
+        store = stack.enter_context(subprocess.Popen([WEIR, "bucket", f"--dir={folder}", f"--listen={address}"], stderr=subprocess.DEVNULL))
+        stack.callback(store.kill)
+        relay = stack.enter_context(Relay(cluster.bucket.url))
+        restart(cluster.brokers[0], f"bucket.endpoint={relay.url}")
+        settle(cluster)
+        topics = [Topic(cluster, name, partitions=1) for name in ("first", "purged", "last")]
+        producer = topics[0].producer()
+
+        def write_to(target):
+            relay.cut()
+            relay.target = host_and_port(target)
+            relay.mend()
+            for topic in topics:
+                topic.send(producer, 1)
+            topics[0].settle(producer)
+
+        write_to(cluster.bucket.url)
+        cluster.wait_sealed()
+        write_to(address)
+        wait_until(lambda: list(folder.rglob("*.data-*")), "an upload to the other store", seconds=30)
+        time.sleep(1)
+        write_to(cluster.bucket.url)
+        for verb in "delete", "purge":
+            weir("topic", verb, "purged", f"--dir={cluster.dir}")
+        wait_until(lambda: is_all_sealed(cluster), "the seals", seconds=40)

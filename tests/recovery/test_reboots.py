@@ -14,7 +14,7 @@ from cluster import wait_until
 from kits.file_systems import LOGS_ALONE, FaultyDisks, last_words, takes_a_record
 from kits.file_systems import troubles_of as troubles_listed_by
 from kits.old_disks import first_acknowledgement, image_of, kill_at_once, put_back, troubles_of
-from kits.settling import restart_with
+from kits.settling import is_whole, restart_with
 from kits.single_links import preload_faults
 from relay import Tap
 from test_replaced_disks import LARGE_LOGS_ALONE, assert_waits, roll_back
@@ -60,6 +60,19 @@ def test_a_stop_leaves_its_proof_though_the_deletion_of_older_ones_hangs(start_c
             wait_until(lambda stops=stops: sum("taken" in it.name for it in proofs(cluster)) == stops, "its claim")
             cluster.wait_in_sync()
         is_over.set()
+
+
+def test_a_start_rejoins_though_the_bucket_answers_no_put(start_cluster):
+    cluster, may_put = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
+    broker = cluster.brokers[0]
+    may_put.set()
+    with Tap(cluster.bucket.url, before=lambda _, line: line.startswith("PUT") and not may_put.wait(120)) as tap:
+        restart_with(cluster, f"bucket.endpoint={tap.url}")
+        broker.kill(signal.SIGTERM)
+        may_put.clear()
+        broker.restart()
+        wait_until(lambda: is_whole(broker), "it to rejoin", seconds=60)
+        may_put.set()
 
 
 def test_a_start_keeps_its_proof_for_as_long_as_a_slow_bucket_answers(start_cluster, tmp_path):

@@ -19,6 +19,9 @@ use crate::Proofs;
 
 /// A rejoin holds back this long for a sign of the bucket, and then until the first attempt at a claim has ended.
 pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(4);
+/// That wait is renewed only this long after the start, since a bucket may answer reads and no PUT.
+/// It is enough for a claim at 2 s a request.
+pub(crate) const CLAIM_AWAITED_FOR: Duration = Duration::from_secs(12);
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// The claim of the proof that the disk names. The replicas rejoin meanwhile, so a start does not

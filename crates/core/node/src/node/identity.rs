@@ -11,7 +11,7 @@ use weir_raft::Trouble;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
-use crate::clean_stop::CLAIM_EXPECTED_WITHIN;
+use crate::clean_stop::{CLAIM_AWAITED_FOR, CLAIM_EXPECTED_WITHIN};
 use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
@@ -134,7 +134,11 @@ impl Node {
             return self.expect_claim_until(stop, now);
         }
         let is_nearly_due = claim.expected_until < now + CLAIM_EXPECTED_WITHIN / 2;
-        if is_nearly_due && claim.failure.is_none() && self.bucket_check.is_in_reach(now) {
+        if is_nearly_due
+            && now - self.started_at < CLAIM_AWAITED_FOR
+            && claim.failure.is_none()
+            && self.bucket_check.is_in_reach(now)
+        {
             let stop = claim.stop;
             self.expect_claim_until(stop, now + CLAIM_EXPECTED_WITHIN);
         }

@@ -27,17 +27,20 @@ async fn a_range_is_sealed_one_put_and_three_listings_after_it_is_recorded_and_n
         let now = cluster.bucket.counts();
         (now.lists - before.lists, now.puts - before.puts, now.gets - before.gets)
     };
-    // Each request begins as soon as the one before has ended.
+    // A request takes effect halfway, which tells when it ends and the next begins.
+    let mut began = Instant::now();
     for next in [(1, 0, 0), (2, 0, 0), (2, 1, 0), (3, 1, 0)] {
-        let began = Instant::now();
         while served() != next {
-            assert!(began.elapsed() <= put * 2, "{:?} was not followed by {next:?}", served());
+            assert!(began.elapsed() <= put, "{:?} was not followed by {next:?} at once", served());
             sleep(Duration::from_millis(1)).await;
         }
-        assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
+        began += began.elapsed() * 2;
     }
     assert_ne!(cluster.keys("archive/slots"), segments);
-    sleep(put * 2).await;
+    // Each of the four ends is known to 2 ms.
+    sleep(began - Instant::now() - Duration::from_millis(8)).await;
+    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
+    sleep(Duration::from_millis(16)).await;
     assert_eq!(served(), (3, 1, 0));
     assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
     assert!(cluster.now().assignment_version(SHARD) > recorded.version);
