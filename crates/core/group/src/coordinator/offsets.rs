@@ -100,7 +100,11 @@ impl Coordinator {
         }
         let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
         for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
-            let start = |it| Committed { offset: topics.log_start(it), ..Committed::default() };
+            // Retention may move the start meanwhile, but older brokers understand only a number.
+            let start = |it| match self.version.has_sixth_ledger_rules() {
+                true => Committed::log_start(),
+                false => Committed { offset: topics.log_start(it), ..Committed::default() },
+            };
             let commit = GroupChange::Commit {
                 group: group.clone(),
                 charge: self.outbox.charge(live.owner.to_string()),
@@ -113,7 +117,7 @@ impl Coordinator {
                 self.outbox.propose(set_aside, Awaited::Nobody);
             }
         }
-        Ok(lacking.len() * Committed::default().weight())
+        Ok(lacking.len() * Committed::log_start().weight())
     }
 
     pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {

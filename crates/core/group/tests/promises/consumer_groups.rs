@@ -522,3 +522,14 @@ fn a_partition_that_is_revoked_once_its_topic_is_back_has_an_offset_too() {
     converge(&mut stage, [&mut ann]);
     assert_eq!((ann.indexes(), stage.committed(SCANS)), (vec![0], Some(10)));
 }
+
+#[test]
+fn the_place_that_is_kept_in_a_deleted_topic_follows_its_log_start() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
+    converge(&mut stage, [&mut ann]);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.topics.kept = Some(SCANS.topic);
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(stage.groups.position(GROUP, SCANS), Some(&Committed::log_start()));
+}
