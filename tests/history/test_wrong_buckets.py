@@ -332,7 +332,9 @@ def test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged(star
         relay = stack.enter_context(Relay(cluster.bucket.url))
         restart(cluster.brokers[0], f"bucket.endpoint={relay.url}")
         settle(cluster)
-        topics = [Topic(cluster, name, partitions=1) for name in ("first", "purged", "last")]
+        topics = [Topic(cluster, "purged", partitions=1, config={"retention.ms": "86400000"})]
+        topics += [Topic(cluster, f"small-{number}", partitions=1) for number in range(60)]
+        topics[0].record_size = 10
         producer = topics[0].producer()
 
         def write_to(target):
