@@ -10,4 +10,4 @@
 
 **Test.** `test_a_leader_whose_disk_holds_over_half_of_the_log_gives_way_before_it_refuses`.
 
-**Cost.** Two more transfers of leadership in such an outage.
+**Cost.** Two more transfers of leadership in such an outage. The simulator allowed one only if it about doubled the room, which was the old rule, and now asks for the smaller gain. The disk must still be nearly full, and each leader may do it once.
