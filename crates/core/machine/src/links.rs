@@ -40,6 +40,12 @@ impl Links<'_> {
         hears(one, other) && hears(other, one)
     }
 
+    /// Two of these brokers are up, and do not hear each other.
+    pub fn has_cut_among(self, brokers: &[BrokerId]) -> bool {
+        let up = || brokers.iter().copied().filter(|it| self.0.contains_key(it));
+        up().any(|a| up().any(|b| a < b && !self.hear_each_other(a, b)))
+    }
+
     /// What this broker is to report: whom it hears, and whom it reaches. It is among both.
     pub fn of_this_broker(self, me: BrokerId) -> (BTreeSet<BrokerId>, BTreeSet<BrokerId>) {
         let hearers = self.0.iter().filter(|(_, it)| it.hears.contains(&me)).map(|(&id, _)| id);

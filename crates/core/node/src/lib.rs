@@ -46,6 +46,7 @@ pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
 pub use weir_machine::interface::message::Body;
 pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
+pub use weir_machine::links::Links;
 pub use weir_machine::{
     AccessRules, Address, Advice, Answers, AnyMachine, BlockingJob, BrokerReport, BucketJob,
     BucketReport, BucketStanding, Candidate, ClusterTime, CopyEnd, Done, Envelope, Event, Fetch,

@@ -6,13 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Backoff, find_aborts};
-use weir_index::{Extent, History};
+use weir_bucket::find_aborts;
+use weir_index::History;
 use weir_types::{Aborted, Offset, PartitionId};
 
 use crate::pages::PagesFor;
-use crate::retry::TRIES;
-use crate::shared::Shared;
 use crate::{ColdError, ColdReader, UserId};
 
 /// For one partition. A response may have a list for each range that it spans.
@@ -42,17 +40,4 @@ impl ColdReader {
             Ok(all.filter(|it| it.touches(&offsets)).copied().collect())
         })
     }
-}
-
-/// Downloads the list that `key` stands for, for all who wait for it, and for those who have given up but will be back.
-pub(crate) async fn download_list(shared: Arc<Shared>, key: Extent) {
-    let (mut backoff, mut tries) = (Backoff::salted(key.place.checksum), 1..TRIES);
-    let list = loop {
-        let fetched = shared.read(key.object, key.place.range()).await;
-        match fetched.and_then(|it| key.aborts_in(&it, key.place.range().start)) {
-            Err(_) if tries.next().is_some() => backoff.pause().await,
-            list => break list,
-        }
-    };
-    shared.pages.keep_abort_list(&key, list.map(Arc::from));
 }

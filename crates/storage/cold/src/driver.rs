@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::{IndexSource, SMALL_GET_BYTES, locate, pointers_ahead};
 
-use crate::aborted::download_list;
+use crate::abort_lists::download_list;
 use crate::cache::stored_bytes;
 use crate::download::download;
 use crate::pages::PagesFor;

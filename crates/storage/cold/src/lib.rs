@@ -26,6 +26,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abort_lists;
 mod aborted;
 mod budget;
 mod cache;

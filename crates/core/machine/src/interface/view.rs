@@ -21,7 +21,6 @@ use weir_types::{
 
 use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
 use crate::interface::traffic::Strain;
-use crate::links::Links;
 use crate::quotas;
 use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
 
@@ -308,12 +307,6 @@ impl View {
     pub fn has_stalled_disk(&self, broker: BrokerId) -> bool {
         let mut troubles = self.brokers.get(&broker).into_iter().flat_map(|it| &it.troubles);
         troubles.any(|it| it.contains(weir_raft::DISK_STALLED))
-    }
-
-    /// Two of these brokers are up, and do not hear each other.
-    pub fn has_cut_link_among(&self, brokers: &[BrokerId]) -> bool {
-        let up = || brokers.iter().copied().filter(|&it| self.is_up(it));
-        up().any(|a| up().any(|b| a < b && !Links(&self.brokers).hear_each_other(a, b)))
     }
 
     /// Such a shard can take no writes, even if its leader has yet to step down.

@@ -318,7 +318,7 @@ impl LogStatus {
         // That takes no change meanwhile, so whoever waits for the cluster must go on waiting.
         let leader = leader.filter(|_| !(log == LogId::Catalog && is_being_revived));
         let survivors = leader.is_none().then(|| Survivors::of(view, log));
-        let has_cut_link = view.has_cut_link_among(&replicas);
+        let has_cut_link = weir_node::Links(&view.brokers).has_cut_among(&replicas);
         Self {
             leader,
             term,
