@@ -304,12 +304,12 @@ class Cluster:
 
     def wait_in_sync(self):
         def in_sync(status):
-            return status["catalog"]["leader"] is not None and all(
+            return status["caught_up"] and status["catalog"]["leader"] is not None and all(
                 shard["leader"] is not None and set(shard["in_sync"]) == set(shard["replicas"])
                 for shard in status["shards"]
             )
 
-        self.wait_for_all(in_sync, "every shard to have a leader and every replica in sync")
+        self.wait_for_all(in_sync, "every broker to serve, every shard to have a leader and every replica to be in sync")
 
     def wait_sealed(self):
         """Waits until all that has been acknowledged is in the bucket."""
