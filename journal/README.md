@@ -290,6 +290,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [KafkaJS misread two aborts that overlap](two-aborts-in-one-response.md).
 - [A grown cluster refused moves while one broker was down](voters-of-a-grown-shard.md).
 - [What is left to try for the known losses, wrong answers and leaks](what-is-left-to-try.md).
+- [Aborts that a copy lacked](aborts-that-a-copy-lacked.md).
+- [Open: librdkafka shows error 14 to its application](librdkafka-and-error-14.md).
+- [Open: a recreated topic's leader epochs can fall](lower-epochs-of-a-recreated-topic.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
