@@ -24,7 +24,7 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
 4. **A disaster tears transactions.** There are three parts.
    - The tear has no cure. One part is lost, and the other is sealed and may have been read. To hide it would lose sealed records.
    - After a revival, a group on another shard can skip input. 8d9067f1 made the report name such groups, which is a warning only. **Try:** have the other shards take those offsets back, as a restore does.
-   - `--skip-missing` can show aborted records, since a missing object takes its list of aborts along. **Try:** treat whatever was open at the gap as aborted, or give those offsets up too.
+   - `--skip-missing` can show aborted records, since a missing object takes its list of aborts along. 3f3885b9 aborts what was open at the gap, as far as the gap has offsets for markers. **Try:** give up the others' offsets too.
 5. **Replicas that were given up acknowledge records, which are lost.** 4502e7f0 and a8359bf0 stop them once a follower knows. Those that reach neither the bucket nor anybody who knows see only an outage, and carry on.
    **Try:** a lease that the bucket renews, and that a restore or a revival waits out. Leases were rejected for reads and for starts, and none was built.
    It would trust the clocks' rates, and stop producers in an outage of the bucket that outlasts it. What was acknowledged within the lease would still be lost, unless every acknowledgement waited for the bucket.

@@ -31,6 +31,8 @@ use crate::{Backend, Closed};
 
 /// A consumer that is back sooner loses little by a short response.
 const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
+/// One that is back sooner may care for latency, so it is not held beyond its own wait.
+const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
@@ -45,7 +47,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
     let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
     let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
-    let fills_until = began + patience(call.client.fetcher.answered.get(), began);
+    let fills_until = began + patience(call.client.fetcher.answered.get(), began, max_wait);
     let mut limits = Limits {
         min_bytes: request.min_bytes.min(max_bytes),
         max_bytes,
@@ -126,9 +128,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
 ///
 /// Kafka fills every response, and a consumer that fetches rarely keeps up only by that. A wait in proportion to
 /// its absence slows it by a fifth at most, even while the bucket is down.
-fn patience(last_answered: Option<Instant>, now: Instant) -> Duration {
+fn patience(last_answered: Option<Instant>, now: Instant, max_wait: Duration) -> Duration {
     let absence = last_answered.map(|at| now - at).filter(|&it| it >= LEAST_SLOW_ABSENCE);
-    absence.map_or(Duration::ZERO, |it| (it / 4).min(unready::HOLD))
+    let most = |absence| if absence < LEAST_LONG_ABSENCE { max_wait } else { unready::HOLD };
+    absence.map_or(Duration::ZERO, |it| (it / 4).min(most(it)))
 }
 
 #[derive(Clone, Copy)]
