@@ -60,10 +60,9 @@ async fn wait_for_turn<B: Backend>(
     let (account, until) = (call.client.account().clone(), deadline - TIME_TO_APPLY);
     let turn = ticket.wait_until_due(&account);
     match (call.frame.api, call.version()) {
-        // Clients from before KIP-599 take a refusal for final.
-        (Api::CreateTopics, ..6) | (Api::CreatePartitions, ..3) | (Api::DeleteTopics, ..5) => {
-            turn.await
-        }
+        // Clients from before KIP-599 take a refusal for final. A deletion is refused all the same: its
+        // client may give up without hanging up, and go on using the topic.
+        (Api::CreateTopics, ..6) | (Api::CreatePartitions, ..3) => turn.await,
         _ => timeout_at(until, turn).await.ok()?,
     }
     Some(until.elapsed())

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::{DeleteTopicsRequest, ProduceResponse};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
@@ -367,4 +367,70 @@ async fn the_topics_of_a_request_go_together_and_an_old_version_is_never_refused
         let codes = client.call(&request, version).await.topics.into_iter().map(|it| it.error_code);
         assert_eq!((began.elapsed().as_secs(), Vec::from_iter(codes)), (seconds, vec![0; 10]));
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quota_holds_no_deletion_beyond_its_timeout_in_any_version() {
+    for version in [1, 4, 5] {
+        for (timeout_ms, expected) in [(5000, (4, 89, true)), (30_000, (20, 0, false))] {
+            let cluster = Cluster::with_quota(RATE).await;
+            cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(0.05)).await;
+            let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+            client.call(&metadata(&["costly"]), 9).await;
+            let request = DeleteTopicsRequest::default().with_topic_names(vec![name("scans")]);
+            let response = client.call(&request.with_timeout_ms(timeout_ms), version).await;
+            let seconds = began.elapsed().as_secs();
+            sleep(Duration::from_secs(60)).await;
+            let is_kept = cluster.fake.view().catalog.topic("scans").is_some();
+            assert_eq!((seconds, response.responses[0].error_code, is_kept), expected, "{version}");
+        }
+    }
+}
+
+/// An open bug: see journal/a-light-producer-behind-a-long-line.md.
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic(expected = "the light producer's record failed")]
+async fn a_light_producer_with_a_short_timeout_gets_through_beside_others_that_obey_its_quota() {
+    let cluster = Cluster::deep_in_debt().await;
+    let broker = cluster.brokers[0].clone();
+    // Together the others send at the quota's rate, so the line for credit stays about 10 s long.
+    spawn_local(async move {
+        loop {
+            let mut other = Client::on(&broker);
+            spawn_local(async move { send(&mut other, 2450).await });
+            sleep(Duration::from_secs(2)).await;
+        }
+    });
+    sleep(Duration::from_secs(15)).await;
+    let mut light = Client::on(&cluster.brokers[0]);
+    assert_eq!(send(&mut light, 1).await.0, 0, "with the others' timeout");
+    // These are sarama's timeout and number of attempts.
+    let request = produce(&[("scans", 0, batch(1))]).with_timeout_ms(10_000);
+    for _ in 0..4 {
+        let response = light.call(&request, 9).await;
+        match response.responses[0].partition_responses[0].error_code {
+            0 => return,
+            code => assert_eq!(code, 19),
+        }
+        sleep(Duration::from_millis(response.throttle_time_ms as u64)).await;
+    }
+    panic!("the light producer's record failed");
+}
+
+/// An open bug: see journal/a-refusal-that-reorders.md.
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic(expected = "the second produce overtook the first")]
+async fn a_produce_does_not_overtake_one_that_its_quota_refused() {
+    let cluster = Cluster::with_quota(1000.0).await;
+    let mut client = Client::on(&cluster.brokers[0]);
+    // It then owes 50 s, so there is credit again in 20 s.
+    send(&mut client, SIZE).await;
+    let request = produce(&[("scans", 0, batch(100))]);
+    client.send(&request, 9).await;
+    // The second crosses the refusal of the first on the network.
+    sleep(Duration::from_millis(15_010)).await;
+    client.send(&request, 9).await;
+    let answers: [ProduceResponse; 2] = [client.receive().await, client.receive().await];
+    let [first, second] = answers.map(|it| it.responses[0].partition_responses[0].error_code);
+    assert!(first == 0 || second != 0, "the second produce overtook the first, which got {first}");
 }
