@@ -155,7 +155,10 @@ async fn session(world: &Rc<World>) -> Option<()> {
                     return None;
                 }
                 Some(Err(Refusal::UnknownProducer)) => {
-                    panic!("I2: {partition} has forgotten producer {producer}")
+                    let undeleted = undeleted_at(&leader, partition);
+                    panic!(
+                        "I2: {partition} has forgotten producer {producer} of {oldest_seen:?}; undeleted at {undeleted:?}"
+                    )
                 }
                 Some(Err(_)) | None => break,
             }
@@ -164,10 +167,11 @@ async fn session(world: &Rc<World>) -> Option<()> {
     Some(())
 }
 
+/// It may have been deleted again since it answered.
 fn undeleted_at(broker: &Process, partition: PartitionId) -> Option<CatalogVersion> {
-    match broker.node_client.view().catalog.topic_by_id(partition.topic)?.lifecycle {
-        Lifecycle::Undeleted { version, .. } => Some(version),
-        _ => None,
+    match broker.node_client.view().catalog.stored_topic(partition.topic)?.lifecycle {
+        Lifecycle::Undeleted { version, .. } | Lifecycle::Deleted { version, .. } => Some(version),
+        Lifecycle::Created => None,
     }
 }
 
