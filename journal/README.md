@@ -293,6 +293,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Aborts that a copy lacked](aborts-that-a-copy-lacked.md).
 - [Open: librdkafka shows error 14 to its application](librdkafka-and-error-14.md).
 - [Open: a recreated topic's leader epochs can fall](lower-epochs-of-a-recreated-topic.md).
+- [A quota held a deletion until long after its client had given up](a-deletion-that-a-quota-held.md).
+- [A light producer's records fail beside others that obey its quota](a-light-producer-behind-a-long-line.md).
+- [A quota's refusal can reorder a producer that is not idempotent](a-refusal-that-reorders.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
