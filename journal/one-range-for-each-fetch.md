@@ -9,3 +9,5 @@
 **Test.** `a_slow_consumers_response_is_filled_across_ranges_and_beside_a_live_partition`, `the_extents_that_fill_a_fetch_are_downloaded_side_by_side`, `a_slow_bucket_is_read_so_far_ahead_that_a_steady_consumer_stops_waiting`
 
 **Cost.** While the bucket is down, a slow consumer that has a sealed backlog reads its other partitions up to a fifth more slowly. Records that wait for the rest are copied once. Behind a slow bucket, reading ahead reaches its half of the memory sooner.
+
+**A mistake in that fix.** Nothing counted those copies against `cold.memory`, and the cold reader used the memory of the originals again at once. So 200 replays made a broker grow by 136 to 181 MB, where 128 were allowed. The copies now have a sixteenth of `cold.memory`, and a fetch that finds no room there is answered with what it has. The test is `sealed_records_wait_for_the_rest_only_within_their_part_of_cold_memory`.

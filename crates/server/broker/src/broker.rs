@@ -162,7 +162,8 @@ impl<'a> Broker<'a> {
 
     fn start_client_threads(&self, files: usize) -> Result<Acceptor> {
         let Self { settings, pools, node, security, .. } = self;
-        let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
+        let fairness =
+            Fairness::new(Some(pools.inflating.handle().clone()), settings.cold_memory() as usize);
         let threads = ClientThreads {
             node: node.clone(),
             cold: self.cold.clone(),

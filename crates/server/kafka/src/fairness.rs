@@ -15,6 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const INFLATING_AT_ONCE: usize = 2;
 /// The turns of a question whose answer may have thousands of rows.
 pub(crate) const LARGE_READ: usize = 128;
+/// Copies of sealed records may take one part in this many of `cold.memory`.
+const COLD_COPIES_PART: usize = 16;
 
 /// One for all the threads of a broker.
 #[derive(Debug)]
@@ -44,11 +46,13 @@ pub struct Fairness {
     pub(crate) transaction_reads: PerUser<{ 2 * LARGE_READ }>,
     /// Of fetches that wait for `fetch.min.bytes`. One that finds no room is answered at once.
     pub(crate) waiting_records: PerUser<{ 64 << 20 }>,
+    /// The sealed bytes among those, of all users' fetches that only wait to be filled.
+    cold_copies: Arc<Semaphore>,
 }
 
 impl Fairness {
     /// Large batches are opened, and patterns matched, on the blocking threads of `inflaters`.
-    pub fn new(inflaters: Option<Handle>) -> Arc<Self> {
+    pub fn new(inflaters: Option<Handle>, cold_memory: usize) -> Arc<Self> {
         Arc::new(Self {
             inflaters,
             inflating: Arc::new(Semaphore::new(INFLATING_AT_ONCE)),
@@ -66,7 +70,17 @@ impl Fairness {
             group_answers: PerUser::default(),
             transaction_reads: PerUser::default(),
             waiting_records: PerUser::default(),
+            cold_copies: Arc::new(Semaphore::new(cold_memory / COLD_COPIES_PART)),
         })
+    }
+
+    /// Adds to `held` until it covers copies of so many sealed `bytes`. False if there is no room.
+    pub(crate) fn try_hold_cold_copies(
+        &self,
+        held: &mut Option<OwnedSemaphorePermit>,
+        bytes: usize,
+    ) -> bool {
+        try_hold(self.cold_copies.clone(), held, bytes)
     }
 
     /// Runs `work`, which opens a batch, on another thread. Until then, dropping this withdraws it.
@@ -124,13 +138,7 @@ impl<const AT_ONCE: usize> PerUser<AT_ONCE> {
         held: &mut Option<OwnedSemaphorePermit>,
         count: usize,
     ) -> bool {
-        let lacking = count.min(AT_ONCE) - held.as_ref().map_or(0, |held| held.num_permits());
-        let Ok(mut turns) = self.semaphore(user).try_acquire_many_owned(lacking as u32) else {
-            return false;
-        };
-        held.take().into_iter().for_each(|earlier| turns.merge(earlier));
-        *held = Some(turns);
-        true
+        try_hold(self.semaphore(user), held, count.min(AT_ONCE))
     }
 
     fn semaphore(&self, user: &str) -> Arc<Semaphore> {
@@ -145,6 +153,14 @@ impl<const AT_ONCE: usize> PerUser<AT_ONCE> {
         users.insert(user.to_owned(), Arc::downgrade(&turns));
         turns
     }
+}
+
+fn try_hold(turns: Arc<Semaphore>, held: &mut Option<OwnedSemaphorePermit>, count: usize) -> bool {
+    let lacking = count.saturating_sub(held.as_ref().map_or(0, |held| held.num_permits()));
+    let Ok(mut turns) = turns.try_acquire_many_owned(lacking as u32) else { return false };
+    held.take().into_iter().for_each(|earlier| turns.merge(earlier));
+    *held = Some(turns);
+    true
 }
 
 async fn acquire(turns: Arc<Semaphore>) -> OwnedSemaphorePermit {

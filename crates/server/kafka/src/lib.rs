@@ -150,7 +150,7 @@ impl Default for WireConfig {
             gaps: Arc::new(Gaps::new()),
             newest_connections: NewestConnections::default(),
             accounts: Accounts::default(),
-            fairness: Fairness::new(None),
+            fairness: Fairness::new(None, 1 << 30),
             crowd: Arc::new(Crowd::new(Duration::from_millis(8))),
             routes: Routes::default(),
             bytes_by_rack: BytesByRack::default(),

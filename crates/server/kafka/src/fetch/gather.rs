@@ -9,6 +9,7 @@
 //!
 //! Invariants: a cold partition holds up a warm one only for that filling. Records that wait for another round are
 //! copies, and count against their user, so they pin neither the cold reader's memory nor the tail's.
+//! The cold reader does not count a copy, so filling stops when the sealed ones have taken their part of `cold.memory`.
 
 use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
@@ -41,7 +42,7 @@ pub(super) async fn gather<B: Backend>(
     fetch.take_first(positions, answers);
     let (awaited, mut round) = (&call.client.member.awaited_coordinators, round);
     let (mut held, mut progress, mut can_go_on) = (None, Progress::default(), true);
-    let mut to_hold = limits.min_bytes;
+    let (mut to_hold, mut held_cold) = (limits.min_bytes, None);
     loop {
         let before = std::mem::replace(&mut progress, fetch.progress());
         match keep_within_the_room(call, &mut fetch.parts, progress.bytes) {
@@ -57,14 +58,18 @@ pub(super) async fn gather<B: Backend>(
         }
         let needed =
             fetch.next_round(round, progress.bytes, progress == before).filter(|_| can_go_on);
+        let is_filling = needed.is_none();
         let needed = needed.map(|next| (next, fetch.warm_places(|_| true)));
         let Some((next, places)) = needed.or_else(|| fetch.filling_round(progress.bytes)) else {
             break;
         };
         if progress.bytes > 0 {
-            let waiting = &call.wire.config.fairness.waiting_records;
+            let fairness = &call.wire.config.fairness;
+            let cold_bytes = || served(&fetch.parts).map(|it| it.cold_bytes).sum();
             to_hold = to_hold.max(progress.bytes);
-            if !waiting.try_hold(&call.client.user(), &mut held, to_hold) {
+            if !fairness.waiting_records.try_hold(&call.client.user(), &mut held, to_hold)
+                || (is_filling && !fairness.try_hold_cold_copies(&mut held_cold, cold_bytes()))
+            {
                 break;
             }
             fetch

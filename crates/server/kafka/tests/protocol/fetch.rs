@@ -6,7 +6,7 @@ use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{Command, Rejection};
-use weir_kafka::{Backend, Wire, WireConfig};
+use weir_kafka::{Backend, Fairness, Wire, WireConfig};
 use weir_node::{Fetched, Isolation, Records, Refusal, Reply, Request};
 use weir_types::{BrokerId, LeaderEpoch, Offset, Term, UNSEALED_OFFSET_LIMIT, stamp};
 
@@ -571,4 +571,25 @@ async fn a_bucket_that_is_down_holds_a_slow_consumer_for_a_quarter_of_its_absenc
         assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new()), (1, 0, 90, batch(2))]);
         assert!((held..held + SLOW).contains(&began.elapsed()));
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn sealed_records_wait_for_the_rest_only_within_their_part_of_cold_memory() {
+    let fake = Fake::new();
+    let fairness = Fairness::new(None, 16 * batch(1).len());
+    let wire = Wire::new(fake.clone(), WireConfig { fairness, ..WireConfig::default() });
+    let [mut first, mut second] = [Client::on(&wire), Client::on(&wire)];
+    for client in [&mut first, &mut second] {
+        client.call(&fetch(&[(1, 88)]), 12).await;
+    }
+    sleep(4 * HOLD).await;
+    fake.by_hand.set(true);
+    fake.cold_read.replace((Duration::ZERO, Some(vec![batch(1)])));
+    first.send(&fetch(&[(0, 20)]), 12).await;
+    serve(&fake, vec![cold()]).await;
+    let _asks_for_the_rest = fake.next().await;
+    second.send(&fetch(&[(0, 20)]), 12).await;
+    serve(&fake, vec![cold()]).await;
+    let response = timeout(SLOW, second.receive()).await.expect("the first has all the room");
+    assert_eq!(said(&response), [(0, 0, 90, batch(1))]);
 }
