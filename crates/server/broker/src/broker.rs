@@ -402,7 +402,8 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
 
 fn cold_config(settings: &Settings) -> ColdConfig {
     let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
-    let config = ColdConfig::for_process_within(settings.cold_memory());
+    let for_copies = settings.cold_memory() / weir_kafka::COLD_COPIES_PART as u64;
+    let config = ColdConfig::for_process_within(settings.cold_memory() - for_copies);
     ColdConfig { bytes_per_s, small_downloads: for_small_gets(config.small_downloads), ..config }
 }
 

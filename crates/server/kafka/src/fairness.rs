@@ -16,7 +16,7 @@ const INFLATING_AT_ONCE: usize = 2;
 /// The turns of a question whose answer may have thousands of rows.
 pub(crate) const LARGE_READ: usize = 128;
 /// Copies of sealed records may take one part in this many of `cold.memory`.
-const COLD_COPIES_PART: usize = 16;
+pub const COLD_COPIES_PART: usize = 16;
 
 /// One for all the threads of a broker.
 #[derive(Debug)]

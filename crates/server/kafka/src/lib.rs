@@ -73,7 +73,7 @@ pub use accounts::{Accounts, Name, Usage};
 pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
 pub use connection::{Arrival, Role};
-pub use fairness::Fairness;
+pub use fairness::{COLD_COPIES_PART, Fairness};
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
 pub use groups::assignment::assigned_partitions;
