@@ -17,6 +17,8 @@ const INFLATING_AT_ONCE: usize = 2;
 pub(crate) const LARGE_READ: usize = 128;
 /// Copies of sealed records may take one part in this many of `cold.memory`.
 pub const COLD_COPIES_PART: usize = 16;
+/// Of that part, so much is left for what the allocator keeps of freed copies, in each client thread.
+const FREED_COPIES: usize = 6 << 20;
 
 /// One for all the threads of a broker.
 #[derive(Debug)]
@@ -53,6 +55,7 @@ pub struct Fairness {
 impl Fairness {
     /// Large batches are opened, and patterns matched, on the blocking threads of `inflaters`.
     pub fn new(inflaters: Option<Handle>, cold_memory: usize) -> Arc<Self> {
+        let part = cold_memory / COLD_COPIES_PART;
         Arc::new(Self {
             inflaters,
             inflating: Arc::new(Semaphore::new(INFLATING_AT_ONCE)),
@@ -70,7 +73,7 @@ impl Fairness {
             group_answers: PerUser::default(),
             transaction_reads: PerUser::default(),
             waiting_records: PerUser::default(),
-            cold_copies: Arc::new(Semaphore::new(cold_memory / COLD_COPIES_PART)),
+            cold_copies: Arc::new(Semaphore::new(part.saturating_sub(FREED_COPIES).max(part / 8))),
         })
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
 use weir_types::{Demand, Offset};
@@ -36,13 +37,14 @@ pub(super) async fn gather<B: Backend>(
     call: &Call<'_, B>,
     positions: Positions<'_>,
     limits: Limits,
+    held_cold: &mut Option<OwnedSemaphorePermit>,
 ) -> Vec<Part> {
     let (round, answers) = first_round(call, &positions, limits).await;
     let mut fetch = Gathering { call, parts: Vec::new(), limits, cold_reads: Vec::new() };
     fetch.take_first(positions, answers);
     let (awaited, mut round) = (&call.client.member.awaited_coordinators, round);
     let (mut held, mut progress, mut can_go_on) = (None, Progress::default(), true);
-    let (mut to_hold, mut held_cold) = (limits.min_bytes, None);
+    let mut to_hold = limits.min_bytes;
     loop {
         let before = std::mem::replace(&mut progress, fetch.progress());
         match keep_within_the_room(call, &mut fetch.parts, progress.bytes) {
@@ -68,7 +70,7 @@ pub(super) async fn gather<B: Backend>(
             let cold_bytes = || served(&fetch.parts).map(|it| it.cold_bytes).sum();
             to_hold = to_hold.max(progress.bytes);
             if !fairness.waiting_records.try_hold(&call.client.user(), &mut held, to_hold)
-                || (is_filling && !fairness.try_hold_cold_copies(&mut held_cold, cold_bytes()))
+                || (is_filling && !fairness.try_hold_cold_copies(held_cold, cold_bytes()))
             {
                 break;
             }

@@ -26,7 +26,7 @@ pub use racks::{BytesByRack, ReaderRack};
 use self::unready::IfUnready;
 use crate::call::Call;
 use crate::fetcher::{Part, Positions, Served, Session};
-use crate::response::Response;
+use crate::response::{Response, hold_until_sent};
 use crate::{Backend, Closed};
 
 /// A consumer that is back sooner loses little by a short response.
@@ -90,7 +90,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let (pace, in_crowd) =
         crowd.join(call.client.account().key, positions.all.len(), is_busy.get());
     limits.pace = pace;
-    let mut parts = gather::gather(call, positions, limits).await;
+    let mut cold_copies = None;
+    let mut parts = gather::gather(call, positions, limits, &mut cold_copies).await;
     drop(in_crowd);
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts, limits)).await;
@@ -121,7 +122,11 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     call.client.fetcher.session.replace(session);
     parts.retain(|part| !part.is_left_out);
     call.client.fetcher.answered.set(Some(Instant::now()));
-    Ok(response::write(call, session_id, &parts))
+    let mut response = response::write(call, session_id, &parts);
+    if let Some(held) = cold_copies.filter(|it| it.num_permits() > 0) {
+        hold_until_sent(&mut response, held);
+    }
+    Ok(response)
 }
 
 /// How long a fetch that has its `min_bytes` may wait for the other records that exist.

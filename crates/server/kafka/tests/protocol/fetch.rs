@@ -576,7 +576,7 @@ async fn a_bucket_that_is_down_holds_a_slow_consumer_for_a_quarter_of_its_absenc
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn sealed_records_wait_for_the_rest_only_within_their_part_of_cold_memory() {
     let fake = Fake::new();
-    let fairness = Fairness::new(None, 16 * batch(1).len());
+    let fairness = Fairness::new(None, 128 * batch(1).len());
     let wire = Wire::new(fake.clone(), WireConfig { fairness, ..WireConfig::default() });
     let [mut first, mut second] = [Client::on(&wire), Client::on(&wire)];
     for client in [&mut first, &mut second] {
