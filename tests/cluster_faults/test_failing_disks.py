@@ -243,7 +243,7 @@ def test_files_that_are_deleted_while_reads_fail_are_put_back_whole(
     topic.check()
 
 
-def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):
+def elect_a_leader_whose_reads_hang(start_cluster, tmp_path):
     """It is elected, and has to read the unsealed records back. The other survivor has them all."""
     cluster = start_cluster(shards=1, settings={"log.capacity": "512MiB", "memory": "256MiB"})
     switches = preload_faults(cluster, tmp_path)
@@ -258,6 +258,20 @@ def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):
     leader.kill()
     wait_until(lambda: well.status()["shards"][0]["leader"] in (ill.id, well.id), "an election")
     cluster.bucket.set_faults()
+    return topic, switches, ill, well
+
+
+@pytest.mark.xfail(strict=False, reason="its writes come to wait for a read too")
+def test_a_shard_seals_though_its_majority_needs_a_broker_whose_reads_hang(start_cluster, tmp_path):
+    topic, switches, ill, well = elect_a_leader_whose_reads_hang(start_cluster, tmp_path)
+    with topic.writing(per_second=100):
+        seals = holds_within(45, lambda: (it := well.status()["shards"][0])["leader"] == well.id and it["unsealed_bytes"] < 5e6)
+        (switches[ill.id] / "reads_hang").unlink()
+    assert seals
+
+
+def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):
+    topic, switches, ill, well = elect_a_leader_whose_reads_hang(start_cluster, tmp_path)
 
     def is_out_of_the_way():
         shard = well.status()["shards"][0]
