@@ -36,7 +36,8 @@ impl Node {
             && !self.awaits_the_archive(now)
             && (self.copy.replica.has_met_a_voter()
                 || self.shard_replicas().any(|it| it.has_met_a_voter))
-            && !self.copy.contact.delays_serving(now, self.copy.catalog.version())
+            // Clients are sent to a shard's leader, so that never waits for the catalog.
+            && (self.shard_replicas().any(|it| it.report.is_some()) || !self.copy.contact.delays_serving(now, self.copy.catalog.version()))
         {
             self.weigh(now, Evidence::CaughtUp);
         }
