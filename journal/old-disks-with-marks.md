@@ -12,3 +12,5 @@ The second stopped every broker that lacked a segment, and so also one that had 
 **Cost.** A GET and a listing at each start. A broker with a proof does not wait for the answer, so old disks still acknowledge until the bucket has given it.
 
 **Tests.** `test_old_disks_that_have_their_marks_stop_once_they_have_seen_the_bucket`.
+
+The independent tester of this change showed what the last step leaves open: a shard's old majority acknowledges for as long as the catalog has no leader. That is a known issue.

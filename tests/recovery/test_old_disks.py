@@ -385,3 +385,30 @@ def test_a_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_
         broker.restart()
     wait_until_whole(first, *others)
     topic.check(dense=False)
+
+
+@pytest.mark.xfail(strict=False, reason="without a leader of the catalog, an old disk with its mark looks like one that lags")
+def test_old_disks_with_their_marks_reuse_no_offset_while_the_catalog_has_no_leader(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=5, shards=5, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=5, record_size=50)
+    topic.write(100)
+    cluster.wait_sealed()
+    cluster.wait_in_sync()
+    voters = set(cluster.status()["catalog"]["replicas"])
+    partitions = topic.admin().list_topics(topic.name, timeout=60).topics[topic.name].partitions
+    partition = min(partitions.values(), key=lambda it: len(voters & set(it.replicas)))
+    majority = [cluster.brokers[it] for it in sorted(partition.replicas, key=lambda it: it in voters)[:2]]
+    kill_at_once(*cluster.brokers)
+    for broker in cluster.brokers:
+        broker.command.append(f"--set=data_dir={image_of(broker, tmp_path / f'image-{broker.id}')}")
+        broker.restart()
+    for _ in range(5):
+        topic.write(200)
+        cluster.wait_sealed()
+    kill_at_once(*cluster.brokers)
+    for broker in majority:
+        broker.command.pop()
+        broker.restart()
+    time.sleep(10)  # The bucket has answered them by now.
+    offset = first_acknowledgement(majority, topic.name, partition.id, b"another", seconds=6)
+    assert offset is None or offset > max(topic.acknowledged[partition.id])

@@ -109,3 +109,41 @@ def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_b
     weir("produce", "payments", "--partition=1", f"--bootstrap={cluster.bootstrap}", input="next")
     wait_until(lambda: "next" in read(cluster), "no transaction to be open")
     assert read(cluster) == ["credit", "debit", "next"]
+
+
+def abort_in_an_object_of_its_own(cluster, producer, records):
+    """Returns that object. The cluster has so many `records` before the marker."""
+    wait_until(lambda: cluster.verify()["records"] == records, "the records' seal")
+    before = set(cluster.bucket.files())
+    producer.abort_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == records + 1, "the marker's seal")
+    return set(cluster.bucket.files()) - before
+
+
+@pytest.mark.xfail(strict=False, reason="only a gap gets markers, and the loss of a partition's last object leaves none")
+def test_a_restore_from_a_copy_that_lacks_a_partitions_last_marker_shows_no_aborted_record(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments", 2)
+    lost = abort_in_an_object_of_its_own(cluster, begin(cluster, "billing", "aborted"), 1)
+    weir("produce", "payments", "-p1", f"--bootstrap={cluster.bootstrap}", input="elsewhere")
+    wait_until(lambda: cluster.verify()["records"] == 3, "the last seal")
+    restore_without(cluster, lambda: lost)
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    assert read(cluster) == ["elsewhere"]
+
+
+@pytest.mark.xfail(strict=False, reason="whatever was open at the gap is aborted, if the lost list reached back that far")
+def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    other, bank = begin(cluster, "other", "aborted"), begin(cluster, "bank", "debit")
+    lost = abort_in_an_object_of_its_own(cluster, other, 2)
+    lost |= abort_in_an_object_of_its_own(cluster, begin(cluster, "other", "aborted"), 4)
+    first, *_, last = sorted(lost, key=lambda it: it.name)
+    lost = {it for it in cluster.bucket.files() if first.name <= it.name <= last.name}
+    bank.produce("payments", "credit", partition=0)
+    bank.commit_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == 7, "the last seal")
+    restore_without(cluster, lambda: lost)
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    assert read(cluster) == ["credit", "debit"]
