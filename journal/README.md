@@ -296,6 +296,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A quota held a deletion until long after its client had given up](a-deletion-that-a-quota-held.md).
 - [A light producer's records fail beside others that obey its quota](a-light-producer-behind-a-long-line.md).
 - [A quota's refusal can reorder a producer that is not idempotent](a-refusal-that-reorders.md).
+- [A deletion that a stop cut short](a-deletion-that-a-stop-cut-short.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).

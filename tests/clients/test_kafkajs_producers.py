@@ -180,6 +180,7 @@ def test_kafkajs_carries_on_after_a_late_request_has_left_a_gap(start_scene):
     scene.begin([{"value": "late"}])
     assert is_held.wait(60)
     scene.break_connections()
+    time.sleep(0.5)  # Or the next send may go into the broken connection, and leave no gap.
     scene.begin(TICK * 3)
     wait_until(lambda: scene.stored()["tick"] == 4, "the next send to be stored")
     may_pass.set()

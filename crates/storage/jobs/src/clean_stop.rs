@@ -3,12 +3,17 @@
 //! Invariant: only one process ever claims a proof. The keys of the highest number are never
 //! deleted, so a claim whose key was deleted is given away by a higher one.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use weir_bucket::{Bucket, LISTING_PAGE};
 use weir_index::BucketError;
 use weir_log::CleanStop;
 use weir_node::Proofs;
 use weir_types::BootId;
+
+const DELETION_MAY_LAG: Duration = Duration::from_millis(500);
 
 /// The proof means nothing until `Log::close` names it, so an attempt may be given up at any
 /// point. It deletes the older ones, which leaves each broker four keys at most.
@@ -21,19 +26,22 @@ pub async fn publish_proof(
     let highest = keys.iter().map(|(number, _)| *number).max().unwrap_or(0);
     let old = keys.into_iter().filter(|(number, _)| *number < highest);
     let old: Vec<_> = old.map(|(_, key)| key).collect();
-    // They only take up room, and the next stop tries again. So nothing waits for this.
-    let deleting = async {
+    // They only take up room, and the next stop tries again. So a stop waits only briefly for this.
+    let mut deleting = pin!(async {
         if proofs.may_delete && !old.is_empty() {
             let _ = bucket.delete(&old).await;
         }
-        std::future::pending().await
-    };
+    });
     let stop = CleanStop { number: highest.saturating_add(1), boot_id };
     let key = key_of(proofs, stop);
+    let mut creating = pin!(bucket.create(&key, vec![note(boot_id)]));
     let created = tokio::select! {
         biased;
-        never = deleting => never,
-        created = bucket.create(&key, vec![note(boot_id)]) => created,
+        () = &mut deleting => creating.await,
+        created = &mut creating => {
+            let _ = tokio::time::timeout(DELETION_MAY_LAG, deleting).await;
+            created
+        }
     };
     match created {
         Ok(()) | Err(BucketError::AlreadyExists) => Ok(stop),
