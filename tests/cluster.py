@@ -16,6 +16,7 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+import weakref
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -188,6 +189,8 @@ class Bucket(Process):
 class Cluster:
     """`weir dev` in `directory`. It keeps its ports from `stop` to the next `start`."""
 
+    started = weakref.WeakSet()
+
     def __init__(self, directory, brokers=3, shards=None, settings=None, binary=WEIR):
         self.dir, self.binary = Path(directory), binary
         self.claim, self.port = claim_ports()
@@ -220,6 +223,7 @@ class Cluster:
         ]
         for process in [self.bucket, *self.brokers]:
             process.command = [*self.wrapper, *process.command]
+        Cluster.started.add(self)
         return self
 
     def stop(self):

@@ -9,6 +9,17 @@ import sys
 import pytest
 
 from cluster import SMALL_LOG, Cluster, claim_ports
+from kits.stalls import stalling
+
+
+def pytest_addoption(parser):
+    parser.addoption("--stalls", action="store_true", help="stall a broker every few seconds, to find tests that an election upsets")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item):
+    with stalling() if item.config.getoption("--stalls") else contextlib.nullcontext():
+        return (yield)
 
 
 @pytest.hookimpl(tryfirst=True)
