@@ -144,6 +144,24 @@ def test_a_lone_broker_dates_no_record_by_a_time_that_the_bucket_refuses(clocks,
     assert stamped.count() == 1000
 
 
+def test_a_lone_broker_whose_clock_was_set_right_in_a_stop_dates_records_by_it(clocks, start_cluster, monkeypatch):
+    file = clocks.folder / "shift"
+    file.write_text("600")
+    monkeypatch.setenv("SHIFTED_CLOCK_FILE", str(file))
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    stamped = Topic(cluster, config={"message.timestamp.type": "LogAppendTime"})
+    wait_until(lambda: any(it.stat().st_size for it in cluster.dir.rglob("time")), "the time to be noted")
+    clocks.restart_shifted(cluster.brokers, 0)
+    producer, dates = stamped.producer(), []
+
+    def is_dated_right():
+        producer.produce(stamped.name, b"", on_delivery=lambda error, it: error or dates.append(it.timestamp()[1] / 1000))
+        producer.flush(30)
+        return dates and abs(dates[-1] - time.time()) < 120
+
+    wait_until(is_dated_right, "a record that is dated by the right time")
+
+
 def test_a_clock_that_was_ahead_at_a_deletion_holds_up_no_purge(clocks, start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK | {"undelete.window": "3s"})
     Topic(cluster)

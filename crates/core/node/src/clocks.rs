@@ -72,6 +72,10 @@ impl Clocks {
             expected
         };
         self.without_stop.take_if(|_| bucket_answers && now - self.started_at >= DOUBT_A_JUMP_FOR);
+        // No stop explains a clock that is behind. If the bucket accepts it, it has been set right.
+        if bucket_answers && self.jumped_at.is_none() && self.resumed(now) > Some(wall) {
+            self.without_stop = None;
+        }
         self.bucket = bucket;
         self.own = Some((now, ClockReading { wall, without_jump }));
     }
@@ -295,6 +299,18 @@ mod tests {
             let agreed = clocks.agreed(false);
             assert_eq!([agreed.for_expiry(), agreed.reached_here], [Some(time(expected)); 2]);
             assert_eq!(agreed.for_records(now, wall), wall);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_was_set_back_in_a_stop_dates_records_once_the_bucket_accepts_it() {
+        let mut clocks = Clocks::default();
+        clocks.resume(at(0), time(840));
+        for (bucket, expected) in [(Silent, time(840)), (Accepts, time(0))] {
+            clocks.read(at(0), time(0), bucket);
+            let agreed = clocks.agreed(false);
+            assert_eq!(agreed.for_records(at(0), time(0)), expected);
+            assert_eq!(agreed.reached_here, Some(expected), "the next process doubts its return");
         }
     }
 
