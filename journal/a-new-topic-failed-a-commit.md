@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator keeps the member's last eight fences, and judges a commit by the one of its epoch.
 
-**Tests.** `a_new_topic_fails_no_commit_in_a_partition_that_the_member_keeps`.
+**Tests.** `a_new_topic_fails_no_commit_in_a_partition_that_the_member_keeps`, `a_new_topic_fails_no_commit_that_also_crosses_a_change_of_coordinator`.
 
-**Cost.** They are not logged, so a commit that crosses both a new topic and a change of coordinator is still refused.
+**Cost.** The last four are logged from cluster version 6. Until then, a commit that crosses both a new topic and a change of coordinator is still refused.

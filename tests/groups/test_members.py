@@ -11,7 +11,7 @@ import time
 import uuid
 
 import pytest
-from confluent_kafka import Consumer
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 import raw_groups as groups
@@ -338,8 +338,40 @@ def test_a_members_commit_in_a_deleted_topic_gets_an_answer_that_it_does_not_ret
     def refusal():
         commit = {"GroupId": name, "MemberId": "m", "GenerationIdOrMemberEpoch": me["MemberEpoch"], "Topics": topics}
         with contextlib.closing(wire.Link(wire.coordinator(address, name))) as connection:
-            connection.ask("ConsumerGroupHeartbeat", 1, **me, **wish)
+            answer = connection.ask("ConsumerGroupHeartbeat", 1, **me, **wish)
+            if answer["ErrorCode"] == 0:  # It gives the topic up. Until then its commits are taken.
+                commit["GenerationIdOrMemberEpoch"] = me["MemberEpoch"] = answer["MemberEpoch"]
             code = connection.ask("OffsetCommit", 10, **commit)["Topics"][0]["Partitions"][0]["ErrorCode"]
         return code not in (14, 15, 16) and code
 
     assert wait_until(refusal, "the coordinator to hear of the deletion") == UNKNOWN_MEMBER
+
+
+def test_a_member_goes_on_from_what_it_committed_as_it_gave_up_a_deleted_topic(shared_cluster):
+    topic, operator = Topic(shared_cluster, f"scans-{uuid.uuid4()}", partitions=1), Operator(shared_cluster.brokers[0])
+    topic.write(10)
+    settings = {"group.protocol": "consumer", "enable.auto.commit": False, "auto.offset.reset": "earliest"}
+    offsets, revocations = [], []
+
+    def commit(consumer, _):
+        def is_answered():
+            try:
+                return consumer.commit(offsets=[TopicPartition(topic.name, 0, 10)], asynchronous=False)
+            except KafkaException as error:
+                return error.args[0].code() not in (14, 15, 16)
+
+        revocations.append(wait_until(is_answered, "an answer to the commit"))
+
+    def poll():
+        offsets.extend(it.offset() for it in consumer.consume(100, 0.1) if not it.error())
+
+    with topic.consumer(topic.name, **settings) as consumer:
+        consumer.subscribe([topic.name], on_revoke=commit)
+        wait_until(lambda: poll() or 9 in offsets, "the first records")
+        operator.run(f"topic delete {topic.name}")
+        wait_until(lambda: poll() or revocations, "the topic to be revoked")
+        operator.run(f"topic undelete {topic.name}")
+        topic.write(10)
+        wait_until(lambda: poll() or 19 in offsets, "the later records")
+
+    assert offsets == list(range(20))

@@ -66,6 +66,11 @@ impl Topic {
         self.renamed_at.map_or(since, |it| it.max(since))
     }
 
+    /// Whether it is deleted, and its name has meant no other topic since.
+    pub fn is_deleted_without_heir(&self) -> bool {
+        !self.is_live() && self.sole_holder_since.is_some()
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         let id = self.id;
         (0..self.shards.len() as u32).map(move |index| PartitionId::new(id, index))

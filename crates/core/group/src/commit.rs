@@ -85,7 +85,7 @@ impl Commit {
             }
             // Told "nowhere", or an offset that is out of range, it might start at the end, past
             // records that it has not read.
-            let start = |it| Committed { offset: topics.log_start(it), ..Committed::default() };
+            let start = |it| Committed::log_start_from(topics.log_start(it));
             offsets.extend(in_doubt.into_iter().map(|partition| (partition, start(partition))));
         }
         Screened { results, offsets, has_recreated_topics }

@@ -328,9 +328,20 @@ pub struct Committed {
 }
 
 impl Committed {
+    const LOG_START: &str = "weir:log-start";
+
     /// Stands for wherever the partition starts, which the group's shard does not know.
     pub fn log_start() -> Self {
-        Self { metadata: "weir:log-start".into(), ..Self::default() }
+        Self { metadata: Self::LOG_START.into(), ..Self::default() }
+    }
+
+    /// Likewise, for a partition that is known to start no earlier. Older brokers go by that number.
+    pub fn log_start_from(offset: Offset) -> Self {
+        Self { offset, ..Self::log_start() }
+    }
+
+    pub fn is_log_start(&self) -> bool {
+        self.metadata == Self::LOG_START
     }
 
     /// At least the bytes that it takes in a checkpoint.

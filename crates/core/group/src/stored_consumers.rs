@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{CatalogVersion, PartitionId};
+use weir_types::{CatalogVersion, PartitionId, TopicId};
 
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
@@ -54,6 +54,10 @@ pub struct Consumer {
     pub(crate) fence: TopicIdFence,
     /// The epoch since which it has had that fence.
     pub(crate) fence_epoch: MemberEpoch,
+    /// The last few, each with the epoch from which it held, oldest first.
+    pub(crate) earlier_fences: Vec<(MemberEpoch, TopicIdFence)>,
+    /// It may have lost its positions in any topic that has come back since this id was given out.
+    pub(crate) interrupted_since: Option<TopicId>,
     /// A static member that has stopped. Its partitions are kept for its successor.
     pub is_away: bool,
 }

@@ -186,7 +186,8 @@ impl Commits {
         own: Option<&Shard>,
     ) -> (Vec<Waiting>, Vec<EndsRequest>) {
         let is_down = |partition| {
-            let since = catalog.shard_of(partition).and_then(|it| self.silent_since.get(&it));
+            let since =
+                catalog.stored_shard_of(partition).and_then(|it| self.silent_since.get(&it));
             since.is_some_and(|&since| now >= since + LONGEST_WAIT)
         };
         let ready = self.waiting.extract_if(.., |waiting| {
@@ -200,7 +201,7 @@ impl Commits {
         let is_idle = self.waiting.is_empty() && self.silent_since.is_empty();
         self.due = if is_idle { Moment::NEVER } else { now + ASK_AGAIN_AFTER };
         if self.known.len() > self.prune_at {
-            self.known.retain(|&partition, _| catalog.shard_of(partition).is_some());
+            self.known.retain(|&partition, _| catalog.stored_shard_of(partition).is_some());
             self.prune_at = 2 * self.known.len();
         }
         (ready, self.requests(now, catalog))
@@ -211,7 +212,7 @@ impl Commits {
         let silent = self.silent_since.keys().filter(|it| !self.unanswered.contains_key(it));
         let mut wanted = BTreeMap::from_iter(silent.map(|&shard| (shard, BTreeSet::new())));
         for &(partition, _) in self.waiting.iter().flat_map(|waiting| &waiting.in_doubt) {
-            let shard = catalog.shard_of(partition);
+            let shard = catalog.stored_shard_of(partition);
             if let Some(shard) = shard.filter(|shard| !self.unanswered.contains_key(shard)) {
                 wanted.entry(shard).or_default().insert(partition);
             }
@@ -244,7 +245,7 @@ impl Waiting {
             let Known { start, end, serial, is_read_only } =
                 known.get(&partition).copied().unwrap_or_default();
             // Even a follower that lags has applied only records that were committed.
-            let own = own.filter(|_| catalog.shard_of(partition) == Some(here));
+            let own = own.filter(|_| catalog.stored_shard_of(partition) == Some(here));
             let applied = own.and_then(|own| own.bounds(partition));
             let end = applied.map_or(end, |applied| applied.end.max(end));
             if serial > self.after_serial {

@@ -26,6 +26,21 @@ impl TopicKey {
         }
     }
 
+    /// The deleted topic that it means, unless the name has meant another since.
+    pub fn find_deleted<'a>(&self, view: &'a View) -> Option<&'a Topic> {
+        let topic = match self {
+            Self::Name(_) if self.find(view).is_some() => None,
+            Self::Name(name) => {
+                view.catalog.deleted_topics().map(|(_, it)| it).rfind(|it| it.name == **name)
+            }
+            Self::Id(id) => {
+                let topic = view.catalog.stored_topic(topic_id(view, *id)?);
+                topic.filter(|it| topic_uuid(view, it.id) == *id)
+            }
+        };
+        topic.filter(|it| it.is_deleted_without_heir())
+    }
+
     /// The name, or the id's bytes.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {

@@ -37,6 +37,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const PUT_OUT_AT_ONCE: usize = 512;
 /// A commit is seldom under way for even one move of its member's fence.
 const EARLIER_FENCES: usize = 8;
+/// A member's fixed weight covers so many.
+const LOGGED_FENCES: usize = 4;
 
 pub(crate) struct ConsumerGroup {
     pub name: Arc<str>,
@@ -84,7 +86,7 @@ struct Member {
     revoke_by: Moment,
     delay: Delay,
     tenure: Tenure,
-    /// Each with the epoch from which it held, oldest first. The log does not have them.
+    /// Each with the epoch from which it held, oldest first. The log has fewer, or none.
     earlier_fences: Vec<(MemberEpoch, TopicIdFence)>,
     /// The topics of which it last said that it has a partition, if this coordinator has heard that.
     reported_topics: Option<BTreeSet<TopicId>>,
@@ -376,7 +378,7 @@ impl ConsumerGroup {
                 (it.fences_before(&saved), it.reported_topics.take())
             }
             // It has joined, and so owns nothing.
-            _ => (Vec::new(), Some(BTreeSet::new())),
+            _ => (saved.earlier_fences.clone(), Some(BTreeSet::new())),
         };
         let (subscribed_by, target, matched) = earlier
             .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));

@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use weir_types::{Moment, Ticket, TopicId};
 
-use super::ConsumerGroup;
 use super::saving::Step;
 use super::shortage::Cause;
+use super::{ConsumerGroup, LOGGED_FENCES};
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
@@ -50,12 +50,15 @@ impl ConsumerGroup {
         self.notice(topics.topics_version().max(heartbeat.seen.topics));
         heartbeat.rebalance_timeout =
             heartbeat.rebalance_timeout.map(|it| it.max(limits::LEAST_REBALANCE_TIMEOUT));
-        let step = match heartbeat.epoch {
+        let mut step = match heartbeat.epoch {
             MemberEpoch::LEAVE => return self.leave(ticket, &heartbeat, out),
             MemberEpoch::STEP_AWAY => self.step_away(&heartbeat)?,
             MemberEpoch::JOIN => self.join(&heartbeat, topics.next_id())?,
             _ => self.stay(now, &mut heartbeat, topics)?,
         };
+        if !out.logs_members_past {
+            (step.consumer.earlier_fences, step.consumer.interrupted_since) = Default::default();
+        }
         let Consumer { epoch, is_away, .. } = step.consumer;
         let epoch = if is_away { MemberEpoch::STEP_AWAY } else { epoch };
         let is_waiting = step.changes_the_log
@@ -221,12 +224,24 @@ impl ConsumerGroup {
             if step.granted.is_empty() {
                 return;
             }
+        } else {
+            let interrupted = self.interrupted(&heartbeat.member, topics);
+            let back_at = |topic| match topics.can_be_undeleted(topic) {
+                true => topics.next_id(),
+                false => topics.as_new_as(topic),
+            };
+            let returns = interrupted.runs().iter().map(|it| back_at(it.topic));
+            consumer.interrupted_since = returns.chain(consumer.interrupted_since).min();
         }
         consumer.assigned = consumer.assigned.minus(&consumer.revoking).union(&step.granted);
         (consumer.previous_epoch, consumer.epoch) = (consumer.epoch, self.next_epoch());
         step.changes_the_log = true;
         // All that it owns is in its target, so it has given up any earlier topic of the same name.
         if step.granted.runs().iter().any(|run| consumer.fence.excludes(run.topic, topics)) {
+            if consumer.earlier_fences.len() >= LOGGED_FENCES {
+                consumer.earlier_fences.remove(0);
+            }
+            consumer.earlier_fences.push((consumer.fence_epoch, consumer.fence));
             consumer.fence = TopicIdFence(Some(targets.next_topic));
             consumer.fence_epoch = consumer.epoch;
         }

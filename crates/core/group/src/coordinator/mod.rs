@@ -70,6 +70,7 @@ impl Coordinator {
     /// It proposes nothing that this version does not allow.
     pub fn set_version(&mut self, version: ClusterVersion) {
         self.version = version;
+        self.outbox.logs_members_past = version.has_sixth_ledger_rules();
     }
 
     pub fn request(
@@ -285,10 +286,7 @@ impl Coordinator {
             }
             GroupRequest::Commit(commit) => self.commit(now, groups, topics, ticket, commit)?,
             GroupRequest::FetchOffsets { group, partitions, caller } => {
-                if let Some((live, caller)) = self.live.consumer(&group).zip(caller) {
-                    live.check_epoch(&caller)?;
-                }
-                Some(GroupReply::Offsets(inspection::offsets(groups, &group, partitions)))
+                Some(self.fetch_offsets(groups, topics, &group, partitions, caller)?)
             }
             GroupRequest::FetchOffsetsAfter { group, after } => {
                 let page = inspection::page_of_offsets(groups, &group, Bound::Excluded(after));

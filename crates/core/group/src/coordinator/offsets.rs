@@ -1,6 +1,8 @@
 //! Decides who may commit or delete a group's offsets, whichever protocol its members speak.
 
-use weir_types::{Moment, PartitionId, Ticket};
+use std::collections::BTreeSet;
+
+use weir_types::{Moment, PartitionId, Ticket, TopicId};
 
 use super::Coordinator;
 use crate::commit::Screened;
@@ -8,8 +10,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    Commit, Committed, ConsumerHeartbeat, Deletion, GroupChange, GroupRefusal, GroupReply, Groups,
-    KnownTopics, MemberEpoch, inspection, limits,
+    Caller, Commit, Committed, ConsumerHeartbeat, Deletion, GroupChange, GroupRefusal, GroupReply,
+    Groups, KnownTopics, MemberEpoch, inspection, limits,
 };
 
 impl Coordinator {
@@ -48,6 +50,7 @@ impl Coordinator {
         };
         let is_fenced = |it: PartitionId| fence.excludes(it.topic, topics);
         let is_a_members = member.is_some() || self.live.consumer(&commit.group).is_some();
+        let deleted = self.deleted_topics_in(&commit, topics)?;
         let Screened { results, offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced);
         let Commit { group, user, caller, transactor, .. } = commit;
@@ -70,13 +73,58 @@ impl Coordinator {
         } else {
             Awaited::Items { ticket, screened: results }
         };
+        let set_aside = |topic| GroupChange::SetAside { group: group.clone(), topic };
+        let set_aside = Vec::from_iter(deleted.into_iter().map(set_aside));
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
         let change = match transactor.map(|it| it.instance) {
             Some(instance) => GroupChange::CommitInTransaction { group, charge, instance, offsets },
             None => GroupChange::Commit { group, charge, from_member, offsets },
         };
         self.outbox.propose(change, awaited);
+        for change in set_aside {
+            self.outbox.propose(change, Awaited::Nobody);
+        }
         Ok(None)
+    }
+
+    /// A consumer group's member commits as it gives up a deleted topic, and goes on from there if that
+    /// comes back. It may not commit in what it has given up already.
+    fn deleted_topics_in(
+        &self,
+        commit: &Commit,
+        topics: &dyn KnownTopics,
+    ) -> Result<BTreeSet<TopicId>, GroupRefusal> {
+        let Some((live, caller)) = self.live.consumer(&commit.group).zip(commit.caller.as_ref())
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let (member, _) = live.check_epoch(caller)?;
+        let deleted = commit.offsets.iter().filter(|(it, _)| topics.can_be_undeleted(it.topic));
+        let owned = deleted.map(|(it, _)| member.owns(*it).then_some(it.topic));
+        owned.collect::<Option<_>>().ok_or(GroupRefusal::UnknownMember)
+    }
+
+    /// Where the group had no room to keep a member's place, that member is told the log start all the same.
+    pub(super) fn fetch_offsets(
+        &self,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        group: &str,
+        partitions: Option<Vec<PartitionId>>,
+        caller: Option<Caller>,
+    ) -> Result<GroupReply, GroupRefusal> {
+        let member = self.live.consumer(group).zip(caller);
+        let member = member.map(|(live, caller)| live.check_epoch(&caller)).transpose()?;
+        let mut offsets = inspection::offsets(groups, group, partitions);
+        if let Some(since) = member.and_then(|(it, _)| it.interrupted_since) {
+            for (PartitionId { topic, .. }, offset) in &mut offsets {
+                let back_at = topics.as_new_as(*topic);
+                if back_at != *topic && back_at >= since {
+                    offset.get_or_insert_with(Committed::log_start);
+                }
+            }
+        }
+        Ok(GroupReply::Offsets(offsets))
     }
 
     /// A member forgets its positions in a topic that is revoked for a deletion. Once the topic is back,
@@ -100,11 +148,7 @@ impl Coordinator {
         }
         let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
         for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
-            // Retention may move the start meanwhile, but older brokers understand only a number.
-            let start = |it| match self.version.has_sixth_ledger_rules() {
-                true => Committed::log_start(),
-                false => Committed { offset: topics.log_start(it), ..Committed::default() },
-            };
+            let start = |it| Committed::log_start_from(topics.log_start(it));
             let commit = GroupChange::Commit {
                 group: group.clone(),
                 charge: self.outbox.charge(live.owner.to_string()),

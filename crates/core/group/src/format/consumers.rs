@@ -104,8 +104,15 @@ fn to_proto(id: &str, consumer: &Consumer) -> proto::Consumer {
         revoking,
         fence: TopicIdFence(fence),
         fence_epoch,
+        earlier_fences,
+        interrupted_since,
         is_away,
     } = consumer;
+    let earlier_fences =
+        earlier_fences.iter().map(|(since, TopicIdFence(fence))| proto::consumer::EarlierFence {
+            since_epoch: since.to_proto(),
+            topic_id_fence: fence.to_proto(),
+        });
     proto::Consumer {
         id: id.into(),
         instance_id: instance.clone(),
@@ -123,6 +130,8 @@ fn to_proto(id: &str, consumer: &Consumer) -> proto::Consumer {
         revoking: Some(revoking.to_proto()),
         topic_id_fence: fence.to_proto(),
         fence_epoch: fence_epoch.to_proto(),
+        earlier_fences: earlier_fences.collect(),
+        interrupted_since: interrupted_since.to_proto(),
         is_away: *is_away,
     }
 }
@@ -135,6 +144,10 @@ fn from_proto(proto: proto::Consumer) -> Decoded<(Arc<str>, Arc<Consumer>)> {
         pattern: Pattern { text: proto.pattern.into(), matches },
         assignor: proto.assignor.map(|name| Assignor::named(&name).ok_or(Malformed)).transpose()?,
     };
+    let earlier_fences = proto
+        .earlier_fences
+        .iter()
+        .map(|it| (MemberEpoch(it.since_epoch), TopicIdFence(it.topic_id_fence.map(TopicId))));
     let consumer = Consumer {
         instance: proto.instance_id,
         rack: proto.rack,
@@ -148,6 +161,8 @@ fn from_proto(proto: proto::Consumer) -> Decoded<(Arc<str>, Arc<Consumer>)> {
         revoking: required(proto.revoking)?,
         fence: TopicIdFence(live(proto.topic_id_fence)?),
         fence_epoch: live(proto.fence_epoch)?,
+        earlier_fences: earlier_fences.collect(),
+        interrupted_since: live(proto.interrupted_since)?,
         is_away: proto.is_away,
     };
     Ok((proto.id.into(), consumer.into()))

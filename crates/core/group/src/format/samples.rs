@@ -87,6 +87,7 @@ fn consumers_change() -> GroupChange {
         fence: TopicIdFence(Some(TopicId(10))),
         fence_epoch: MemberEpoch(2),
         is_away: true,
+        ..Consumer::default()
     };
     let change = ConsumersChange {
         progress: Progress { epoch: MemberEpoch(7), topics_version: CatalogVersion(46) },
@@ -268,4 +269,19 @@ fn deleted_offsets_keep_the_catalogs_version() {
     groups.apply(&change);
     check_sample("group/groups-with-stamped-deletion", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
+fn a_members_past_is_read_as_it_was_written() {
+    let consumer = Consumer {
+        earlier_fences: vec![(MemberEpoch(1), TopicIdFence(Some(TopicId(8))))],
+        interrupted_since: Some(TopicId(9)),
+        ..Consumer::default()
+    };
+    let change =
+        ConsumersChange { saved: Some(("n".into(), consumer.into())), ..Default::default() };
+    let change =
+        GroupChange::Consumers { group: "search".into(), charge: Charge::default(), change };
+    check_sample("group/member-with-a-past", &change);
+    assert_eq!(decode(&encode(&change)), Ok(change));
 }

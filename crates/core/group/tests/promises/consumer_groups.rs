@@ -427,9 +427,9 @@ fn a_new_topic_fails_no_commit_in_a_partition_that_the_member_keeps() {
 }
 
 #[test]
-#[should_panic(expected = "its commit fails")] // A known issue.
 fn a_new_topic_fails_no_commit_that_also_crosses_a_change_of_coordinator() {
     let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["depots", "scans"]));
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
     converge(&mut stage, [&mut ann]);
     let earlier = ann.caller();
     stage.topics.create("depots");
@@ -532,4 +532,48 @@ fn the_place_that_is_kept_in_a_deleted_topic_follows_its_log_start() {
     stage.topics.kept = Some(SCANS.topic);
     converge(&mut stage, [&mut ann]);
     assert_eq!(stage.groups.position(GROUP, SCANS), Some(&Committed::log_start()));
+}
+
+#[test]
+fn a_member_commits_in_a_deleted_topic_until_it_has_given_that_up() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.topics.kept = Some(SCANS.topic);
+    assert_eq!(stage.ask(commit(Some(&ann.caller()), &[(SCANS, 70)])), accepted());
+    assert_eq!(stage.committed(SCANS), None, "it is set aside");
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(stage.ask(commit(Some(&ann.caller()), &[(SCANS, 80)])), refused(UnknownMember));
+    assert_eq!(stage.groups.position(GROUP, SCANS), Some(&at(70)));
+}
+
+#[test]
+fn a_member_whose_group_has_no_room_for_its_place_reads_an_undeleted_topic_from_the_start() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["routes", "scans"]));
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
+    converge(&mut stage, [&mut ann]);
+    stage.coordinator.set_quota(0);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.topics.kept = Some(SCANS.topic);
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(stage.groups.position(GROUP, SCANS), None);
+
+    stage.fail_over();
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
+    stage.topics.undelete(SCANS.topic);
+    converge(&mut stage, [&mut ann]);
+    let (partitions, caller) = (Some(vec![SCANS, ROUTES]), Some(ann.caller()));
+    assert_eq!(
+        stage.ask_in_turn(GroupRequest::FetchOffsets { group: GROUP.into(), partitions, caller }),
+        GroupReply::Offsets(vec![(SCANS, Some(Committed::log_start())), (ROUTES, None)])
+    );
+}
+
+#[test]
+fn the_start_that_is_stored_for_a_recreated_topic_follows_its_log_start() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    let new = stage.topics.create("scans");
+    stage.ask(commit(Some(&ann.caller()), &[(new, 100)]));
+    assert_eq!(stage.groups.position(GROUP, new), Some(&Committed::log_start()));
 }

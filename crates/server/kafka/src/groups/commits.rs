@@ -2,6 +2,8 @@
 //!
 //! A long list goes to the coordinator in parts, one after another, so that none holds up the node.
 
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -16,9 +18,11 @@ use kafka_protocol::messages::{
 };
 use weir_access::Operation;
 use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
-use weir_types::{Offset, PartitionId};
+use weir_node::View;
+use weir_types::{Offset, PartitionId, TopicId};
 
 use super::membership::{caller, same_client};
+use super::offset_fetch::current_view;
 use super::{TOPIC_IDS_FROM, ask_each, code_for_member};
 use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
@@ -29,6 +33,8 @@ use crate::response::Response;
 use crate::{Backend, Closed};
 
 const METADATA_AT_ONCE: usize = 256 << 10;
+/// Of one request. Each is looked for among all the deleted topics.
+const DELETED_NAMES: usize = 128;
 
 /// One part of a commit, and the place in the request of each of its offsets and resets.
 #[derive(Default)]
@@ -63,7 +69,11 @@ async fn commit_each<B: Backend>(
     }
     let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
-    let (mut codes, mut parts) = split(call, &request.topics, is_kafkajs);
+    let deleted = match is_member && call.client.member.speaks_consumer_protocol.get() {
+        true => deleted_topics(call, &request.topics).await,
+        false => BTreeMap::new(),
+    };
+    let (mut codes, mut parts) = split(call, &request.topics, &deleted, is_kafkajs);
     if is_member && call.client.member.readmission.refuses_commits() {
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
@@ -106,7 +116,7 @@ pub async fn commit_topics<B: Backend>(
     head: &Commit,
     topics: &[OffsetCommitRequestTopic],
 ) -> Vec<i16> {
-    let (mut codes, parts) = split(call, topics, false);
+    let (mut codes, parts) = split(call, topics, &BTreeMap::new(), false);
     commit_parts(call, head, parts, &mut codes, |_, _| {}).await;
     let beyond_the_end = codes::group(&GroupRefusal::BeyondEnd).code();
     // Its records must not be committed without the offset, or their input would be read again.
@@ -148,25 +158,53 @@ async fn commit_parts<B: Backend>(
     }
 }
 
+/// The deleted topics that a member commits in as it gives them up, by their places in the request.
+async fn deleted_topics<B: Backend>(
+    call: &Call<'_, B>,
+    topics: &[OffsetCommitRequestTopic],
+) -> BTreeMap<usize, TopicId> {
+    let has_ids = call.version() >= TOPIC_IDS_FROM;
+    let find = |view: &View| {
+        let keys = topics.iter().map(|it| match has_ids {
+            true => TopicKey::Id(it.topic_id),
+            false => TopicKey::Name(it.name.as_str().into()),
+        });
+        let unknown = keys.enumerate().filter(|(_, key)| key.find(view).is_none());
+        let unknown = unknown.take(if has_ids { usize::MAX } else { DELETED_NAMES });
+        BTreeMap::from_iter(
+            unknown.filter_map(|(place, key)| Some((place, key.find_deleted(view)?.id))),
+        )
+    };
+    let found = find(&call.view());
+    if found.is_empty() || has_ids {
+        return found;
+    }
+    // The position may be in a namesake of which this broker has yet to hear.
+    current_view(call).await.map(|view| find(&view)).unwrap_or_default()
+}
+
 /// A code for each partition, which is 0 so far if the coordinator is to say, and what to ask it.
 fn split<B: Backend>(
     call: &Call<'_, B>,
     topics: &[OffsetCommitRequestTopic],
+    deleted: &BTreeMap<usize, TopicId>,
     is_kafkajs: bool,
 ) -> (Vec<i16>, Vec<Part>) {
     let view = call.view();
     let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
-    for topic in topics {
+    for (number, topic) in topics.iter().enumerate() {
         let mut named = match call.version() >= TOPIC_IDS_FROM {
             true => call.topic_by_key(&view, Operation::Read, &TopicKey::Id(topic.topic_id)),
             false => call.topic(&view, Operation::Read, &topic.name),
         };
-        // A member commits before it gives up a partition. It would retry "unknown id" until its
-        // rebalance timeout, and hold up its group.
-        if call.version() >= TOPIC_IDS_FROM
+        if let Some(deleted) = deleted.get(&number).and_then(|&it| view.catalog.stored_topic(it)) {
+            named.topic =
+                call.topic(&view, Operation::Read, &deleted.name).topic.map(|_| Some(deleted));
+        } else if call.version() >= TOPIC_IDS_FROM
             && call.client.member.speaks_consumer_protocol.get()
             && is_former_id(&view, topic.topic_id)
         {
+            // It would retry "unknown id" until its rebalance timeout, and hold up its group.
             named.topic = Err(Code::UnknownMemberId);
         }
         for asked in &topic.partitions {

@@ -213,7 +213,7 @@ fn unknown_names<'a, B: Backend>(
 }
 
 /// A view that has every change of the catalog which was answered before now.
-async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
+pub(super) async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
     let deadline = Instant::now() + CATALOG_ANSWERS_WITHIN;
     let barrier = timeout_at(deadline, call.ask_catalog(Command::BARRIER, call.seen(), deadline));
     // A rejection has been through the log too.
@@ -256,11 +256,10 @@ async fn read<B: Backend>(
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
-            let (mut committed, log_start) =
-                (BTreeMap::from_iter(committed), Committed::log_start());
-            for (id, it) in committed.iter_mut().filter(|(_, it)| **it == log_start) {
+            let mut committed = BTreeMap::from_iter(committed);
+            for (id, it) in committed.iter_mut().filter(|(_, it)| it.is_log_start()) {
                 *it = Committed {
-                    offset: view.catalog.start(*id).unwrap_or_default(),
+                    offset: view.catalog.start(*id).unwrap_or_default().max(it.offset),
                     ..Committed::default()
                 };
             }
