@@ -11,3 +11,5 @@
 **Cost.** It needs cluster version 6. A broker that is started on a restored copy holds producers up for one GET, or for as long as the right bucket is down.
 
 **Tests.** `test_nothing_is_acknowledged_beside_a_follower_that_has_read_of_a_restore`.
+
+At first only records were held back, and a group's commit was still acknowledged and lost. Now a commit, and the deletion of a group or an offset, ask the same rule as a record. The same test shows it.

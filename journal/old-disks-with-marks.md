@@ -13,4 +13,6 @@ The second stopped every broker that lacked a segment, and so also one that had 
 
 **Tests.** `test_old_disks_that_have_their_marks_stop_once_they_have_seen_the_bucket`.
 
-The independent tester of this change showed what the last step leaves open: a shard's old majority acknowledges for as long as the catalog has no leader. That is a known issue.
+The independent tester of this change showed what the last step leaves open: a shard's old majority acknowledges for as long as the catalog has no leader.
+So a broker whose catalog stays behind the archive now reads the archive's own catalog, and a shard's leader steps down if its log ends before the history that is recorded there. A sound leader has applied every such cut, so one that only lags goes on.
+That costs such a start one reading of the archive. The test is `test_old_disks_with_their_marks_reuse_no_offset_while_the_catalog_has_no_leader`.

@@ -8,6 +8,7 @@ import threading
 import time
 
 from cluster import wait_until, weir
+from kits.any_request import RETRIABLE, ask
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, is_whole, status_of, troubles_of
 from kits.settling import settle
 from relay import Tap
@@ -71,5 +72,8 @@ def test_nothing_is_acknowledged_beside_a_follower_that_has_read_of_a_restore(st
         leader.restart()
         wait_until(lambda: (status_of(leader) or {}).get("caught_up"), "the leader to serve")
         assert first_acknowledgement([leader], topic.name, 0, b"lost", seconds=5) is None
+        offsets = [{"Name": topic.name, "Partitions": [{"PartitionIndex": 0, "CommittedOffset": 50}]}]
+        answer = ask(leader.kafka, "OffsetCommit", 8, GroupId="readers", Topics=offsets)
+        assert answer["Topics"][0]["Partitions"][0]["ErrorCode"] in RETRIABLE
         may_read.set()
         topic.check()

@@ -387,7 +387,6 @@ def test_a_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_
     topic.check(dense=False)
 
 
-@pytest.mark.xfail(strict=False, reason="without a leader of the catalog, an old disk with its mark looks like one that lags")
 def test_old_disks_with_their_marks_reuse_no_offset_while_the_catalog_has_no_leader(start_cluster, tmp_path):
     cluster = start_cluster(brokers=5, shards=5, settings=QUICK_SEALS)
     topic = Topic(cluster, partitions=5, record_size=50)

@@ -7,15 +7,17 @@
 //! Invariant (P9): from when the bucket has answered, a broker serves no client and leads no catalog
 //! until its copy has that segment. With a proof it does not wait for the answer, and without one only
 //! so long (I3). A sole voter of the catalog then waits for good, or a single broker until a vouch.
-//! A disk with a proof may only lag, so it serves until it has caught up with a leader.
+//! A disk with a proof may only lag, so it serves until it has caught up with a leader. Meanwhile
+//! its shards are held against the archive's own catalog, by [`SealedEnds`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog, Command};
 use weir_machine::interface::job::BucketJob;
 use weir_machine::output::Output;
-use weir_types::{BrokerId, ClusterId, Generation, Moment, format};
+use weir_types::{BrokerId, ClusterId, Generation, Incarnation, LogIndex, Moment, ShardId, format};
 
 const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -140,6 +142,47 @@ impl ArchiveWitness {
     pub fn objects_beyond(&self, catalog: &Catalog, entries: u64) -> bool {
         let reach = catalog.archive_end().next_segment.0 + entries;
         matches!(self, Self::Objects(newest) if newest.number.0 > reach)
+    }
+}
+
+/// Where the archive says that each shard's history ends, for a broker whose catalog cannot tell it.
+#[derive(Default)]
+pub(crate) struct SealedEnds {
+    pub ends: BTreeMap<ShardId, (Incarnation, LogIndex)>,
+    /// `NEVER` while the archive is being read, and afterwards.
+    ask_at: Moment,
+    has_lagged_since: Option<Moment>,
+}
+
+impl SealedEnds {
+    /// Call while the witness objects. A leader usually brings the catalog up to date sooner.
+    pub fn poll(&mut self, now: Moment, is_led: bool, out: &mut Output) {
+        let has_lagged_for = now - *self.has_lagged_since.get_or_insert(now);
+        if now >= self.ask_at && (!is_led || has_lagged_for >= RETRY_AFTER) {
+            self.ask_at = Moment::NEVER;
+            out.transfer(BucketJob::ReadSealedEnds);
+        }
+    }
+
+    pub fn heard(
+        &mut self,
+        now: Moment,
+        own: &Catalog,
+        archived: Result<Box<Catalog>, ArchiveError>,
+    ) {
+        match archived {
+            Ok(it) if (it.cluster(), it.generation()) == (own.cluster(), own.generation()) => {
+                let shards = it.shards().iter();
+                self.ends = shards
+                    .map(|(&id, info)| (id, (info.incarnation, it.recorded_end(id))))
+                    .collect();
+            }
+            Ok(_) => {}
+            Err(ArchiveError::Bucket(error)) if error.is_transient() => {
+                self.ask_at = now + RETRY_AFTER;
+            }
+            Err(_) => self.ask_at = now + WAITS_FOR_THE_BUCKET,
+        }
     }
 }
 

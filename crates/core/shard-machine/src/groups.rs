@@ -81,6 +81,13 @@ impl ShardMachine {
             {
                 turn.out.reply(ticket, Reply::Group(Err(Refusal::TooFewVoters)));
             }
+            Some(replica)
+                if replica.leading_since().is_some()
+                    && changes_offsets(&call.request)
+                    && replica.would_lose_writes(turn) =>
+            {
+                turn.out.reply(ticket, Reply::Group(Err(Refusal::ReadOnly)));
+            }
             Some(replica) => replica.group(turn, ticket, call),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }

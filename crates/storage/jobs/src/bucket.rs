@@ -129,6 +129,10 @@ impl AdmittedJob {
                 let newest = weir_archive::newest_segment_beyond(bucket, &catalog).await;
                 Done(LogId::Catalog, Finished::ArchiveEnd(newest.map(|it| it.map(Box::new))))
             }
+            BucketJob::ReadSealedEnds => {
+                let archived = weir_archive::archived_catalog(bucket).await.map(Box::new);
+                Done(LogId::Catalog, Finished::SealedEnds(archived))
+            }
             BucketJob::ClaimCleanStop { proofs, stop, boot_id } => {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))

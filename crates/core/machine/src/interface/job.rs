@@ -123,6 +123,8 @@ pub enum BucketJob {
     Check(CheckJob),
     /// The archive's newest segment, unless this catalog knows it to be archived.
     ReadArchiveEnd(Arc<Catalog>),
+    /// The archive's catalog, for a broker whose own lags behind it.
+    ReadSealedEnds,
     ClaimCleanStop {
         proofs: Proofs,
         stop: CleanStop,
@@ -164,6 +166,7 @@ pub enum Finished {
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
     ArchiveEnd(Result<Option<Box<ArchiveSegment>>, ArchiveError>),
+    SealedEnds(Result<Box<Catalog>, ArchiveError>),
     /// Of use only to that owner, which may have ended meanwhile.
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),

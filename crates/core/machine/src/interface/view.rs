@@ -75,6 +75,8 @@ pub struct OwnState {
     /// The logs in which another broker's replica waits for this one's answer or vote.
     pub awaited_in: BTreeSet<LogId>,
     pub given_up: GivenUp,
+    /// Where the shards' histories ended in the archive, if the catalog lagged behind that at the start.
+    pub sealed_ends: BTreeMap<ShardId, (Incarnation, LogIndex)>,
     /// The brokers that it has long not reached, though a peer does.
     pub cut_from: BTreeSet<BrokerId>,
     /// The cluster is large enough to gather its leads on hosts.

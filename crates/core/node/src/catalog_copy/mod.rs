@@ -36,7 +36,7 @@ use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
 use self::proposals::{Proposals, Taken};
-use crate::archive_witness::ArchiveWitness;
+use crate::archive_witness::{ArchiveWitness, SealedEnds};
 use crate::peer_table::PeerTable;
 use crate::{NodeConfig, Refusal};
 
@@ -77,6 +77,7 @@ pub(crate) struct CatalogCopy {
     pub witness: ArchiveWitness,
     /// Its disk has a proof, and no leader has yet had the chance to bring it what the archive has.
     pub may_only_lag: bool,
+    pub sealed_ends: SealedEnds,
     me: BrokerId,
     /// The newest cluster version whose commands this build applies as every other does.
     knows: ClusterVersion,
@@ -146,6 +147,7 @@ impl CatalogCopy {
         Self {
             witness: ArchiveWitness::new(!replica.is_mute()),
             may_only_lag: !replica.is_mute(),
+            sealed_ends: SealedEnds::default(),
             replays_through: Some(replica.remains().committed.index),
             replica,
             incarnation,

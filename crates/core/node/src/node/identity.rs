@@ -52,6 +52,10 @@ impl Node {
     /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
     pub(super) fn hear_witnesses(&mut self, now: Moment) {
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
+        if self.copy.witness.objects() && self.copy.may_only_lag {
+            let is_led = self.copy.replica.leader().is_some();
+            self.copy.sealed_ends.poll(now, is_led, &mut self.out);
+        }
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
             || self.copy.witness.is_unheard()
             || self.copy.is_old_copy()

@@ -24,6 +24,9 @@ impl Node {
                 self.copy.witness.heard(now, newest);
                 self.copy.has_news = true;
             }
+            Finished::SealedEnds(archived) => {
+                self.copy.sealed_ends.heard(now, &self.copy.catalog, archived);
+            }
             Finished::Entries(id, entries) => self.copy.replica.read_done(now, id, entries),
             Finished::Scrubbed(step) => {
                 self.scrubber.finished(now, log, &step, &mut self.out);

@@ -154,6 +154,7 @@ impl Node {
             revocations: self.copy.contact.revocations.clone(),
             awaited_in: self.peer_table.logs_that_await(self.config.me),
             given_up: self.given_up(),
+            sealed_ends: self.copy.sealed_ends.ends.clone(),
             cut_from: self.peer_table.cuts.lasting(now),
             has_hosts: self.gatherer.has_hosts,
             spreading: self.gatherer.spreading.clone(),

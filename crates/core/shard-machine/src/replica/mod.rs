@@ -330,7 +330,11 @@ impl ShardReplica {
     /// A true leader has applied every cut that was recorded. One that has not was deposed, or was
     /// elected by disks that all went back in time, and would hand out sealed offsets again (P3).
     fn step_down_if_outdated(&mut self, turn: &mut Turn) {
-        if self.leader.is_some() && turn.catalog.recorded_end(self.id) > self.shard.last_cut() {
+        let (cut, archived) = (self.shard.last_cut(), turn.view.own.sealed_ends.get(&self.id));
+        if self.leader.is_some()
+            && (turn.catalog.recorded_end(self.id) > cut
+                || archived > Some(&(self.incarnation, cut)))
+        {
             tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
             self.outdated_in =
                 self.raft.leading().map(|term| (term, self.raft.request_read_index()));

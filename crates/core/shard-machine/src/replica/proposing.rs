@@ -198,10 +198,12 @@ impl ShardReplica {
     }
 
     pub(super) fn is_fit_for_writes(&self, turn: &Turn) -> bool {
-        turn.view.own.fitness.may(Duty::Append).is_ok()
-            && self.has_enough_voters(turn)
-            && self.can_keep_writes()
-            && self.raft.takes_proposals()
+        !self.would_lose_writes(turn) && self.has_enough_voters(turn) && self.raft.takes_proposals()
+    }
+
+    /// This broker has evidence that nothing which is now written here could be sealed.
+    pub fn would_lose_writes(&self, turn: &Turn) -> bool {
+        turn.view.own.fitness.may(Duty::Append).is_err() || !self.can_keep_writes()
     }
 
     fn can_keep_writes(&self) -> bool {
