@@ -265,12 +265,17 @@ def is_all_sealed(cluster):
 # --- An endpoint leads to another store for a moment, as in a failover.
 
 
-DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="the catalog's leader cannot tell a whole copy from the bucket")
+DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="no broker can tell a whole copy from the bucket if all have it at once")
 
 
 @pytest.mark.parametrize(
     "whose, other",
-    [("the followers'", "a copy"), ("every broker's", "empty"), pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE)],
+    [
+        ("the followers'", "a copy"),
+        ("the leader's", "a copy"),
+        ("every broker's", "empty"),
+        pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE),
+    ],
 )
 def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, ports, tmp_path, whose, other):
     cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.interval": "500ms"})
@@ -302,7 +307,7 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
 
         catalog = wait_until(lambda: (it := cluster.status()["catalog"])["leader"] is not None and it, "the catalog's leader")
         leader = relays[catalog["leader"]]
-        moved = {"the followers'": set(relays) - {leader}, "every broker's": relays}[whose]
+        moved = {"the followers'": set(relays) - {leader}, "the leader's": {leader}, "every broker's": relays}[whose]
         before = set(folder.rglob("*.data-*"))
         lead_to(address)
         topic.write(300)
@@ -310,7 +315,7 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
         wait_until(lambda: set(folder.rglob("*.data-*")) - before or cluster.status()["troubles"], "an upload to the other store")
         time.sleep(3)
         lead_to(cluster.bucket.url)
-        if other == "a copy" and any(it["catalog"]["term"] != catalog["term"] for it in cluster.statuses()):
+        if whose == "the followers'" and any(it["catalog"]["term"] != catalog["term"] for it in cluster.statuses()):
             pytest.xfail("an election has given the catalog to a broker that had the copy")
 
         topic.write(300)
@@ -321,7 +326,6 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
         assert cluster.verify()["records"] == 900
 
 
-@pytest.mark.xfail(strict=False, reason="a range is laid out by its topics' present settings, so the bytes differ")
 def test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged(start_cluster, ports, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB", "seal.interval": "1s"})
     folder, address = tmp_path / "other", f"127.0.0.1:{next(ports)}"

@@ -20,7 +20,7 @@ use weir_types::{
 
 use crate::aborts::AbortList;
 use crate::packed_extent::{Guess, pack};
-use crate::{Aborts, Draft, Extent};
+use crate::{Aborts, Draft, Extent, Table};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -138,6 +138,18 @@ impl Layout {
             objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
         }
         Self { objects }
+    }
+
+    /// Puts each record where an earlier upload of the range did. Its topics' settings may have changed since.
+    pub fn like(runs: Vec<FinishedRun>, earlier: &Table) -> Self {
+        let mut objects: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for extent in runs.into_iter().flat_map(split_into_extents) {
+            let same =
+                earlier.extents_of(extent.partition).find(|it| it.base == extent.offsets.start);
+            objects.entry(same.map(|it| it.object)).or_default().push(extent);
+        }
+        objects.values_mut().for_each(|extents| extents.sort_by_key(|it| it.partition));
+        Self { objects: objects.into_values().collect() }
     }
 
     /// Packs each extent that gains by it. That takes up to 3 ms for each MB.

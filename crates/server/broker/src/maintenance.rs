@@ -11,7 +11,8 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
 use weir_bucket::{Bucket, DownloadedFront, Front};
-use weir_catalog::{Catalog, Command, Outcome, Rejection};
+use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
+use weir_node::job::SegmentEnd;
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
@@ -80,6 +81,12 @@ impl LocalBroker for ThisBroker {
     async fn open(&self, front: DownloadedFront) -> Front {
         let inflating = self.inflating.lock().await;
         inflating.spawn_blocking(|| front.open()).await.expect("no batch makes a decoder panic")
+    }
+
+    async fn seconded(&self, number: ArchiveSegmentNumber, through: CatalogVersion) {
+        let end = SegmentEnd { number, through };
+        self.node.tell(Event::WroteSegment(end));
+        self.node.wait_for(|view| view.is_seconded(self.node.me, end)).await;
     }
 
     fn wall(&self) -> Option<Timestamp> {

@@ -5,9 +5,9 @@
 //! segment looks like the original, and only the other brokers can tell the two apart.
 
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Founding};
 use weir_index::BucketError;
-use weir_types::{ClusterId, Generation};
+use weir_types::{CatalogVersion, ClusterId, Generation};
 
 use crate::store::Archive;
 
@@ -38,6 +38,17 @@ pub async fn check_holds_archive(
         }
         _ => Ok(()),
     }
+}
+
+/// Whether the bucket answers that it has this segment.
+pub async fn has_segment(
+    bucket: &dyn Bucket,
+    founding: Founding,
+    number: ArchiveSegmentNumber,
+    through: CatalogVersion,
+) -> bool {
+    let found = Archive::of(bucket, founding).segment(number).await;
+    matches!(found, Ok(Some(segment)) if segment.through() == through)
 }
 
 /// The archive's newest segment, if `catalog` does not know it to be archived. Another cluster's or

@@ -93,7 +93,11 @@ impl AdmittedJob {
         match job {
             BucketJob::Upload { owner, mut upload, contents } => {
                 let UploadContents { runs, checkpoint, filling, since_cut, .. } = contents;
-                let lay_out = || Layout::new(runs, filling).packed();
+                let recorded = upload.recorded.as_ref().map(|seal| seal.table.clone());
+                let lay_out = || match recorded {
+                    Some(table) => Layout::like(runs, &table).packed(),
+                    None => Layout::new(runs, filling).packed(),
+                };
                 let mut seal = tokio::select! {
                     biased;
                     Ok(()) = abandoned => Err(BucketError::Unavailable("abandoned".into())),

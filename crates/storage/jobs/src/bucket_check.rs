@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tokio::time::timeout;
-use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive, look_for_a_claim};
+use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive, has_segment, look_for_a_claim};
 use weir_bucket::{Bucket, retry};
 use weir_catalog::{ArchiveError, Catalog, Claim};
 use weir_index::BucketError;
@@ -32,6 +32,9 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
         }
         CheckJob::LookForAClaim(catalog) => {
             Checked::Claim(catalog.archive_end().claim, look_for_a_claim(bucket, &catalog).await)
+        }
+        CheckJob::Segment(founding, end) => {
+            Checked::Segment(end, has_segment(bucket, founding, end.number, end.through).await)
         }
         CheckJob::AnswerRollCall { cluster, generation, me, marker, within } => {
             let read = RollCall(cluster, generation).answer(bucket, me);

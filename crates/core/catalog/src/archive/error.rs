@@ -40,6 +40,11 @@ pub enum ArchiveError {
     )]
     GivingWay,
     #[error(
+        "no other broker finds what this one has put into the archive, so nothing is sealed; see \
+         that every broker's bucket.endpoint leads to the same store"
+    )]
+    Unseconded,
+    #[error(
         "the bucket's cluster is still running (broker {broker} answered), and a restore would end \
          it for good, with all that it has not sealed; mend that cluster, or see how much that is \
          with --dry-run and then add --accept-data-loss"

@@ -3,12 +3,13 @@
 //! Invariant: no field or enum value that a later build adds makes a broker heartbeat undecodable.
 //! Its sender would be taken for dead, in the middle of an upgrade.
 
+use weir_catalog::ArchiveSegmentNumber;
 use weir_log::Standing;
 use weir_proto::node as proto;
 use weir_shard::ProducerCount;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{PartitionId, format_as_enum};
+use weir_types::{CatalogVersion, PartitionId, format_as_enum};
 
 use super::each;
 use super::probe::{suspects_from_proto, suspects_to_proto};
@@ -16,6 +17,7 @@ use crate::BucketReport;
 use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
+use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::bucket_check::TrialReport;
 use crate::interface::message::{BrokerHeartbeat, ClockReading};
 use crate::moves::ProducerReport;
@@ -279,7 +281,8 @@ impl Format for BucketReport {
     type Proto = proto::BucketReport;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { standing, is_in_reach, question, answers, trial, has_found_a_restore } = self;
+        let Self { standing, is_in_reach, question, answers, trial, has_found_a_restore, segment } =
+            self;
         let answers = answers.iter().map(|&(question, is_found)| proto::MarkerAnswer {
             query: Some(question.to_proto()),
             is_found,
@@ -288,6 +291,8 @@ impl Format for BucketReport {
             standing: standing.to_proto(),
             is_in_reach: *is_in_reach,
             has_found_a_restore: *has_found_a_restore,
+            segment: segment
+                .map(|it| proto::SegmentEnd { number: it.number.0, through: it.through.0 }),
             query: question.to_proto(),
             answers: answers.collect(),
             trial: trial.map(|TrialReport { bytes, landed_in_a_row, asks }| proto::TrialReport {
@@ -303,6 +308,10 @@ impl Format for BucketReport {
             standing: live(proto.standing).unwrap_or(BucketStanding::Unconfirmed),
             is_in_reach: proto.is_in_reach,
             has_found_a_restore: proto.has_found_a_restore,
+            segment: proto.segment.map(|it| SegmentEnd {
+                number: ArchiveSegmentNumber(it.number),
+                through: CatalogVersion(it.through),
+            }),
             question: live(proto.query)?,
             answers: each(proto.answers, |it| Ok((required(it.query)?, it.is_found)))?,
             trial: proto.trial.map(|proto::TrialReport { bytes, landed_in_a_row, asks }| {

@@ -15,6 +15,7 @@ use crate::BucketReport;
 use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
+use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::message::Body;
 use crate::interface::message::BrokerHeartbeat;
 use crate::interface::message::ClockReading;
@@ -63,6 +64,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
             standing,
             is_in_reach: true,
             has_found_a_restore: false,
+            segment: None,
             question: Some(question),
             answers: vec![(question, true)],
             trial: Some(crate::TrialReport { bytes: 5 << 20, landed_in_a_row: 2, asks: true }),
@@ -185,6 +187,10 @@ fn every_message_encodes_as_its_sample_does() {
     let mut restored = heartbeat(BucketStanding::Confirmed);
     restored.broker.bucket.has_found_a_restore = true;
     check_frame("broker-heartbeat-after-a-restore", Body::Heartbeat(restored.into()));
+    let mut archiving = heartbeat(BucketStanding::Confirmed);
+    let number = weir_catalog::ArchiveSegmentNumber(7);
+    archiving.broker.bucket.segment = Some(SegmentEnd { number, through: CatalogVersion(90) });
+    check_frame("broker-heartbeat-with-a-segment", Body::Heartbeat(archiving.into()));
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Claim};
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Claim, Founding};
 use weir_index::BucketError;
-use weir_types::{BootId, BrokerId, ClusterId, Generation};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, Generation};
 
 pub enum CheckJob {
     /// Looks for the archive's end, and then writes the marker if there is one to write.
@@ -17,6 +17,8 @@ pub enum CheckJob {
     Trial(Marker, u64),
     DeleteTrials(Marker),
     LookForAClaim(Arc<Catalog>),
+    /// Looks for what the catalog's leader has just written.
+    Segment(Founding, SegmentEnd),
     AnswerRollCall {
         cluster: ClusterId,
         generation: Generation,
@@ -44,6 +46,8 @@ pub enum Checked {
     },
     /// With the claim that began the catalog for which it looked.
     Claim(ArchiveSegmentNumber, Result<Option<Claim>, ArchiveError>),
+    /// With whether it was found.
+    Segment(SegmentEnd, bool),
     RollCall(Result<(), BucketError>),
     Heartbeat {
         is_written: bool,
@@ -86,6 +90,15 @@ pub struct BucketReport {
     pub trial: Option<TrialReport>,
     /// In its bucket, a later generation has the archive. Since cluster version 6.
     pub has_found_a_restore: bool,
+    /// The last that it has put into the archive, or has found there for the catalog's leader. Likewise.
+    pub segment: Option<SegmentEnd>,
+}
+
+/// A segment of the archive. Two leaders may have put different numbers of commands into it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentEnd {
+    pub number: ArchiveSegmentNumber,
+    pub through: CatalogVersion,
 }
 
 /// How a PUT fared that was as large as one which failed in some broker's upload.

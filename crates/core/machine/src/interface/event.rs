@@ -4,6 +4,7 @@ use weir_catalog::Command;
 use weir_log::Space;
 use weir_types::{BrokerId, LogId, Moment, ShardId, Ticket};
 
+use crate::interface::bucket_check::SegmentEnd;
 use crate::{Done, FlushId, PeerMessage, ShardNews};
 
 pub enum Event {
@@ -26,6 +27,8 @@ pub enum Event {
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.
     Alarm(&'static str, Option<String>),
+    /// Maintenance has put this into the archive, and waits for another broker to find it.
+    WroteSegment(SegmentEnd),
     /// What a leader needs and this broker has nearly used up, outside the machines.
     Saturated(Option<&'static str>),
     /// Whether some peer hears another process under this broker's id, and so turns this one away.

@@ -24,6 +24,7 @@ pub use crate::interface::bucket_check::CheckJob;
 pub use crate::interface::bucket_check::Checked;
 pub use crate::interface::bucket_check::Marker;
 pub use crate::interface::bucket_check::Question;
+pub use crate::interface::bucket_check::SegmentEnd;
 
 /// The result of either kind of job, and the log that it was for.
 pub struct Done(pub LogId, pub Finished);

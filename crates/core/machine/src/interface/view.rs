@@ -20,6 +20,7 @@ use weir_types::{
 };
 
 use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
+use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::traffic::Strain;
 use crate::quotas;
 use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
@@ -425,6 +426,17 @@ impl View {
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         self.catalog_leader() == Some(me) && self.own.fitness.may(Duty::Seal).is_ok()
+    }
+
+    /// Whether another of the catalog's voters has found what this broker wrote, or none could (I13).
+    pub fn is_seconded(&self, me: BrokerId, end: SegmentEnd) -> bool {
+        let voters = self.catalog.voters();
+        let others = voters.iter().filter(|&&id| id != me).filter_map(|id| self.brokers.get(id));
+        let mut able = others
+            .filter(|it| it.bucket.is_in_reach && it.hears.contains(&me) && it.reaches_catalog);
+        self.own.version < ClusterVersion::SIXTH
+            || able.clone().next().is_none()
+            || able.any(|it| it.bucket.segment == Some(end))
     }
 
     /// A shard whose log would be too full for records, once all the shards of `next` had their shares.

@@ -4,7 +4,7 @@
 //! asks the others whether they find that in theirs. Any broker that is confirmed can settle that.
 //! If none answers, as after a power cut, a majority of the catalog's voters does. That majority may
 //! have overruled a confirmed broker that could not answer. So each broker also looks for the marker of
-//! every other that is confirmed, and begins again if one is missing. None of this costs a seal anything.
+//! every other that is confirmed, and begins again if one is missing.
 //!
 //! Invariant (I13): a broker uploads, offers a seal or runs maintenance only while it is confirmed,
 //! and has found those markers.
@@ -13,6 +13,7 @@
 mod answering;
 mod claims;
 mod comparing;
+mod seconding;
 mod signs_of_life;
 mod standing_aside;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
 use self::claims::Claims;
+use self::seconding::Seconding;
 use self::signs_of_life::SignsOfLife;
 use self::standing_aside::StandingAside;
 use self::trials::Trials;
@@ -68,6 +70,7 @@ pub(crate) struct BucketCheck {
     settings: Settings,
     answering: Answering,
     claims: Claims,
+    seconding: Seconding,
     signs_of_life: SignsOfLife,
     pub aside: StandingAside,
     trials: Trials,
@@ -111,6 +114,7 @@ impl BucketCheck {
             settings: Settings::Untried,
             answering: Answering::default(),
             claims: Claims::default(),
+            seconding: Seconding::default(),
             signs_of_life: SignsOfLife::default(),
             aside: StandingAside::default(),
             trials: Trials::default(),
@@ -174,7 +178,13 @@ impl BucketCheck {
             let asker = peer_table.brokers.get(&question.marker.broker).map(|it| &it.bucket);
             asker.is_some_and(|it| it.standing != BucketStanding::Confirmed)
         });
-        BucketReport { is_in_reach, answers, trial: self.trials.report(), ..self.report.clone() }
+        BucketReport {
+            is_in_reach,
+            answers,
+            trial: self.trials.report(),
+            segment: self.seconding.segment,
+            ..self.report.clone()
+        }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -284,6 +294,7 @@ impl BucketCheck {
                 self.has_news |= matches!(found, Ok(Some(_)));
                 self.claims.looked(now, of, found);
             }
+            Checked::Segment(end, is_found) => self.looked_for_segment(now, end, is_found),
             Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }

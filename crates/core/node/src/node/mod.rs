@@ -197,6 +197,11 @@ impl Machine for Node {
             Event::Alarm(source, None) => {
                 self.alarms.remove(source);
             }
+            Event::WroteSegment(end) => {
+                if self.out.version >= weir_types::ClusterVersion::SIXTH {
+                    self.bucket_check.has_segment(end);
+                }
+            }
             Event::Saturated(what) => self.health.pressure.saturated = what,
             Event::Duplicate(duplicate) => {
                 self.weigh(now, Evidence::Duplicate(duplicate));
@@ -241,6 +246,7 @@ impl Machine for Node {
         if self.too_old_for.is_some() {
             return &mut self.out.outbox;
         }
+        self.bucket_check.second(now, &self.copy.catalog, &self.peer_table, &mut self.out);
         if self.copy.has_news || now >= self.housekeeping_at {
             self.housekeeping(now);
         }

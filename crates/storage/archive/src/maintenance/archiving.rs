@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use weir_bucket::{find_upload, probe};
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
-use weir_index::{BucketError, ObjectKey};
-use weir_types::ClusterVersion;
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Command};
+use weir_index::{BucketError, ObjectKey, Seal};
+use weir_types::{ClusterVersion, format};
 
 use super::Maintenance;
 use crate::home::make_home;
@@ -24,6 +24,8 @@ const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
 const LOOKS_AT_ONCE: usize = 64;
+/// The others go on looking, but this broker then writes the segment again.
+const SECONDED_WITHIN: Duration = Duration::from_secs(6);
 
 /// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
 /// those, two leaders could both believe that they had filled a segment.
@@ -96,7 +98,7 @@ pub(super) async fn forestall_a_late_claim(maintenance: &Maintenance<'_>) {
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
-    let mut found = BTreeSet::new();
+    let (mut found_before, mut found_after) = Default::default();
     loop {
         let catalog = maintenance.broker.catalog();
         let Some(segment) = catalog.segment_to_write() else {
@@ -105,8 +107,16 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
             continue;
         };
         let archive = async {
-            look_for_uploads(maintenance, &catalog, &mut found).await?;
-            write(maintenance, &catalog, segment, at_head).await
+            // A partition that moves is paused while it waits for the archive.
+            if catalog.moves().is_empty() {
+                look_before(maintenance, &segment, &mut found_before).await?;
+            }
+            let held = write(maintenance, &catalog, segment, at_head).await?;
+            look_after(maintenance, &held, &mut found_after).await?;
+            Ok::<_, ArchiveError>(Command::Archived {
+                segment: held.number,
+                through: held.through(),
+            })
         };
         match archive.await {
             Ok(archived) => {
@@ -124,46 +134,83 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
     }
 }
 
-/// A seal's objects may have gone to another store, if only because an endpoint led there for a moment.
-/// Archiving it would drop its records from every log. `found` names the uploads that need no second
-/// look, by their checkpoints.
-async fn look_for_uploads(
+/// Keeps the archive from naming objects that went to another store, which would hinder a restore.
+async fn look_before(
     maintenance: &Maintenance<'_>,
-    catalog: &Catalog,
+    segment: &ArchiveSegment,
     found: &mut BTreeSet<ObjectKey>,
 ) -> Result<(), ArchiveError> {
-    let (archive, next) = (maintenance.archive(), catalog.archive_end().next_segment);
-    let seals = catalog.unarchived_seals().map(|seal| (seal.checkpoint.key, seal));
-    let mut seals = BTreeMap::from_iter(seals);
-    found.retain(|checkpoint| seals.remove(checkpoint).is_some());
-    // The endpoint may still lead to the empty store that took the objects.
-    if let Some(last) = next.previous().filter(|_| !seals.is_empty()) {
-        find_segments(archive, &[last]).await?;
+    let archive = maintenance.archive();
+    let Some(last) = segment.number.previous().filter(|_| seals_in(segment).next().is_some())
+    else {
+        return Ok(());
+    };
+    let last = [last];
+    let (segments, uploads) =
+        futures::join!(find_segments(archive, &last), find_uploads(archive, segment, found));
+    match segments.map(|()| uploads)? {
+        // What is there already may be a claim.
+        Err(_) if archive.segment(segment.number).await?.is_some() => Ok(()),
+        uploads => uploads,
     }
-    let bucket = maintenance.bucket;
-    let look = |(key, seal)| async move { find_upload(bucket, &seal).await.map(|()| key) };
+}
+
+/// An endpoint may lead to another store for a moment, where every PUT succeeds too. And the logs drop
+/// what is archived. So the segment must lie beside the one before and beside its seals' objects, in
+/// the store that the other brokers have.
+async fn look_after(
+    maintenance: &Maintenance<'_>,
+    held: &ArchiveSegment,
+    found: &mut BTreeSet<ObjectKey>,
+) -> Result<(), ArchiveError> {
+    let Some(last) = held.number.previous() else { return Ok(()) };
+    let (archive, both) = (maintenance.archive(), [last, held.number]);
+    let (segments, uploads, seconded) = futures::join!(
+        find_segments(archive, &both),
+        find_uploads(archive, held, found),
+        timeout(SECONDED_WITHIN, maintenance.broker.seconded(held.number, held.through())),
+    );
+    segments.and(seconded.map_err(|_| ArchiveError::Unseconded)).inspect_err(|_| found.clear())?;
+    uploads
+}
+
+fn seals_in(segment: &ArchiveSegment) -> impl Iterator<Item = Seal> {
+    let commands = if let Body::Commands(commands) = &segment.body { &commands[..] } else { &[] };
+    commands.iter().filter_map(|it| match format::decode(&it.command) {
+        Ok(Command::Seal(seal)) => Some(seal),
+        _ => None,
+    })
+}
+
+/// `found` names the uploads that need no second look, by their checkpoints.
+async fn find_uploads(
+    archive: Archive<'_>,
+    segment: &ArchiveSegment,
+    found: &mut BTreeSet<ObjectKey>,
+) -> Result<(), ArchiveError> {
+    let mut seals = BTreeMap::from_iter(seals_in(segment).map(|seal| (seal.checkpoint.key, seal)));
+    found.retain(|checkpoint| seals.remove(checkpoint).is_some());
+    let look = |(key, seal)| async move { find_upload(archive.bucket, &seal).await.map(|()| key) };
     let looks: Vec<_> =
         stream::iter(seals).map(look).buffer_unordered(LOOKS_AT_ONCE).collect().await;
     found.extend(looks.iter().flatten());
     match looks.into_iter().find_map(Result::err) {
         None => Ok(()),
-        // To read a segment that another leader wrote seals nothing new.
-        Some(_) if archive.segment(next).await?.is_some() => Ok(()),
         Some((key, BucketError::NotFound)) => {
-            archive.check_never_pruned(next).await?;
+            archive.check_never_pruned(segment.number).await?;
             Err(ArchiveError::Missing { key: key.to_string() })
         }
         Some((_, error)) => Err(error.into()),
     }
 }
 
-/// Returns the `Archived` that is true afterwards.
+/// Returns what the segment holds afterwards.
 async fn write(
     maintenance: &Maintenance<'_>,
     catalog: &Catalog,
     segment: ArchiveSegment,
     at_head: bool,
-) -> Result<Command, ArchiveError> {
+) -> Result<ArchiveSegment, ArchiveError> {
     let held = fill_or_give_way(maintenance.archive(), catalog, segment).await?;
     maintenance.check_own(catalog, &held).await?;
     // If every disk is an old copy, the segment may have been free only because it was pruned, and
@@ -172,11 +219,7 @@ async fn write(
     if !at_head {
         maintenance.archive().check_never_pruned(held.number).await?;
     }
-    // A create-only PUT succeeds in an empty store too.
-    if let Some(previous) = held.number.previous() {
-        find_segments(maintenance.archive(), &[previous, held.number]).await?;
-    }
-    Ok(Command::Archived { segment: held.number, through: held.through() })
+    Ok(held)
 }
 
 /// Fails unless one store has all these segments.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use weir_bucket::{DownloadedFront, Front};
-use weir_catalog::{Catalog, Command, Outcome, Rejection};
+use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
 use weir_types::{CatalogVersion, Timestamp};
 
 #[async_trait]
@@ -18,6 +18,9 @@ pub trait LocalBroker: Send + Sync {
     /// Returns in bounded time, and with an answer only once `catalog()` shows the command.
     /// `None`: its fate is unknown.
     async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>>;
+
+    /// Returns once another broker has found this segment in its own bucket, or none is able to look.
+    async fn seconded(&self, _: ArchiveSegmentNumber, _through: CatalogVersion) {}
 
     /// A broker does this on another thread, since archiving runs on the same async task.
     async fn open(&self, front: DownloadedFront) -> Front {

@@ -1,49 +1,80 @@
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use weir_archive::check_unused;
-use weir_bucket::{Faults, MemoryBucket};
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::time::sleep;
+use weir_archive::{check_unused, maintain};
+use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
 use weir_catalog::{ArchiveError, Catalog, Command, Rejection};
-use weir_index::HistoryRejection;
-use weir_types::{LogIndex, PartitionId};
+use weir_index::{BucketError, HistoryRejection};
+use weir_types::{LogIndex, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD, create, founding, register, settle};
 
-#[tokio::test(start_paused = true)]
-async fn a_range_is_sealed_one_put_and_three_listings_after_it_is_recorded_and_no_sooner() {
-    let (cluster, put) = (Cluster::found(1), Duration::from_millis(100));
-    let _maintenance = cluster.maintenance();
-    cluster.topic("scans", 1, &[]);
-    settle().await;
-    sleep(Duration::from_secs(3)).await; // Between two turns of the tasks.
-    let seal = cluster.upload(SHARD).await;
-    let before = cluster.bucket.counts();
-    // A request now takes from half of that to twice that.
-    cluster.bucket.set_faults(Faults { latency_p50: put, latency_p99: put, ..Faults::default() });
-    cluster.apply(Command::Seal(seal)).unwrap();
-    let recorded = cluster.now().assignment(SHARD);
-    let segments = cluster.keys("archive/slots");
-    let served = || {
-        let now = cluster.bucket.counts();
-        (now.lists - before.lists, now.puts - before.puts, now.gets - before.gets)
-    };
-    // A request takes effect halfway, which tells when it ends and the next begins.
-    let mut began = Instant::now();
-    for next in [(1, 0, 0), (2, 0, 0), (2, 1, 0), (3, 1, 0)] {
-        while served() != next {
-            assert!(began.elapsed() <= put, "{:?} was not followed by {next:?} at once", served());
-            sleep(Duration::from_millis(1)).await;
-        }
-        began += began.elapsed() * 2;
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Every request takes effect after exactly one round trip.
+struct Steady(MemoryBucket);
+
+#[async_trait]
+impl Bucket for Steady {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        sleep(ROUND_TRIP).await;
+        self.0.create(key, parts).await
     }
-    assert_ne!(cluster.keys("archive/slots"), segments);
-    // Each of the four ends is known to 2 ms.
-    sleep(began - Instant::now() - Duration::from_millis(8)).await;
-    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
-    sleep(Duration::from_millis(16)).await;
-    assert_eq!(served(), (3, 1, 0));
-    assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
-    assert!(cluster.now().assignment_version(SHARD) > recorded.version);
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        sleep(ROUND_TRIP).await;
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        sleep(ROUND_TRIP).await;
+        self.0.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_is_sealed_three_round_trips_after_it_is_recorded_or_two_during_a_move() {
+    // The listings, PUTs and GETs that have been served after each round trip.
+    let (usual, moving) = ([(2, 0, 0), (2, 1, 0), (4, 1, 0)], [(0, 1, 0), (2, 1, 0)]);
+    for (is_moving, rounds) in [(false, &usual[..]), (true, &moving[..])] {
+        let cluster = Cluster::found(2);
+        let (bucket, broker) =
+            (Arc::new(Steady(cluster.bucket.clone())), Arc::new(cluster.clone()));
+        let maintenance = tokio::spawn(maintain(bucket, broker, cluster.config.clone()));
+        let partition = PartitionId::new(cluster.topic("scans", 1, &[]), 0);
+        if is_moving {
+            let to = ShardId(1 - cluster.now().shard_of(partition).unwrap().0);
+            cluster.apply(Command::Move { partitions: vec![partition], to }).unwrap();
+        }
+        settle().await;
+        sleep(Duration::from_secs(3)).await; // Between two turns of the tasks.
+        let seal = cluster.upload(SHARD).await;
+        let before = cluster.bucket.counts();
+        cluster.apply(Command::Seal(seal)).unwrap();
+        let recorded = cluster.now().assignment(SHARD);
+        sleep(Duration::from_millis(4)).await;
+        for &served in rounds {
+            sleep(ROUND_TRIP - Duration::from_millis(8)).await;
+            assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
+            sleep(Duration::from_millis(8)).await;
+            let now = cluster.bucket.counts();
+            assert_eq!(
+                (now.lists - before.lists, now.puts - before.puts, now.gets - before.gets),
+                served
+            );
+        }
+        assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
+        assert!(cluster.now().assignment_version(SHARD) > recorded.version);
+        maintenance.abort();
+    }
 }
 
 #[tokio::test(start_paused = true)]

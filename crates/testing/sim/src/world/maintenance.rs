@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
-use weir_catalog::{Catalog, Command, Outcome, Rejection};
+use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
+use weir_node::job::SegmentEnd;
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
@@ -28,8 +29,11 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
             backup_window: world.plan.backup_window.unwrap_or_default(),
             ..MaintenanceConfig::default()
         };
-        let broker =
-            Arc::new(ThisBroker { node_client: node_client.clone(), raised: Mutex::default() });
+        let broker = Arc::new(ThisBroker {
+            me: machine.id,
+            node_client: node_client.clone(),
+            raised: Mutex::default(),
+        });
         tokio::select! {
             biased;
             () = node_client.wait_for(|view| !leads(view)) => {}
@@ -42,6 +46,7 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
 }
 
 struct ThisBroker {
+    me: weir_types::BrokerId,
     node_client: Arc<NodeClient>,
     raised: Mutex<BTreeSet<&'static str>>,
 }
@@ -61,6 +66,12 @@ impl LocalBroker for ThisBroker {
             Reply::Catalog(outcome) => outcome.ok(),
             other => panic!("a command got {other:?}"),
         }
+    }
+
+    async fn seconded(&self, number: ArchiveSegmentNumber, through: CatalogVersion) {
+        let end = SegmentEnd { number, through };
+        self.node_client.tell(Event::WroteSegment(end));
+        self.node_client.wait_for(|view| view.is_seconded(self.me, end)).await;
     }
 
     fn wall(&self) -> Option<Timestamp> {
