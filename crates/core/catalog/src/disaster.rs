@@ -322,6 +322,18 @@ mod tests {
     }
 
     #[test]
+    fn only_a_disaster_puts_in_doubt_whether_a_users_rights_have_changed() {
+        let mut catalog = grown(ClusterVersion::FIFTH);
+        let deleted_at = catalog.version();
+        catalog.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
+        assert!(catalog.has_same_rights_as_at("team", deleted_at));
+        catalog.grow(3, BootId(2));
+        assert!(catalog.has_same_rights_as_at("team", deleted_at));
+        catalog.begin_generation(3, BootId(3));
+        assert!(!catalog.has_same_rights_as_at("team", deleted_at));
+    }
+
+    #[test]
     fn a_growth_at_version_5_is_still_one_after_the_upgrade_and_a_restart() {
         let mut catalog = grown(ClusterVersion::FIFTH);
         catalog.upgrade(ClusterVersion::SIXTH, catalog.version).unwrap();

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use weir_access::{AccessChange, EVERY, Operation, Requester, Resource};
-use weir_types::{CatalogVersion, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, ShardId};
 
 use crate::command::Accepted;
 use crate::recent_changes::RecentChanges;
@@ -221,6 +221,15 @@ impl Catalog {
 
     fn recent(&mut self, is_access: bool) -> &mut Arc<RecentChanges> {
         if is_access { &mut self.recent_access_changes } else { &mut self.recent_changes }
+    }
+
+    /// For when no change was lost. Who may bring back a deleted topic goes by those of users and ACLs.
+    pub(crate) fn forget_changes_but_of_access(&mut self, version: CatalogVersion) {
+        let of_access = self.recent_access_changes.clone();
+        self.forget_changes(version);
+        if self.cluster_version >= ClusterVersion::SIXTH {
+            self.recent_access_changes = of_access;
+        }
     }
 
     /// For when changes up to `version` may have been lost, or were not noted.

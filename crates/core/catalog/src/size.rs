@@ -67,7 +67,7 @@ impl Catalog {
         let (claim, version) = (self.archive.next_segment, self.archive.through + VERSIONS_SKIPPED);
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
         (self.version, self.assignments_version) = (version, version);
-        self.forget_changes(version);
+        self.forget_changes_but_of_access(version);
         (self.generation, self.restored_by) = (self.generation.next(), Some(by));
         self.founding.brokers = brokers;
         let roles = Arc::make_mut(&mut self.roles);

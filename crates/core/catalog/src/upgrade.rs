@@ -44,7 +44,7 @@ impl Catalog {
             Arc::make_mut(&mut self.roles).began_by_growing = self.roles.grown_at.is_some();
         }
         self.cluster_version = to;
-        self.forget_changes(version);
+        self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)
     }
 }
