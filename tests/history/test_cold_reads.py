@@ -19,7 +19,7 @@ from confluent_kafka import KafkaException
 from confluent_kafka import TopicPartition as KafkaPythonPartition
 from kafka import KafkaConsumer, TopicPartition
 
-from cluster import SMALL_LOG, http, wait_until
+from cluster import SMALL_LOG, http, wait_until, weir
 from kits import record_requests as wire
 from raw_kafka import RETRIABLE, crc32c
 from traffic import MB, Topic, value_of
@@ -425,3 +425,24 @@ def test_a_search_by_time_passes_over_records_that_have_no_timestamp(start_clust
             cluster.wait_sealed()
         newest, earliest = -3, -2
         assert [answer(connection.list_offset, it).offset for it in (0, date, date + 1, newest, earliest)] == [dated, dated, -1, dated, 0]
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("unsound", [-1, 1000])
+def test_trim_and_advance_take_a_record_with_no_sound_date_to_be_as_old_as_its_arrival(start_cluster, is_sealed, unsound):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "1s" if is_sealed else "10min"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    now, at = int(time.time() * 1000), f"--bootstrap={cluster.bootstrap}"
+    with wire.Connection(cluster.brokers[0].kafka) as connection:
+        for date in now - 7_200_000, unsound, now - 7_200_000, now:
+            batch = wire.batch(wire.record(b"scan"), first=date)
+            wait_until(lambda it=batch: not connection.produce("scans", 0, it).error, "an acknowledgement")
+    if is_sealed:
+        cluster.wait_sealed()
+
+    weir("group", "advance", "billing", "--topic=scans", "--to=1h", at)
+    assert len(weir("consume", "scans", "--group=billing", at).split()) == 3
+    weir("topic", "trim", "scans", "--before=1h", at)
+    assert len(weir("consume", "scans", at).split()) == 3
+    weir("topic", "trim", "scans", "--before=2100-01-01", at)
+    assert weir("consume", "scans", at) == ""

@@ -25,6 +25,7 @@ mod producer_id;
 mod reading;
 mod record;
 pub mod sample;
+mod since;
 mod stripped;
 mod time;
 pub mod timing;
@@ -53,6 +54,7 @@ pub use marker::MarkerTag;
 pub use prefetch::{prefetch, prefetch_after, prefetch_whole};
 pub use producer_id::Pipelining;
 pub use record::RecordTime;
+pub use since::Since;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use transaction::{

@@ -21,7 +21,8 @@ use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Since,
+    Timestamp,
 };
 
 use crate::mailbox::Mailbox;
@@ -216,7 +217,7 @@ impl Backend for NodeClient {
         user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
-        time: Timestamp,
+        time: Since,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
         let (history, user) = (self.view().history_of(partition), UserId::of(user));
         let search = history.map(|it| self.cold.find_time(it, user, partition, offsets, time));

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Since,
+    Timestamp,
 };
 
 use crate::received::Received;
@@ -114,13 +115,13 @@ pub trait Backend: 'static {
         sealed_end: Offset,
     ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static;
 
-    /// The first record among `offsets` whose timestamp is at least `time`.
+    /// The first record among `offsets` that is no older than `time`.
     fn find_time_cold(
         &self,
         user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
-        time: Timestamp,
+        time: Since,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static;
 
     /// The first record among `offsets` that has their highest timestamp.

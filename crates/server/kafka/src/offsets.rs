@@ -21,7 +21,9 @@ use weir_access::Operation;
 use weir_catalog::Catalog;
 use weir_node::{Found, Lookup};
 use weir_types::timing::clients;
-use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp, assert_ascending};
+use weir_types::{
+    LeaderEpoch, Offset, PartitionId, RecordTime, Since, Timestamp, assert_ascending,
+};
 
 use crate::Backend;
 use crate::call::{Call, distinct, side_by_side};
@@ -40,6 +42,8 @@ const EARLIEST_PENDING_UPLOAD: i64 = -6;
 /// Weir's own field, which the `weir` command sends empty. Each partition of the answer then has the
 /// first offset and the end of each of its holes, as 64-bit numbers.
 const HOLES_TAG: i32 = 119;
+/// Another. Searches then go by each record's age, as retention does.
+const BY_AGE_TAG: i32 = 120;
 
 /// Enough for a topic, whose partitions lie side by side in the bucket, and can share GETs.
 const SEARCHES_AT_ONCE: usize = 128;
@@ -82,6 +86,8 @@ pub async fn list<B: Backend>(
     request: ListOffsetsRequest,
 ) -> ListOffsetsResponse {
     let view = call.view();
+    let by_age = request.unknown_tagged_fields.contains_key(&BY_AGE_TAG);
+    let since = if by_age { Since::Aging } else { Since::Dated };
     let mut questions = Vec::new();
     for topic in &request.topics {
         let named = call.topic(&view, Operation::Describe, &topic.name);
@@ -94,7 +100,7 @@ pub async fn list<B: Backend>(
                 | (LATEST_TIERED, 9..)
                 | (EARLIEST_PENDING_UPLOAD, 11..) => Ok((partition, Lookup::Bounds)),
                 (NEWEST, _) => Ok((partition, Lookup::Newest)),
-                (time @ 0.., _) => Ok((partition, Lookup::Time(Timestamp(time)))),
+                (time @ 0.., _) => Ok((partition, Lookup::Time(since(Timestamp(time))))),
                 _ => Err(Code::UnsupportedVersion),
             }
         }));

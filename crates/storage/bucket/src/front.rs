@@ -7,10 +7,9 @@
 
 use bytes::Bytes;
 use weir_index::{Extent, History, ReadFailure};
-use weir_types::{Offset, PartitionId, Timestamp, batches};
+use weir_types::{Offset, PartitionId, Since, Timestamp, batches};
 
-use crate::lookup::find_first;
-use crate::{Bucket, IndexSource, SizedStart, read_extent, start_for_size};
+use crate::{Bucket, IndexSource, SizedStart, find_time, read_extent, start_for_size};
 
 /// Records go from the front of a partition for as long as either rule lets them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +54,8 @@ pub async fn find_front(
         None => SizedStart { start, surplus: 0 },
     };
     let since = keep.since.unwrap_or(Timestamp::MIN);
-    let is_young = |it: &Extent| it.max_timestamp >= since || young_arrival(it, since).is_some();
-    let Some(extent) = find_first(history, index, partition, start, is_young).await? else {
+    let Some(extent) = find_time(history, index, partition, start, Since::Aging(since)).await?
+    else {
         let start = start.max(history.sealed_end(partition));
         return Ok(Front { start, kept_for: start, oldest: None, edge: None });
     };
@@ -67,10 +66,6 @@ pub async fn find_front(
     let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
     let start = start.max(extent.base);
     Ok(Front { start, kept_for: start, oldest, edge })
-}
-
-fn young_arrival(extent: &Extent, since: Timestamp) -> Option<Timestamp> {
-    extent.arrival.map(|arrival| arrival.timestamp()).filter(|&arrival| arrival >= since)
 }
 
 impl Front {
@@ -113,7 +108,10 @@ impl DownloadedFront {
         let kept = wanted.find_map(|batch| {
             let dated = batch.find_young(front.start, since).map(|it| (it.timestamp, it.offset));
             let (oldest, kept_for) = dated.or_else(|| {
-                Some((young_arrival(&extent, since)?, batch.find_aging_from_arrival(front.start)?))
+                Some((
+                    Since::Aging(since).young_arrival(extent.arrival)?,
+                    batch.find_aging_from_arrival(front.start)?,
+                ))
             })?;
             let start = front.start.max(batch.base_offset());
             Some(Front { start, kept_for, oldest: Some(oldest), edge: None })

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use weir_index::{Extent, History, ReadFailure};
-use weir_types::{Offset, PartitionId, Timestamp};
+use weir_types::{Offset, PartitionId, Since};
 
 use crate::IndexSource;
 
@@ -55,28 +55,17 @@ pub async fn pointers_ahead(
     Ok(frontier.into_iter().take_while(is_needed).filter(Extent::is_pointer).collect())
 }
 
-/// The first extent that ends after `from` and has a timestamp of `time` or later. If it
+/// The first extent that ends after `from` and has a record of `time` or later. If it
 /// begins before `from` and has no such record from there on, ask again from its end.
 pub async fn find_time(
     history: &History,
     index: &dyn IndexSource,
     partition: PartitionId,
     from: Offset,
-    time: Timestamp,
-) -> Result<Option<Extent>, ReadFailure> {
-    find_first(history, index, partition, from, |extent| extent.max_timestamp >= time).await
-}
-
-/// The first extent that ends after `from` and `is_wanted`. A pointer must be wanted if any of its extents is.
-pub(crate) async fn find_first(
-    history: &History,
-    index: &dyn IndexSource,
-    partition: PartitionId,
-    from: Offset,
-    is_wanted: impl Fn(&Extent) -> bool,
+    time: Since,
 ) -> Result<Option<Extent>, ReadFailure> {
     let from = from.max(swept(history, partition));
-    let matches = |extent: &Extent| extent.end > from && is_wanted(extent);
+    let matches = |it: &Extent| it.end > from && time.may_be_among(it.max_timestamp, it.arrival);
     Ok(search(history, index, partition, matches).await?.first().copied())
 }
 

@@ -101,7 +101,8 @@ async fn any_offset_or_time_is_three_index_reads_away() {
         let base = Offset(range * RECORDS_PER_RANGE);
         assert_eq!(locate(&history, &index, partition, base + 7).await.unwrap()[0].base, base);
         count_reads();
-        let found = find_time(&history, &index, partition, Offset(0), time_at(range)).await;
+        let found =
+            find_time(&history, &index, partition, Offset(0), Since::Dated(time_at(range))).await;
         assert_eq!(found.unwrap().unwrap().base, base);
         count_reads();
         let keep = (RANGES - range) * BYTES_PER_RANGE;

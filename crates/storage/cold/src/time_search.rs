@@ -8,21 +8,21 @@ use std::sync::Arc;
 
 use weir_bucket::{find_newest, find_time};
 use weir_index::{Extent, History};
-use weir_types::{BatchView, Offset, PartitionId, RecordTime, Timestamp, batches};
+use weir_types::{BatchView, Offset, PartitionId, RecordTime, Since, batches};
 
 use crate::pages::PagesFor;
 use crate::shared::Shared;
 use crate::{ColdError, ColdReader, UserId};
 
 impl ColdReader {
-    /// The first record among `offsets` whose timestamp is at least `time`.
+    /// The first record among `offsets` that is no older than `time`.
     pub fn find_time(
         &self,
         history: Arc<History>,
         user: UserId,
         partition: PartitionId,
         offsets: Range<Offset>,
-        time: Timestamp,
+        time: Since,
     ) -> impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static + use<> {
         let search = TimeSearch { shared: self.shared.clone(), history, user, partition, offsets };
         self.clone().run_search(search.find_time(time))
@@ -50,7 +50,7 @@ struct TimeSearch {
 }
 
 impl TimeSearch {
-    async fn find_time(self, time: Timestamp) -> Result<Option<RecordTime>, ColdError> {
+    async fn find_time(self, time: Since) -> Result<Option<RecordTime>, ColdError> {
         self.check_reach()?;
         let (pages, mut from) = (&PagesFor(&self.shared.pages, self.user), self.offsets.start);
         while from < self.offsets.end
@@ -59,7 +59,9 @@ impl TimeSearch {
             && extent.base < self.offsets.end
         {
             let start = self.offsets.start;
-            let look = |bytes: &[u8]| batches(bytes).find_map(|batch| batch.find_time(start, time));
+            let look = |bytes: &[u8]| {
+                batches(bytes).find_map(|batch| time.find_in(batch, start, extent.arrival))
+            };
             if let Some(found) = self.open(extent, look).await? {
                 return Ok(Some(found).filter(|found| found.offset < self.offsets.end));
             }

@@ -19,6 +19,8 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Weir's own field. It asks for the first offset and the end of each of a partition's holes.
 const HOLES_TAG: i32 = 119;
+/// Another. A search then goes by each record's age, as retention does.
+const BY_AGE_TAG: i32 = 120;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Position {
@@ -61,8 +63,8 @@ impl Span {
 
 impl Client {
     pub async fn spans(&self, partitions: &[Partition]) -> Result<BTreeMap<Partition, Span>> {
-        let starts = self.list_offsets(partitions, EARLIEST).await?;
-        let ends = self.list_offsets(partitions, LATEST).await?;
+        let starts = self.list_offsets(partitions, EARLIEST, Some(HOLES_TAG)).await?;
+        let ends = self.list_offsets(partitions, LATEST, Some(HOLES_TAG)).await?;
         let spans = starts.into_values().zip(ends).map(|(start, (partition, end))| {
             let field = end.unknown_tagged_fields.get(&HOLES_TAG).cloned().unwrap_or_default();
             let (pairs, _) = field.as_chunks().0.as_chunks();
@@ -74,8 +76,17 @@ impl Client {
     }
 
     pub async fn offsets(&self, partitions: &[Partition], position: Position) -> Result<Offsets> {
+        self.resolve(partitions, position, None).await
+    }
+
+    async fn resolve(
+        &self,
+        partitions: &[Partition],
+        position: Position,
+        tag: Option<i32>,
+    ) -> Result<Offsets> {
         let list = async |timestamp| {
-            let found = self.list_offsets(partitions, timestamp).await?.into_iter();
+            let found = self.list_offsets(partitions, timestamp, tag).await?.into_iter();
             anyhow::Ok(Offsets::from_iter(found.map(|(partition, it)| (partition, it.offset))))
         };
         Ok(match position {
@@ -96,13 +107,13 @@ impl Client {
     }
 
     /// For a change that cannot be undone. Left to the brokers, an offset beyond one partition's end
-    /// would be refused there, and taken by the others.
+    /// would be refused there, and taken by the others. And a record with no sound date is not taken for old.
     pub async fn offsets_within_ends(
         &self,
         partitions: &[Partition],
         position: Position,
     ) -> Result<Offsets> {
-        let wanted = self.offsets(partitions, position).await?;
+        let wanted = self.resolve(partitions, position, Some(BY_AGE_TAG)).await?;
         for (partition, end) in self.offsets(partitions, Position::End).await? {
             ensure!(
                 wanted.get(&partition) <= Some(&end),
@@ -116,6 +127,7 @@ impl Client {
         &self,
         partitions: &[Partition],
         timestamp: i64,
+        tag: Option<i32>,
     ) -> Result<BTreeMap<Partition, ListOffsetsPartitionResponse>> {
         let entry = |index, ()| {
             ListOffsetsPartition::default().with_partition_index(index).with_timestamp(timestamp)
@@ -126,7 +138,9 @@ impl Client {
             let request = ListOffsetsRequest::default()
                 .with_replica_id(BrokerId(-1))
                 .with_isolation_level(self.isolation)
-                .with_unknown_tagged_field(HOLES_TAG, Default::default())
+                .with_unknown_tagged_fields(
+                    tag.map(|it| (it, Default::default())).into_iter().collect(),
+                )
                 .with_topics(topics.collect());
             self.call(&leader, &request).await
         };

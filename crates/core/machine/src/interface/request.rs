@@ -11,8 +11,8 @@ use weir_group::{GroupCall, GroupReply};
 use weir_shard::{Appended, Records, Refusal};
 use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{
-    Aborted, Batch, BatchView, LeaderEpoch, Moment, Offset, PartitionId, ProducerId, RecordTime,
-    ShardId, Timestamp, Transactor,
+    Aborted, ArrivalTime, Batch, BatchView, LeaderEpoch, Moment, Offset, PartitionId, ProducerId,
+    RecordTime, ShardId, Since, Timestamp, Transactor,
 };
 
 use crate::FetchPace;
@@ -125,7 +125,7 @@ impl Fetched {
 pub enum Lookup {
     Bounds,
     /// The first record that is no older than this.
-    Time(Timestamp),
+    Time(Since),
     /// The first record with the highest timestamp.
     Newest,
 }
@@ -154,7 +154,11 @@ impl Found {
         let mut batches = self.batches.iter().filter_map(|batch| BatchView::first_of(batch));
         match lookup {
             Lookup::Bounds => None,
-            Lookup::Time(time) => batches.find_map(|batch| batch.find_time(self.start, time)),
+            Lookup::Time(since) => {
+                // The node has chosen the batches, so any of them may have come late enough.
+                let arrival = Some(ArrivalTime::at(Timestamp(i64::MAX)));
+                batches.find_map(|batch| since.find_in(batch, self.start, arrival))
+            }
             Lookup::Newest => {
                 let newest = batches.filter_map(|batch| batch.newest_among(self.start..self.end));
                 // Of equals this takes the last, which is the one with the lower offset.

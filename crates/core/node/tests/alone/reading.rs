@@ -51,7 +51,7 @@ async fn a_lookup_that_searches_many_batches_leaves_the_node_turns_in_between() 
     let mut broker = Broker::found().await;
     broker.jobs_hang = true;
     assert_eq!(broker.produce().await, Ok(Offset(0)));
-    let time = Lookup::Time(Timestamp(0));
+    let time = Lookup::Time(weir_types::Since::Dated(Timestamp(0)));
     let searches = || Request::Lookup(vec![(SCANS, time); 200]);
 
     let Reply::Found(found) = broker.ask(searches()).await else { panic!() };

@@ -19,7 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{BatchView, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp};
+use weir_types::{
+    BatchView, LogIndex, Moment, Offset, PartitionId, Since, Stripped, Term, Timestamp,
+};
 
 use self::closed::{ClosedRanges, Need};
 use self::reading::{Loading, Runs, Whereabouts};
@@ -220,7 +222,7 @@ impl Tail {
         &range.contents
     }
 
-    /// The batches, two at most, among which is the first unsealed record at or after `from` that is
+    /// The few batches among which is the first unsealed record at or after `from` that is
     /// no older than `time`. Only their headers are read: opening one can take most of a second.
     pub fn batches_since(
         &mut self,
@@ -228,24 +230,27 @@ impl Tail {
         shard: &Shard,
         partition: PartitionId,
         from: Offset,
-        time: Timestamp,
+        time: Since,
     ) -> Result<Vec<Bytes>, Loading> {
         let mut found = Vec::new();
         for (cut, span) in shard.spans(partition) {
             if span.end > from
-                && span.newest >= time
+                && (matches!(time, Since::Aging(_)) || time.may_be_among(span.newest, None))
                 && let Some(run) = self.run_in(now, cut, partition)?
             {
                 // A batch that `from` cuts in two may have lost the records that its header tells of.
                 let at_start = (span.base < from).then(|| run.batch_holding(from));
                 let is_cut = |batch: BatchView| batch.base_offset() < from;
                 found.extend(at_start.filter(|it| BatchView::first_of(it).is_some_and(is_cut)));
-                if let Some(whole) = run.first_batch_since(from, time) {
-                    found.push(whole);
+                let is_found = run.add_batches_that_arrived(from, time, &mut found);
+                let dated = run.first_batch_since(from, time);
+                found.extend(dated.clone());
+                if is_found || dated.is_some() {
                     break;
                 }
             }
         }
+        found.sort_by_key(|it| BatchView::first_of(it).map(BatchView::base_offset));
         Ok(found)
     }
 
@@ -266,7 +271,7 @@ impl Tail {
                 newest = newest.max(run.newest(from));
             }
         }
-        self.batches_since(now, shard, partition, from, newest)
+        self.batches_since(now, shard, partition, from, Since::Dated(newest))
     }
 
     fn run_in(

@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::{Bytes, BytesMut};
 use weir_index::Chunk;
 use weir_types::{
-    ArrivalTime, BatchView, LeaderEpoch, Limit, Offset, Stripped, Timestamp, batches,
+    ArrivalTime, BatchView, LeaderEpoch, Limit, Offset, Since, Stripped, Timestamp, batches,
 };
 
 use super::stock::Stock;
@@ -156,12 +156,30 @@ impl Run {
         }
     }
 
-    /// The first batch that begins at or after `from` and has a record no older than `time`.
-    pub fn first_batch_since(&self, from: Offset, time: Timestamp) -> Option<Bytes> {
-        let full = self.full_from(from).iter().filter(|chunk| chunk.max_timestamp >= time);
+    /// The first batch that begins at or after `from` and has a record that is dated `time` or later.
+    pub fn first_batch_since(&self, from: Offset, time: Since) -> Option<Bytes> {
+        let full =
+            self.full_from(from).iter().filter(|it| time.may_be_among(it.max_timestamp, None));
         let chunks = full.map(|chunk| &chunk.bytes[..]).chain([self.growing_from(from)]);
-        let is_it = |it: &BatchView| it.base_offset() >= from && it.max_timestamp() >= time;
+        let is_it = |it: &BatchView| {
+            it.base_offset() >= from && time.may_be_among(it.max_timestamp(), None)
+        };
         Some(self.batch_holding(chunks.flat_map(batches).find(is_it)?.base_offset()))
+    }
+
+    /// Adds the batches of the chunks with a record that ages from an arrival at `time` or later, until
+    /// one chunk lies wholly at or after `from`. Says whether one did.
+    pub fn add_batches_that_arrived(&self, from: Offset, time: Since, to: &mut Vec<Bytes>) -> bool {
+        let full = self.full_from(from).iter().map(|chunk| (&chunk.bytes[..], chunk.arrival));
+        let chunks = full.chain([(&self.growing[..], self.arrival)]);
+        for (chunk, _) in chunks.filter(|&(_, arrival)| time.young_arrival(arrival).is_some()) {
+            let wanted = batches(chunk).filter(|batch| batch.end_offset() > from);
+            to.extend(wanted.map(|batch| Bytes::copy_from_slice(batch.bytes())));
+            if BatchView::first_of(chunk).is_some_and(|first| first.base_offset() >= from) {
+                return true;
+            }
+        }
+        false
     }
 
     /// The highest timestamp in the batches that begin at or after `from`.
@@ -297,10 +315,10 @@ mod tests {
     fn a_time_is_found_in_any_chunk() {
         let (run, _) = long_run();
         for time in 0..2000 {
-            let batch = run.first_batch_since(Offset(0), Timestamp(time)).unwrap();
+            let batch = run.first_batch_since(Offset(0), Since::Dated(Timestamp(time))).unwrap();
             let found = BatchView::first_of(&batch).unwrap().find_time(Offset(0), Timestamp(time));
             assert_eq!(found.unwrap().offset.0, time as u64);
         }
-        assert_eq!(run.first_batch_since(Offset(0), Timestamp(2000)), None);
+        assert_eq!(run.first_batch_since(Offset(0), Since::Dated(Timestamp(2000))), None);
     }
 }

@@ -329,7 +329,7 @@ impl Backend for Fake {
         _: &str,
         _: PartitionId,
         offsets: Range<Offset>,
-        _: Timestamp,
+        _: Since,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
         assert_eq!(offsets, FOUND.start..FOUND.sealed_end);
         std::future::ready(self.cold_search.get())
@@ -341,7 +341,7 @@ impl Backend for Fake {
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        self.find_time_cold(user, partition, offsets, Timestamp::MIN)
+        self.find_time_cold(user, partition, offsets, Since::Dated(Timestamp::MIN))
     }
 }
 

@@ -192,7 +192,10 @@ async fn check_lookups(world: &World, partition: PartitionId, rng: &mut StdRng) 
 
         let time = Timestamp(rng.random_range(0..world.sealed.len() as i64));
         let first = rest.iter().find(|extent| extent.max_timestamp >= time).copied();
-        assert_eq!(find_time(history, &index, partition, from, time).await, Ok(first));
+        assert_eq!(
+            find_time(history, &index, partition, from, weir_types::Since::Dated(time)).await,
+            Ok(first)
+        );
 
         let newest = find_newest(history, &index, partition, from..Offset(u64::MAX)).await.unwrap();
         let whole = &rest[usize::from(rest[0].base < from)..];

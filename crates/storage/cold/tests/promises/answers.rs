@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use weir_bucket::{Faults, MemoryBucket};
 use weir_cold::{ColdConfig, ColdError, UserId};
 use weir_index::ReadFailure;
-use weir_types::{LeaderEpoch, Offset, RecordTime, Timestamp};
+use weir_types::{LeaderEpoch, Offset, RecordTime, Since, Timestamp};
 
 use crate::sealed::{Sealed, partition, time_of};
 use crate::stage::*;
@@ -132,7 +132,7 @@ async fn searches_by_time_agree_with_looking_at_every_record() {
         });
         let first = records.clone().find(|record| record.timestamp >= time);
         assert_eq!(
-            cold.find_time(history.clone(), user, SCANS, offsets.clone(), time).await,
+            cold.find_time(history.clone(), user, SCANS, offsets.clone(), Since::Dated(time)).await,
             Ok(first)
         );
         let newest = records.max_by_key(|record| (record.timestamp, Reverse(record.offset)));
@@ -140,7 +140,8 @@ async fn searches_by_time_agree_with_looking_at_every_record() {
     }
     let (beyond, lag) = (Offset(0)..Offset(end + 1), Err(ColdError::NotSealed(SCANS, Offset(end))));
     assert_eq!(
-        cold.find_time(history.clone(), user, SCANS, beyond.clone(), Timestamp(9999)).await,
+        cold.find_time(history.clone(), user, SCANS, beyond.clone(), Since::Dated(Timestamp(9999)))
+            .await,
         lag
     );
     assert_eq!(cold.newest(history, user, SCANS, beyond).await, lag);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use weir_bucket::MemoryBucket;
-use weir_types::{Offset, PartitionId};
+use weir_types::{Offset, PartitionId, Since};
 
 use crate::sealed::{Sealed, partition, time_of};
 use crate::stage::{MIB, SCANS, Stage, check, memory};
@@ -40,7 +40,13 @@ async fn a_search_by_time_sees_to_the_end_of_a_packed_extent() {
     let time = time_of(Offset(end.0 - 1));
     let found = stage
         .cold
-        .find_time(stage.history.clone(), Default::default(), SCANS, Offset(0)..end, time)
+        .find_time(
+            stage.history.clone(),
+            Default::default(),
+            SCANS,
+            Offset(0)..end,
+            Since::Dated(time),
+        )
         .await;
     let first = (0..end.0).map(Offset).find(|&offset| time_of(offset) >= time);
     assert_eq!(found.unwrap().map(|found| found.offset), first);

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use weir_bucket::Faults;
 use weir_cold::{ColdConfig, UserId};
-use weir_types::{Offset, PartitionId};
+use weir_types::{Offset, PartitionId, Since};
 
 use crate::sealed::{partition, time_of};
 use crate::stage::*;
@@ -21,8 +21,13 @@ async fn seek(stage: &Stage, user: &str, sizes: &[(PartitionId, u64)], share: f6
         let (history, end) = (stage.history.clone(), stage.history.sealed_end(partition));
         let near = (end.0 as f64 * share) as u64;
         let time = time_of(Offset(near));
-        let found =
-            stage.cold.find_time(history, UserId::of(user), partition, Offset(0)..end, time);
+        let found = stage.cold.find_time(
+            history,
+            UserId::of(user),
+            partition,
+            Offset(0)..end,
+            Since::Dated(time),
+        );
         let first = (near.saturating_sub(50)..).map(Offset).find(|&it| time_of(it) >= time);
         assert_eq!(found.await.unwrap().map(|record| record.offset), first);
     };

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use weir_kafka::{Backend, Closed, ConnectionId, Wire, WireConfig};
 use weir_node::{Refusal, Reply, Request, View};
-use weir_types::{Demand, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Demand, Offset, PartitionId, RecordTime, Since, Timestamp};
 
 use crate::Target;
 use crate::brokers::Brokers;
@@ -120,7 +120,7 @@ impl Backend for Broker {
         _: &str,
         _: PartitionId,
         _: Range<Offset>,
-        _: Timestamp,
+        _: Since,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
         ready(None)
     }

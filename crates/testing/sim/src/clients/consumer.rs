@@ -10,7 +10,7 @@ use weir_cold::{ConsumerId, UserId};
 use weir_node::{
     Fetch, FetchPace, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request,
 };
-use weir_types::{Offset, PartitionId, Timestamp};
+use weir_types::{Offset, PartitionId, Since, Timestamp};
 
 use super::{leader_of, next_turn, patiently, replica_of, some_partitions};
 use crate::oracle::{Era, Expected, Stay};
@@ -58,7 +58,8 @@ pub async fn search(world: Rc<World>) {
         let Some(partitions) = some_partitions(&world, &world.cluster(), 1) else { continue };
         let ago = world.dice.millis_of_any_scale(20_000);
         let time = Timestamp(world.wall().0 + 300) - ago;
-        let lookup = world.dice.pick(&[Lookup::Bounds, Lookup::Time(time), Lookup::Newest]);
+        let lookup =
+            world.dice.pick(&[Lookup::Bounds, Lookup::Time(Since::Dated(time)), Lookup::Newest]);
         look_up(&world, partitions[0], lookup).await;
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Crowd, Wire, WireConfig};
 use weir_node::{Reply, Request, View};
-use weir_types::{Aborted, Demand, Moment, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Aborted, Demand, Moment, Offset, PartitionId, RecordTime, Since, Timestamp};
 
 use super::node_client::NodeClient;
 use super::{Machine, World, wall};
@@ -111,7 +111,7 @@ impl Backend for KafkaPort {
         user: &str,
         partition: PartitionId,
         offsets: Range<Offset>,
-        time: Timestamp,
+        time: Since,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
         let (history, user) = (self.view().history_of(partition), UserId::of(user));
         let search = history.map(|it| self.cold.find_time(it, user, partition, offsets, time));
