@@ -77,7 +77,6 @@ def test_a_restore_from_a_copy_that_lacks_an_aborts_marker_shows_no_aborted_reco
     assert cluster.verify()["problems"] == []
 
 
-@pytest.mark.xfail(strict=False, reason="a coordinator remembers only its last eight runs of commits")
 def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_bucket(start_cluster):
     by_size = {"log.capacity": "128MiB", "seal.size": "1MiB", "balance.partitions": "false"}
     cluster = start_cluster(brokers=1, shards=2, settings=NO_SEAL | by_size)

@@ -14,7 +14,7 @@ use weir_index::{History, RetentionClass};
 use weir_types::format::{self, Decoded};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation,
-    LeaderEpoch, LogIndex, Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
+    LeaderEpoch, LogEnd, LogIndex, Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
 };
 
 use crate::Place;
@@ -49,6 +49,8 @@ pub struct Catalog {
     pub(crate) progress: Arc<Vec<Progress>>,
     /// For each restore or revival of a shard, the time after which it may have lost records.
     pub(crate) losses: Arc<BTreeMap<ShardId, BTreeSet<Timestamp>>>,
+    /// Oldest first.
+    pub(crate) log_ends: Arc<Vec<LogEnd>>,
     pub(crate) topics: Arc<Topics>,
     /// Each with the version that deleted it, until every shard has logged that.
     pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
@@ -127,6 +129,7 @@ impl Catalog {
             shards: Arc::default(),
             progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
             losses: Arc::default(),
+            log_ends: Arc::default(),
             topics: Arc::default(),
             deleted_names: Arc::default(),
             moves: Arc::default(),

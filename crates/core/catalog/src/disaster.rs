@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use weir_index::{HistoryRejection, ObjectRef, Seal};
 use weir_types::{
-    BootId, BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, Timestamp,
-    TopicId, UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, CatalogVersion, Incarnation, LogEnd, LogIndex, Offset, PartitionId, ShardId,
+    Timestamp, TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::backlog::Reveals;
@@ -51,6 +51,7 @@ impl Catalog {
         self.forget_lost_moves(|_, _| true);
         // No log of this generation will ever take records for a topic that is deleted by now.
         self.deleted_names = Arc::default();
+        (0..self.progress.len() as u16).for_each(|shard| self.end_log(ShardId(shard)));
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();
         for progress in Arc::make_mut(&mut self.progress) {
@@ -70,6 +71,33 @@ impl Catalog {
     /// A number that rises whenever a shard is revived or restored, and at no other time.
     pub fn shard_losses(&self) -> u64 {
         self.losses.keys().map(|&shard| u64::from(self.progress(shard).incarnation.0)).sum()
+    }
+
+    /// Where disasters have cut logs off, as far as that is archived. So the list only ever grows.
+    pub fn log_ends(&self) -> &[LogEnd] {
+        self.log_ends_through(self.archive.through)
+    }
+
+    /// Those that the shard's present log begins with, whenever a replica asks.
+    pub fn log_ends_before(&self, shard: ShardId) -> &[LogEnd] {
+        self.log_ends_through(self.progress(shard).began)
+    }
+
+    fn log_ends_through(&self, version: CatalogVersion) -> &[LogEnd] {
+        &self.log_ends[..self.log_ends.partition_point(|it| it.at <= version)]
+    }
+
+    fn end_log(&mut self, shard: ShardId) {
+        if self.cluster_version.records_log_ends() {
+            let (incarnation, kept) = (self.progress(shard).incarnation, self.recorded_end(shard));
+            let end = LogEnd { shard, incarnation, kept, at: self.version };
+            Arc::make_mut(&mut self.log_ends).push(end);
+        }
+    }
+
+    /// For a restore that lacks sealed objects. Any transaction may have had records or parts in those.
+    pub fn vouch_for_no_log(&mut self) {
+        Arc::make_mut(&mut self.log_ends).iter_mut().for_each(|it| it.kept = LogIndex(0));
     }
 
     /// Whether a restore has come after this checkpoint. A single broker's growth begins a generation too, but is none.
@@ -191,6 +219,7 @@ impl Catalog {
         // Either seal may be rejected, and then nothing must have changed.
         let mut next = Self { version, ..self.clone() };
         next.record_salvaged(shard, salvage.committed)?;
+        next.end_log(shard);
         next.make_holes(|_, on| on == shard, 1, version);
         if let Some(seal) = &salvage.uncertain
             && self.cluster_version.trims_salvaged_records()

@@ -21,7 +21,7 @@ use weir_machine::FlushId;
 use weir_machine::interface::job::BucketJob;
 use weir_machine::interface::shard_event::Purpose;
 use weir_machine::output::Output;
-use weir_shard::Shard;
+use weir_shard::{Disaster, Shard};
 use weir_types::{BootId, BrokerId, ClusterVersion, Incarnation, LogId, Moment, Position};
 
 use super::placement::is_replaced;
@@ -242,8 +242,8 @@ fn download(turn: &mut Turn, log: LogId, info: &ShardInfo) -> Step {
     let Some(checkpoint) = info.seed.checkpoint else {
         return Step::Downloaded(Shard::first_checkpoint());
     };
-    let is_restored = turn.catalog.is_restored_since(&checkpoint);
-    turn.out.transfer(BucketJob::DownloadSeed { log, checkpoint, is_restored });
+    let disaster = Disaster::after(&checkpoint, turn.catalog);
+    turn.out.transfer(BucketJob::DownloadSeed { log, checkpoint, disaster });
     Step::Downloading
 }
 

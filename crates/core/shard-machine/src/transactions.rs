@@ -16,7 +16,8 @@ use crate::leader::transactions::{Proposed, Write};
 impl ShardMachine {
     pub(super) fn transaction(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
         if let (TransactionRequest::InDoubt, Some(replica)) = (&request, &self.placement.replica) {
-            let found = InDoubt::of(replica.shard().transactions(), replica.shard().groups(), true);
+            let (shard, ends) = (replica.shard(), self.around.view.catalog.log_ends());
+            let found = InDoubt::of(shard.transactions(), shard.groups(), ends, true);
             return self
                 .around
                 .out
@@ -77,8 +78,11 @@ impl ShardMachine {
 
     /// A broker that does not lead says nothing.
     pub(super) fn take_notes(&mut self, now: Moment, notes: Notes) {
-        if let Some((lead, _)) = self.placement.replica.as_mut().and_then(|it| it.transactions()) {
-            lead.receive(now, notes);
+        if let Some((lead, shard)) =
+            self.placement.replica.as_mut().and_then(|it| it.transactions())
+        {
+            lead.notice_disasters(now, &self.around.view.catalog, shard);
+            lead.receive(now, shard, notes);
         }
     }
 

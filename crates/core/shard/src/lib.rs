@@ -71,7 +71,7 @@ pub use tail::read_back::{CheckpointRebuild, ReadBack, ReadWatch};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
-pub use transactions::pack_markers;
+pub use transactions::{Disaster, pack_markers};
 pub use uptime::Uptime;
 pub use version_4::eviction::Rows;
 pub use window::{Window, WindowShare};

@@ -26,8 +26,8 @@ use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
-    AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves,
-    ProducerCount, Refusal, Rows, ShardCommand, Uptime,
+    AppendOutcome, Bounds, Census, Clock, Departure, Disaster, LedgerCopy, MoveStage,
+    OutgoingMoves, ProducerCount, Refusal, Rows, ShardCommand, Uptime,
 };
 
 pub struct Shard {
@@ -40,6 +40,7 @@ pub struct Shard {
     entry_bytes: u64,
     /// No later abort marker of the partition is in a range that has been cut since this was restored.
     pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
+    pub(crate) last_transactional_write: LogIndex,
 }
 
 /// The entries after `from`, up to and including the cut at `to`.
@@ -121,15 +122,15 @@ impl Shard {
     }
 
     /// The first checkpoint of a log that continues from a sealed one. It takes no record before
-    /// its own first assignment, which says how many offsets to skip. If the whole cluster `is_restored`,
-    /// the other shards have lost their ends too.
-    pub fn first_checkpoint_after(sealed: &[u8], is_restored: bool) -> Result<Bytes, Undecodable> {
+    /// its own first assignment, which says how many offsets to skip.
+    pub fn first_checkpoint_after(
+        sealed: &[u8],
+        disaster: &Disaster,
+    ) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
         (ledger.writable, ledger.log_digest) = (false, None);
-        ledger.transactions.ids.lose_track();
-        if is_restored {
-            ledger.transactions.fall_back(&mut ledger.groups, ledger.is_at_version_6);
-        }
+        let Ledger { transactions, groups, is_at_version_6, .. } = &mut ledger;
+        transactions.start_again(&disaster.ends, disaster.is_a_restore, groups, *is_at_version_6);
         Ok(format::encode(&ledger))
     }
 
@@ -144,6 +145,7 @@ impl Shard {
             checkpoints,
             entry_bytes: 0,
             last_aborts: FxHashMap::default(),
+            last_transactional_write: at,
         })
     }
 
@@ -190,7 +192,7 @@ impl Shard {
                 self.entry_bytes += footprint(entry.data.len());
                 body.uptime.into_iter().for_each(|now| self.ledger.clock.advance(now));
                 self.ledger.forget_attempts_if(body.forgot_refusals());
-                self.append_all(body.rows(), judged)?;
+                self.append_all(entry.position.index, body.rows(), judged)?;
                 Applied::Nothing
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
@@ -240,6 +242,7 @@ impl Shard {
 
     fn append_all(
         &mut self,
+        index: LogIndex,
         mut rows: RowReader,
         judged: &mut dyn FnMut(&[Row], &[AppendOutcome]),
     ) -> Result<(), Undecodable> {
@@ -256,6 +259,9 @@ impl Shard {
                 if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;
+                    if row.header.is_transactional() && !row.header.is_marker() {
+                        self.last_transactional_write = index;
+                    }
                 }
             }
             judged(&batches, &outcomes[..batches.len()]);

@@ -3,11 +3,29 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use weir_catalog::Catalog;
+use weir_index::ObjectRef;
 use weir_transaction::{DescribedProducer, Participant, Parts, Transactions, limits};
-use weir_types::{Aborted, Batch, LogIndex, Offset, PartitionId, ProducerEpoch};
+use weir_types::{Aborted, Batch, LogEnd, LogIndex, Offset, PartitionId, ProducerEpoch};
 
 use crate::Shard;
 use crate::packing::Packer;
+
+/// What has come between a shard's last checkpoint and its next log. Every replica finds the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Disaster {
+    /// The other shards have lost their ends too.
+    pub is_a_restore: bool,
+    /// Empty before cluster version 6.
+    pub ends: Vec<LogEnd>,
+}
+
+impl Disaster {
+    pub fn after(checkpoint: &ObjectRef, catalog: &Catalog) -> Self {
+        let ends = catalog.log_ends_before(checkpoint.key.range.shard).to_vec();
+        Self { is_a_restore: catalog.is_restored_since(checkpoint), ends }
+    }
+}
 
 /// An entry of these markers. They need no room in the proposal queue, and no row in the producers' table.
 pub fn pack_markers(markers: &[(PartitionId, Batch)]) -> Bytes {
@@ -46,6 +64,11 @@ impl Shard {
         let later =
             lists.flat_map(|all| &all[all.partition_point(|it| it.marker < offsets.start)..]);
         later.filter(|it| it.touches(offsets)).copied().collect()
+    }
+
+    /// No transaction has a record in a later entry.
+    pub fn last_transactional_write(&self) -> LogIndex {
+        self.last_transactional_write
     }
 
     /// Once it is sealed through this index, the bucket has all that it holds now.

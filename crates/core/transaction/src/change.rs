@@ -5,11 +5,11 @@
 use std::sync::Arc;
 
 use weir_types::{
-    Decision, ProducerEpoch, ProducerId, Timestamp, TransactionNumber, TransactionRefusal,
+    Decision, LogEnd, ProducerEpoch, ProducerId, Timestamp, TransactionNumber, TransactionRefusal,
     Transactor,
 };
 
-use crate::{Init, Marker, Participant, TransactionKey};
+use crate::{Init, Marker, Participant, Proof, TransactionKey};
 
 /// One entry. The leader puts the time and the limit in it, so that all replicas judge alike (I1).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +44,8 @@ pub enum Change {
     Complete {
         id: Arc<str>,
         number: TransactionNumber,
+        /// What its groups were told, if it has committed offsets.
+        proof: Option<Proof>,
     },
     /// Forgets the id, unless it has been used since then.
     Expire {
@@ -54,10 +56,12 @@ pub enum Change {
     // A participant's.
     /// Gives each a part in the transaction, unless it has one of that producer's.
     Begin(TransactionKey, Vec<Participant>),
-    /// For groups.
+    /// For groups, and for its proof.
     Mark(Marker),
     /// Every shard has sealed all that it had when this was last logged.
     Settle,
+    /// All that disasters have cut off, of which the ledger may have learned the first ones.
+    Lose(Vec<LogEnd>),
 }
 
 /// Of a coordinator's change.
@@ -74,7 +78,7 @@ impl Change {
             | Self::Abort { id, .. }
             | Self::Complete { id, .. }
             | Self::Expire { id, .. } => Some(id),
-            Self::Begin(..) | Self::Mark(_) | Self::Settle => None,
+            Self::Begin(..) | Self::Mark(_) | Self::Settle | Self::Lose(_) => None,
         }
     }
 
@@ -97,6 +101,13 @@ impl Change {
             }
             _ => (self.id().map_or(0, |id| id.len()), &[][..]),
         };
-        64 + id + participants.iter().map(|it| 16 + it.name().len()).sum::<usize>()
+        let places = match self {
+            Self::Lose(ends) => ends.len(),
+            Self::Mark(Marker { proof: Some(it), .. }) | Self::Complete { proof: Some(it), .. } => {
+                it.outputs.0.len()
+            }
+            _ => 0,
+        };
+        64 + id + 32 * places + participants.iter().map(|it| 16 + it.name().len()).sum::<usize>()
     }
 }

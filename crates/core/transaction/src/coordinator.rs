@@ -4,7 +4,8 @@
 //! markers, and holds the answers that must wait. So a new leader needs nothing but the ledger.
 //!
 //! Invariants: every ticket is answered once, or handed back by `unanswered`. A marker is sent only
-//! for a decision that has been applied.
+//! for a decision that has been applied. Since cluster version 6, a group gets a commit's marker only once
+//! every partition has said where its records lie, so that a disaster can tell whether it has kept them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,14 +14,15 @@ use std::time::Duration;
 use weir_group::Split;
 use weir_types::TransactionRefusal::{Concurrent, Full, InvalidId, InvalidTimeout, OnAnotherShard};
 use weir_types::{
-    Decision, Moment, ShardId, Ticket, Timestamp, TransactionNumber, TransactionProtocol,
-    Transactor,
+    Decision, Incarnation, LogIndex, Moment, ShardId, Ticket, Timestamp, TransactionNumber,
+    TransactionProtocol, Transactor,
 };
 
+use crate::id_state::is_a_group;
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
 use crate::{
-    Change, Marker, Note, Outbox, Outcome, Participant, QuestionId, Route, Routes, TransactionKey,
-    TransactionReply, TransactionRequest, TransactionalIds,
+    Change, Marker, Note, Outbox, Outcome, Participant, Proof, QuestionId, Route, Routes,
+    TransactionKey, TransactionReply, TransactionRequest, TransactionalIds,
 };
 
 /// A partition that the catalog has not heard of by then was lost with its log's end. If it does
@@ -30,6 +32,8 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 const IDS_IN_AN_EXPIRY: usize = 256;
 
 pub struct Coordinator {
+    /// Whether the commits that it learns of from now on get a [`Proof`].
+    pub gives_proofs: bool,
     /// To be proposed, in order.
     changes: Vec<(Change, Asker)>,
     /// These go ahead of the next change, and are not worth an entry sooner than the next sweep.
@@ -65,6 +69,7 @@ pub enum Read {
     Describe(Ticket, Arc<str>),
     List(Ticket, Option<Arc<str>>),
     Verify(ShardId, QuestionId, Transactor, Vec<Participant>),
+    /// Since cluster version 6, [`crate::Inquests`] answers this.
     Inquire(ShardId, TransactionKey, Vec<Participant>),
 }
 
@@ -72,6 +77,10 @@ struct Ending {
     key: TransactionKey,
     decision: Decision,
     unmarked: BTreeSet<Participant>,
+    proof: Option<Proof>,
+    has_groups: bool,
+    /// As the ledger has them.
+    outlived: BTreeSet<ShardId>,
     since: Moment,
     /// When its markers were last sent, or its completion proposed.
     tried: Option<Moment>,
@@ -96,6 +105,7 @@ impl Coordinator {
         let stirred = busy.map(|(id, _)| id.clone()).collect();
         let (losses, sweep_at, expire_at) = (ids.losses, now, now + EXPIRE_EVERY);
         Self {
+            gives_proofs: false,
             changes,
             completed,
             open,
@@ -157,13 +167,30 @@ impl Coordinator {
         self.propose(Change::Doom(transactor, participants), Asker::Shard(from, question), out);
     }
 
-    pub fn marked(&mut self, key: &TransactionKey, participants: &[Participant]) {
+    pub fn marked(
+        &mut self,
+        key: &TransactionKey,
+        participants: &[Participant],
+        (from, written): (ShardId, Option<(Incarnation, LogIndex)>),
+    ) {
         let mut endings = self.ending.get_mut(&key.id).into_iter().flatten();
         let Some(ending) = endings.find(|it| it.key == *key && !it.unmarked.is_empty()) else {
             return;
         };
-        participants.iter().for_each(|it| _ = ending.unmarked.remove(it));
-        if ending.unmarked.is_empty() {
+        // It answers a marker from before the upgrade.
+        if ending.proof.is_some() && written.is_none() && !participants.iter().all(is_a_group) {
+            return;
+        }
+        let groups_waited = ending.do_groups_wait();
+        for participant in participants {
+            if ending.unmarked.remove(participant)
+                && !is_a_group(participant)
+                && let Some((proof, written)) = ending.proof.as_mut().zip(written)
+            {
+                proof.outputs.add(from, written);
+            }
+        }
+        if ending.unmarked.is_empty() || groups_waited != ending.do_groups_wait() {
             ending.tried = None;
             self.stirred.insert(key.id.clone());
         }
@@ -193,7 +220,8 @@ impl Coordinator {
                     Err(OnAnotherShard) => None,
                     Err(_) => Some(Decision::Abort),
                 };
-                let marker = fate.map(|decision| Marker { key, decision, participants });
+                let marker =
+                    fate.map(|decision| Marker { key, decision, participants, proof: None });
                 out.notes.extend(marker.map(|it| (from, Note::Marker(it))));
             }
         }
@@ -330,13 +358,19 @@ impl Coordinator {
         let mut known = self.ending.remove(id).unwrap_or_default();
         let endings = state.iter().flat_map(|it| &it.ending).map(|(decision, transaction)| {
             let place = known.iter().position(|it| it.key.number == transaction.number);
-            place.map(|it| known.remove(it)).unwrap_or_else(|| Ending {
-                key: transaction.key(id),
+            let key = transaction.key(id);
+            let run_from = state.filter(|_| self.gives_proofs).and_then(|it| it.run_from(&key));
+            let ending = place.map(|it| known.remove(it)).unwrap_or_else(|| Ending {
+                key,
+                proof: run_from.map(|run_from| Proof { run_from, outputs: Default::default() }),
+                has_groups: transaction.participants.last().is_some_and(is_a_group),
+                outlived: BTreeSet::new(),
                 decision: *decision,
                 unmarked: transaction.participants.clone(),
                 since: now,
                 tried: None,
-            })
+            });
+            Ending { outlived: transaction.outlived.clone(), ..ending }
         });
         let endings = Vec::from_iter(endings);
         if !endings.is_empty() {
@@ -351,21 +385,26 @@ impl Coordinator {
             let mut by_shard = BTreeMap::<_, Vec<_>>::new();
             ending.unmarked.retain(|participant| match routes.participant(participant) {
                 Route::Shard(shard) => {
-                    by_shard.entry(shard).or_default().push(participant.clone());
+                    let place = (shard, is_a_group(participant));
+                    by_shard.entry(place).or_default().push(participant.clone());
                     true
                 }
                 Route::Gone => false,
                 Route::Unknown => now < ending.since + GIVE_UP_ON_UNKNOWN_AFTER,
             });
+            by_shard.retain(|&(_, are_groups), _| !(are_groups && ending.do_groups_wait()));
             if ending.tried.replace(now).is_some() {
-                out.overdue.extend(by_shard.keys());
+                out.overdue.extend(by_shard.keys().map(|it| it.0));
             }
-            for (shard, participants) in by_shard {
-                let (key, decision) = (ending.key.clone(), ending.decision);
-                out.notes.push((shard, Note::Marker(Marker { key, decision, participants })));
+            for ((shard, are_groups), participants) in by_shard {
+                let (decision, proof) = ending.verdict(are_groups);
+                let marker = Marker { key: ending.key.clone(), decision, participants, proof };
+                out.notes.push((shard, Note::Marker(marker)));
             }
             if ending.unmarked.is_empty() {
-                self.completed.push(Change::Complete { id: id.clone(), number: ending.key.number });
+                let proof = ending.has_groups.then(|| ending.verdict(true).1).flatten();
+                let (id, number) = (id.clone(), ending.key.number);
+                self.completed.push(Change::Complete { id, number, proof });
             }
         }
     }
@@ -400,6 +439,26 @@ impl Coordinator {
                 self.changes.push((expire, Asker::Nobody));
             }
             self.expire_after = Some(id.clone());
+        }
+    }
+}
+
+impl Ending {
+    fn do_groups_wait(&self) -> bool {
+        self.proof.is_some() && self.unmarked.first().is_some_and(|it| !is_a_group(it))
+    }
+
+    /// A shard that has lost its end cannot say whether it had more of the records. The offsets are then dropped.
+    fn verdict(&self, for_groups: bool) -> (Decision, Option<Proof>) {
+        let had_records =
+            |shard| self.proof.as_ref().is_none_or(|it| it.outputs.0.contains_key(shard));
+        if !for_groups {
+            let bare = |it: &Proof| Proof { run_from: it.run_from, outputs: Default::default() };
+            (self.decision, self.proof.as_ref().map(bare))
+        } else if self.outlived.iter().any(had_records) {
+            (Decision::Abort, None)
+        } else {
+            (self.decision, self.proof.clone())
         }
     }
 }

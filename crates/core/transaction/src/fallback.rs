@@ -1,8 +1,9 @@
-//! The offsets that groups fall back to in a restore, so that none skips input whose output is lost.
+//! The offsets that groups fall back to in a disaster, so that none skips input whose output is lost.
 //!
 //! A restore takes each shard to its own last seal. A group's shard may then have an offset that a
 //! transaction committed, while another shard has lost that transaction's records. So the ledger keeps
 //! what each offset was before, until every shard has sealed all that it had by then.
+//! For as long it keeps where those transactions wrote, and which transactions were committed.
 //!
 //! Invariant: every transaction that committed an offset below its fallback is wholly in the bucket.
 
@@ -12,9 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_group::{Committed, Groups};
-use weir_types::{Incarnation, LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_types::{
+    Incarnation, LogEnd, LogIndex, Moment, PartitionId, ShardId, Term, TransactionNumber,
+};
 
-use crate::{Change, Note, Outbox, QuestionId, Routes};
+use crate::proof::Runs;
+use crate::{Change, Note, Outbox, Outputs, QuestionId, Routes, TransactionKey, limits};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Nobody's share pays for a fallback, so it keeps no longer metadata than this. Kafka Streams' fits.
@@ -32,21 +36,78 @@ pub struct Fallbacks {
     /// Likewise the ids that have committed a transaction here, for the report of a disaster.
     pub(crate) older_ids: BTreeSet<Arc<str>>,
     pub(crate) newer_ids: BTreeSet<Arc<str>>,
+    /// Likewise the commits that this shard has learned of.
+    pub(crate) older_runs: Runs,
+    pub(crate) newer_runs: Runs,
+    /// Likewise where each group's transactions have written. A group is left out if that is not known of all.
+    pub(crate) older_outputs: BTreeMap<Arc<str>, Outputs>,
+    pub(crate) newer_outputs: BTreeMap<Arc<str>, Outputs>,
 }
 
 impl Fallbacks {
     pub fn is_empty(&self) -> bool {
-        !self.has_older() && self.newer.is_empty() && self.newer_ids.is_empty()
+        !self.has_older()
+            && self.newer.is_empty()
+            && self.newer_ids.is_empty()
+            && self.newer_runs.0.is_empty()
     }
 
     fn has_older(&self) -> bool {
-        !(self.older.is_empty() && self.older_ids.is_empty())
+        !(self.older.is_empty() && self.older_ids.is_empty() && self.older_runs.0.is_empty())
     }
 
     pub fn note_commit(&mut self, id: &Arc<str>) {
         if !self.newer_ids.contains(id) {
             self.newer_ids.insert(id.clone());
         }
+    }
+
+    pub(crate) fn note_run(&mut self, key: &TransactionKey, from: TransactionNumber) {
+        self.newer_runs.note(key, from);
+    }
+
+    pub(crate) fn has_commit(&self, key: &TransactionKey) -> bool {
+        self.newer_runs.has(key) || self.older_runs.has(key)
+    }
+
+    /// Whether the id must wait for seals before it begins more. Only its own aborts can bring that about.
+    pub fn has_too_many_runs(&self, id: &str, limit: usize) -> bool {
+        let Self { older_runs: older, newer_runs: newer, .. } = self;
+        older.count_of(id) + newer.count_of(id) > limits::RUNS_OF_COMMITS
+            && (older.count() + newer.count()) * limits::RUN_BYTES > limit
+    }
+
+    /// Call before the offsets of that transaction are noted.
+    pub(crate) fn note_outputs(&mut self, group: &Arc<str>, outputs: Option<&Outputs>) {
+        let so_far = self.newer_outputs.remove(group);
+        let so_far = if self.newer.contains_key(group) { so_far } else { Some(Outputs::default()) };
+        if let Some((mut all, more)) = so_far.zip(outputs) {
+            more.0.iter().for_each(|(&shard, &through)| all.add(shard, through));
+            self.newer_outputs.insert(group.clone(), all);
+        }
+    }
+
+    /// Takes out the fallbacks of each group from the first generation on whose outputs are not `whole`.
+    pub(crate) fn take_unless(&mut self, is_whole: impl Fn(&Outputs) -> bool) -> Self {
+        let is_torn =
+            |all: &BTreeMap<_, _>, group: &Arc<str>| !all.get(group).is_some_and(&is_whole);
+        let older = self.older.extract_if(.., |group, _| is_torn(&self.older_outputs, group));
+        let older = Offsets::from_iter(older);
+        let newer = self.newer.extract_if(.., |group, _| is_torn(&self.newer_outputs, group));
+        let mut newer = Offsets::from_iter(newer);
+        newer.extend(self.newer.extract_if(.., |group, _| older.contains_key(group)));
+        self.drop_spare_outputs();
+        Self { older, newer, ..Self::default() }
+    }
+
+    /// The offsets that a restore takes back after these `ends`, and that a revival may.
+    pub(crate) fn in_doubt(&self, ends: &[LogEnd]) -> Self {
+        self.clone().take_unless(|it| it.are_safe(ends))
+    }
+
+    fn drop_spare_outputs(&mut self) {
+        self.older_outputs.retain(|group, _| self.older.contains_key(group));
+        self.newer_outputs.retain(|group, _| self.newer.contains_key(group));
     }
 
     /// A transaction is about to replace this offset.
@@ -58,6 +119,8 @@ impl Fallbacks {
     pub fn settle(&mut self) {
         self.older = std::mem::take(&mut self.newer);
         self.older_ids = std::mem::take(&mut self.newer_ids);
+        self.older_runs = std::mem::take(&mut self.newer_runs);
+        self.older_outputs = std::mem::take(&mut self.newer_outputs);
     }
 
     /// From version 6, in place of [`Self::note`]. A group that had no offset must not be left to
@@ -96,6 +159,7 @@ impl Fallbacks {
                 !offsets.is_empty()
             });
         }
+        self.drop_spare_outputs();
     }
 
     /// What each offset was before the oldest transaction that may not be wholly sealed.
@@ -133,9 +197,13 @@ impl Settler {
 
     /// The change has been applied, or else refused.
     pub fn concluded(&mut self, now: Moment) {
+        self.ask_again();
+        self.look_at = now + LOOK_EVERY;
+    }
+
+    pub fn ask_again(&mut self) {
         self.question.serial += 1;
         self.goals.clear();
-        self.look_at = now + LOOK_EVERY;
     }
 
     pub fn poll(

@@ -22,10 +22,12 @@ use weir_types::{
 };
 
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
-use crate::{Change, Note, Outbox, Participant, Parts, QuestionId, Routes, TransactionKey};
+use crate::{Change, Note, Outbox, Part, Participant, Parts, QuestionId, Routes, TransactionKey};
 
 /// A part is asked about so often, once it has been open for as long. Only after a disaster does that end one.
 const INQUIRE_EVERY: Duration = Duration::from_secs(2);
+/// And so often while it may be left over from one.
+const INQUIRE_AFTER_A_DISASTER_EVERY: Duration = Duration::from_millis(200);
 
 /// A marker is remembered for at least so long.
 const REMEMBER_MARKERS_FOR: Duration = Duration::from_secs(900);
@@ -66,6 +68,9 @@ pub struct Gate<W> {
     seen: BTreeMap<TransactionKey, Moment>,
     oldest: Option<(TransactionKey, Duration)>,
     inquire_at: Moment,
+    /// The transactions that their coordinators have called open since the last disaster. `None` if there was none.
+    vouched: Option<BTreeSet<TransactionKey>>,
+    doubt_at: Moment,
     /// Another leader had the markers from before.
     leads_since: Moment,
     /// When each producer's last marker came.
@@ -116,6 +121,8 @@ impl<W> Gate<W> {
             seen,
             oldest,
             inquire_at,
+            vouched: None,
+            doubt_at: Moment::NEVER,
             leads_since: now,
             marked_at: BTreeMap::new(),
             forget_markers_at: now,
@@ -210,6 +217,50 @@ impl<W> Gate<W> {
         of.protocol == TransactionProtocol::Classic && since <= *marked_at
     }
 
+    /// The cluster has had a disaster, before this term or in it. What coordinators have said so far is void.
+    pub fn doubt_all(&mut self, now: Moment) {
+        (self.vouched, self.doubt_at) = (Some(BTreeSet::new()), now);
+        for held in self.lines.values_mut().flatten() {
+            held.answer = held.answer.filter(Result::is_err);
+        }
+    }
+
+    pub fn vouch_for(&mut self, key: &TransactionKey) {
+        self.vouched.iter_mut().for_each(|all| _ = all.insert(key.clone()));
+    }
+
+    /// Whether some part may need a commit that a disaster has left only in other shards' memory.
+    pub fn has_doubts(&self, parts: &Parts) -> bool {
+        self.doubted(parts).next().is_some()
+    }
+
+    fn doubted<'a>(
+        &'a self,
+        parts: &'a Parts,
+    ) -> impl Iterator<Item = (&'a Participant, &'a Part)> {
+        let among =
+            |vouched: &'a BTreeSet<_>| parts.all().filter(|it| !vouched.contains(&it.1.key));
+        self.vouched.iter().flat_map(among)
+    }
+
+    fn inquire_about_doubts(
+        &mut self,
+        now: Moment,
+        parts: &Parts,
+        routes: &dyn Routes,
+        out: &mut Outbox,
+    ) {
+        let mut doubted = BTreeMap::<_, Vec<_>>::new();
+        for (participant, part) in self.doubted(parts) {
+            doubted.entry(part.key.clone()).or_default().push(participant.clone());
+        }
+        self.doubt_at =
+            if doubted.is_empty() { Moment::NEVER } else { now + INQUIRE_AFTER_A_DISASTER_EVERY };
+        for (key, all) in doubted {
+            out.notes.extend(routes.coordinator(&key.id).map(|it| (it, Note::Inquire(key, all))));
+        }
+    }
+
     /// Gives these writes back.
     pub fn withdraw(&mut self, is_meant: impl Fn(&W) -> bool) -> Vec<W> {
         let mut withdrawn = Vec::new();
@@ -277,6 +328,7 @@ impl<W> Gate<W> {
                                 ((it.clone(), key.instance.producer), (key.number, ledger.stay(it)))
                             };
                             self.confirmed.extend(all.iter().map(part));
+                            self.vouch_for(key);
                         }
                         leaving.changes.extend(begin);
                         leaving.passed.push(held.write);
@@ -292,6 +344,9 @@ impl<W> Gate<W> {
                 self.lines.insert(id, line);
             }
         }
+        if now >= self.doubt_at {
+            self.inquire_about_doubts(now, ledger.parts(), routes, out);
+        }
         if now >= self.inquire_at {
             self.inquire(now, ledger.parts(), routes, out);
         }
@@ -304,7 +359,7 @@ impl<W> Gate<W> {
         } else if !self.lines.is_empty() {
             self.sweep_at
         } else if !parts.is_empty() || !self.seen.is_empty() {
-            self.inquire_at
+            self.inquire_at.min(self.doubt_at)
         } else {
             Moment::NEVER
         }
@@ -334,6 +389,7 @@ impl<W> Gate<W> {
         for (participant, part) in parts.all() {
             open.entry(&part.key).or_default().push(participant.clone());
         }
+        self.vouched.iter_mut().for_each(|all| all.retain(|key| open.contains_key(key)));
         let seen = std::mem::take(&mut self.seen);
         for (key, participants) in open {
             let since = seen.get(key).copied();

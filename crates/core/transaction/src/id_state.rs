@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use weir_types::TransactionRefusal::{Concurrent, Fenced, Full, InvalidState, UnknownProducer};
 use weir_types::{
-    Decision, ProducerEpoch, ProducerId, Timestamp, TransactionNumber, TransactionProtocol,
-    TransactionRefusal,
+    Decision, ProducerEpoch, ProducerId, ShardId, Timestamp, TransactionNumber,
+    TransactionProtocol, TransactionRefusal,
 };
 
 use crate::limits::{self, LAST_EPOCH};
-use crate::{Description, Init, Participant, TransactionKey, TransactionState};
+use crate::{Description, Init, Outputs, Participant, TransactionKey, TransactionState};
 
 type Judged<T> = Result<T, TransactionRefusal>;
 
@@ -38,6 +38,8 @@ pub(crate) struct IdState {
     pub ending: Vec<(Decision, Transaction)>,
     /// The latest runs of transactions that were committed, oldest first.
     pub commits: VecDeque<(ProducerId, Range<TransactionNumber>)>,
+    /// Of the last transaction that has committed offsets.
+    pub last_outputs: Option<(ProducerId, TransactionNumber, Outputs)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +50,8 @@ pub(crate) struct Transaction {
     pub participants: BTreeSet<Participant>,
     /// It can only abort.
     pub is_doomed: bool,
+    /// The shards that have lost their ends since it was decided.
+    pub outlived: BTreeSet<ShardId>,
 }
 
 impl IdState {
@@ -59,7 +63,12 @@ impl IdState {
     /// At least the bytes that it takes in a checkpoint, and that its parts take in others.
     pub fn weight(&self, id: &str) -> usize {
         let transactions = self.transactions().map(|it| weight_of(id, it.participants.iter()));
-        limits::ID_OVERHEAD + id.len() + self.user.len() + transactions.sum::<usize>()
+        let outputs = self.last_outputs.as_ref().map_or(0, |(.., it)| it.0.len());
+        limits::ID_OVERHEAD
+            + id.len()
+            + self.user.len()
+            + transactions.sum::<usize>()
+            + outputs * limits::OUTPUT_OVERHEAD
     }
 
     pub fn transactions(&self) -> impl Iterator<Item = &Transaction> {
@@ -121,6 +130,7 @@ impl IdState {
                 began: now,
                 participants: BTreeSet::new(),
                 is_doomed: false,
+                outlived: BTreeSet::new(),
             }
         });
         open.participants.extend(new.into_iter().cloned());
@@ -191,6 +201,34 @@ impl IdState {
         (self.instance.epoch, self.previous, self.last_decision) = (i16::MAX, None, None);
     }
 
+    /// These shards have lost their ends, and with them perhaps records of any transaction.
+    pub fn outlive(&mut self, shards: &BTreeSet<ShardId>) {
+        let has_groups = |it: &Transaction| it.participants.last().is_some_and(is_a_group);
+        // Its group may go back, and a consumer keeps its position until its process starts again.
+        if self.last_outputs.is_some() || self.transactions().any(has_groups) {
+            self.lose_track();
+        } else {
+            self.time_out();
+        }
+        self.ending.iter_mut().for_each(|(_, it)| it.outlived.extend(shards));
+    }
+
+    /// Whether it has had every decision of that producer's.
+    pub fn has_track_of(&self, producer: ProducerId) -> bool {
+        self.instance.producer == producer && self.instance.epoch <= LAST_EPOCH
+    }
+
+    pub fn outputs_of(&self, key: &TransactionKey) -> Option<&Outputs> {
+        let (producer, number, outputs) = self.last_outputs.as_ref()?;
+        ((*producer, *number) == (key.instance.producer, key.number)).then_some(outputs)
+    }
+
+    /// Where the run of commits begins that has this one.
+    pub fn run_from(&self, key: &TransactionKey) -> Option<TransactionNumber> {
+        let mut own = self.commits.iter().filter(|it| it.0 == key.instance.producer);
+        own.find(|(_, run)| run.contains(&key.number)).map(|(_, run)| run.start)
+    }
+
     /// What a participant is to do with its part in this transaction. `None` while that is open.
     pub fn fate_of(&self, key: &TransactionKey) -> Option<Decision> {
         if self.open.as_ref().is_some_and(|it| it.key(&key.id) == *key) {
@@ -199,10 +237,7 @@ impl IdState {
         if let Some((decision, _)) = self.ending.iter().find(|(_, it)| it.key(&key.id) == *key) {
             return Some(*decision);
         }
-        let has_it = |(producer, run): &(ProducerId, Range<TransactionNumber>)| {
-            *producer == key.instance.producer && run.contains(&key.number)
-        };
-        Some(if self.commits.iter().any(has_it) { Decision::Commit } else { Decision::Abort })
+        Some(if self.run_from(key).is_some() { Decision::Commit } else { Decision::Abort })
     }
 
     pub fn describe(&self, id: &Arc<str>, with_participants: bool) -> Description {
@@ -260,6 +295,10 @@ impl Transaction {
     pub fn key(&self, id: &Arc<str>) -> TransactionKey {
         TransactionKey { id: id.clone(), number: self.number, instance: self.instance }
     }
+}
+
+pub(crate) fn is_a_group(participant: &Participant) -> bool {
+    participant.partition().is_none()
 }
 
 fn successor(instance: ProducerEpoch, fresh: Option<ProducerId>) -> Judged<ProducerEpoch> {

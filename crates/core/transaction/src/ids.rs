@@ -3,12 +3,13 @@
 //! Invariants: this is a pure function of the changes applied (I1). An id that is not here is refused
 //! everything but a fresh start, so to forget one fences its producers too.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use weir_group::{Shares, Split};
 use weir_types::TransactionRefusal::{Full, OnAnotherShard, UnknownProducer};
-use weir_types::{Timestamp, TransactionProtocol, TransactionRefusal};
+use weir_types::{LogEnd, Timestamp, TransactionProtocol, TransactionRefusal};
 
 use crate::id_state::IdState;
 use crate::{Change, Description, Init, Outcome, limits};
@@ -21,6 +22,8 @@ pub struct TransactionalIds {
     weights: Shares,
     /// The highest that an entry has had.
     pub(crate) losses: u64,
+    /// How many of the catalog's ends of logs have had their effect.
+    pub(crate) ends_seen: usize,
 }
 
 impl TransactionalIds {
@@ -60,7 +63,14 @@ impl TransactionalIds {
                     state.end((from.instance, from.protocol), *decision, *fresh)?
                 }
                 Change::Abort { number, .. } if *number == state.number => state.time_out(),
-                Change::Complete { number, .. } => state.ending.retain(|it| it.1.number != *number),
+                Change::Complete { number, proof, .. } => {
+                    for (_, it) in state.ending.extract_if(.., |it| it.1.number == *number) {
+                        if let Some(proof) = proof {
+                            let outputs = proof.outputs.clone();
+                            state.last_outputs = Some((it.instance.producer, *number, outputs));
+                        }
+                    }
+                }
                 _ => return Ok((state.instance, state.number)),
             }
             state.used = state.used.max(now);
@@ -76,8 +86,27 @@ impl TransactionalIds {
 
     /// The log goes on from an earlier point than it had reached. Aborts what is open, and fences every producer.
     pub fn lose_track(&mut self) {
+        self.edit_all(IdState::lose_track);
+    }
+
+    /// Before [`Self::lose_track`]. They may have been committed in the end that is lost, so their parts must inquire.
+    pub(crate) fn forget_what_is_open(&mut self) {
+        self.edit_all(|it| it.open = None);
+    }
+
+    /// False if none of these `ends` is news.
+    pub(crate) fn outlive(&mut self, ends: &[LogEnd]) -> bool {
+        let shards = BTreeSet::from_iter(ends.iter().skip(self.ends_seen).map(|it| it.shard));
+        if !shards.is_empty() {
+            self.ends_seen = ends.len();
+            self.edit_all(|it| it.outlive(&shards));
+        }
+        !shards.is_empty()
+    }
+
+    fn edit_all(&mut self, edit: impl Fn(&mut IdState)) {
         for id in Vec::from_iter(self.after(None).map(|(id, _)| id.clone())) {
-            self.edit(&id, IdState::lose_track);
+            self.edit(&id, &edit);
         }
     }
 

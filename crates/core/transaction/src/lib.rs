@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
 //! | participant | [`Parts`] | [`Gate`] |
-//! | a group's shard, for restores | [`Fallbacks`] | [`Settler`] |
+//! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`] |
 //!
 //! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
 //! All three leave through the `outbox`.
@@ -20,10 +20,12 @@ mod format;
 mod gate;
 mod id_state;
 mod ids;
+mod inquest;
 pub mod limits;
 mod note;
 mod outbox;
 mod parts;
+mod proof;
 mod request;
 mod state;
 
@@ -32,8 +34,10 @@ pub use coordinator::{Asker, Coordinator, Read};
 pub use fallback::{Fallbacks, Settler};
 pub use gate::{Gate, Leaving, Ledger};
 pub use ids::TransactionalIds;
+pub use inquest::Inquests;
 pub use note::{Marker, Note, Notes, QuestionId, TransactionKey};
 pub use outbox::{Outbox, Route, Routes};
 pub use parts::{AbortedByPartition, MovedParts, Part, Parts};
+pub use proof::{Outputs, Proof};
 pub use request::*;
 pub use state::{Partitions, Transactions};

@@ -30,6 +30,8 @@ pub(crate) const ID_OVERHEAD: usize = 256;
 pub(crate) const PARTICIPANT_OVERHEAD: usize = 64;
 /// An id remembers so many unbroken runs of commits, for a participant that has lost a marker.
 pub(crate) const RUNS_OF_COMMITS: usize = 8;
+/// What each shard weighs to which an id's last transaction with offsets wrote.
+pub(crate) const OUTPUT_OVERHEAD: usize = 24;
 /// Pending offsets may take one part in so many of what the groups may.
 pub(crate) const PENDING_SHARE: usize = 4;
 
@@ -37,6 +39,9 @@ pub(crate) const PENDING_SHARE: usize = 4;
 pub fn stored_bytes(quota: u64) -> usize {
     (quota / 64).min(32 << 20) as usize
 }
+
+/// About what a run of commits takes in a checkpoint.
+pub(crate) const RUN_BYTES: usize = 24;
 
 /// A request waits so long for a transaction to end, or for a coordinator's answer. Some clients retry
 /// only three times, and others sleep for far longer than a marker takes.

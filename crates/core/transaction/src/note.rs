@@ -9,7 +9,7 @@ use weir_types::{
     TransactionRefusal, Transactor,
 };
 
-use crate::Participant;
+use crate::{Participant, Proof};
 
 /// All that one shard has for another in one turn.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Notes {
     pub from: ShardId,
     pub to: ShardId,
     pub notes: Vec<Note>,
+    /// How many ends of logs the sender's ledger has learned of. Notes count only between shards that agree on that.
+    pub ends_seen: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,9 +32,15 @@ pub enum Note {
     /// From the coordinator.
     Marker(Marker),
     /// These participants have no part in that transaction any more, and will never have one.
-    Marked(TransactionKey, Vec<Participant>),
+    /// If the marker had a proof, this also says how far the sender's log must be kept to have their records.
+    Marked(TransactionKey, Vec<Participant>, Option<(Incarnation, LogIndex)>),
     /// To the coordinator: these have had their parts for a while. It answers with a marker, unless the transaction is open.
     Inquire(TransactionKey, Vec<Participant>),
+    /// Since cluster version 6, it says so if it is.
+    Open(TransactionKey),
+    /// To every shard, from a coordinator that has lost track: do you know that this was committed?
+    Recall(TransactionKey),
+    Recalled(TransactionKey, bool),
     /// To every shard: how far must it be sealed for the bucket to have all that it has now?
     AskSealGoal(QuestionId),
     SealGoal(QuestionId, Incarnation, LogIndex),
@@ -58,4 +66,5 @@ pub struct Marker {
     pub key: TransactionKey,
     pub decision: Decision,
     pub participants: Vec<Participant>,
+    pub proof: Option<Proof>,
 }

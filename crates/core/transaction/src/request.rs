@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use weir_group::Groups;
 use weir_types::{
-    Decision, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp, TransactionRefusal,
-    Transactor,
+    Decision, LogEnd, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
+    TransactionRefusal, Transactor,
 };
 
 use crate::Transactions;
@@ -78,11 +78,9 @@ pub struct InDoubt {
 }
 
 impl InDoubt {
-    /// A restore drops pending offsets, but after a revival they can still be committed.
-    pub fn of(state: &Transactions, groups: &Groups, with_pending: bool) -> Self {
-        let raised = state.safe_offsets(groups).into_iter();
-        let mut safe_offsets =
-            Vec::from_iter(raised.map(|(group, id, was)| (group.to_string(), id, was)));
+    /// Before cluster version 6, a revival can commit pending offsets whose output it has lost.
+    pub fn of(state: &Transactions, groups: &Groups, ends: &[LogEnd], with_pending: bool) -> Self {
+        let mut safe_offsets = state.safe_offsets(groups, ends);
         for (group, part) in state.parts.all().filter(|_| with_pending) {
             let stored = |id| groups.committed(group.name(), id).map(|it| it.offset);
             safe_offsets

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_group::{Charge, Committed, GroupOutcome, Groups};
 use weir_types::{
-    Aborted, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
-    TopicId,
+    Aborted, Decision, LogEnd, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId,
+    Timestamp, TopicId,
 };
 
-use crate::{Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionalIds};
+use crate::{
+    Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionKey, TransactionalIds,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transactions {
@@ -48,11 +50,54 @@ impl Transactions {
                 };
                 participants.iter().filter(is_here).for_each(|it| self.parts.begin(it, key));
             }
-            Change::Mark(marker) => self.mark_groups(marker, groups, partitions),
+            Change::Mark(marker) => {
+                if let Some(proof) = &marker.proof {
+                    self.fallbacks.note_run(&marker.key, proof.run_from);
+                }
+                self.mark_groups(marker, groups, partitions)
+            }
+            Change::Lose(ends) => {
+                if self.ids.outlive(ends) {
+                    let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
+                    self.fall_back(&torn, groups, true);
+                }
+            }
             Change::Settle => self.fallbacks.settle(),
-            _ => return Some(self.ids.apply(change, now, limit, groups.split())),
+            _ => {
+                if partitions.is_at_version_6() {
+                    self.note_if_it_completes_a_commit(change);
+                }
+                return Some(self.ids.apply(change, now, limit, groups.split()));
+            }
         }
         None
+    }
+
+    /// Only now has every shard its marker, so it is from now that they must seal.
+    fn note_if_it_completes_a_commit(&mut self, change: &Change) {
+        let Change::Complete { id, number, .. } = change else { return };
+        let Some(state) = self.ids.get(id) else { return };
+        for key in state.transactions().filter(|it| it.number == *number).map(|it| it.key(id)) {
+            state.run_from(&key).into_iter().for_each(|from| self.fallbacks.note_run(&key, from));
+        }
+    }
+
+    pub fn knows_commit(&self, key: &TransactionKey) -> bool {
+        self.ids.get(&key.id).is_some_and(|it| it.run_from(key).is_some())
+            || self.fallbacks.has_commit(key)
+    }
+
+    /// How many of the catalog's ends of logs have had their effect.
+    pub fn ends_seen(&self) -> usize {
+        self.ids.ends_seen
+    }
+
+    pub fn may_fall_back_for(&self, ends: &[LogEnd]) -> bool {
+        self.ends_seen() < ends.len() && !self.fallbacks.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ids.count() == 0 && self.parts.is_empty() && self.fallbacks.is_empty()
     }
 
     /// A commit of offsets within a transaction. One that is below the group's own is refused.
@@ -109,29 +154,67 @@ impl Transactions {
     }
 
     /// Each offset that such a transaction has raised, and what it was before.
-    pub fn safe_offsets(&self, groups: &Groups) -> Vec<(&str, PartitionId, Option<Offset>)> {
-        let all = self.fallbacks.offsets().into_iter();
+    pub fn safe_offsets(
+        &self,
+        groups: &Groups,
+        ends: &[LogEnd],
+    ) -> Vec<(String, PartitionId, Option<Offset>)> {
+        let in_doubt = self.fallbacks.in_doubt(ends);
+        let all = in_doubt.offsets().into_iter();
         let all = all.map(|((group, id), was)| (group, id, was.as_ref().map(|it| it.offset)));
         let mut deleted = BTreeMap::new();
         let raised = all.filter(|&(group, id, was)| {
             let deleted = deleted.entry(group).or_insert_with(|| groups.deleted_offsets(group));
             groups.committed(group, id).map(|it| it.offset).max(deleted.get(&id).copied()) > was
         });
-        raised.collect()
+        raised.map(|(group, id, was)| (group.into(), id, was)).collect()
     }
 
-    /// For a restore: takes the groups back to their safe offsets.
-    pub fn fall_back(&mut self, groups: &mut Groups, is_at_version_6: bool) {
-        let fallbacks = std::mem::take(&mut self.fallbacks);
-        let safe = fallbacks.offsets();
+    /// The log goes on from an earlier point than it had reached. There are no `ends` before cluster version 6.
+    pub fn start_again(
+        &mut self,
+        ends: &[LogEnd],
+        is_a_restore: bool,
+        groups: &mut Groups,
+        is_at_version_6: bool,
+    ) {
+        if ends.is_empty() {
+            self.ids.lose_track();
+            self.ids.ends_seen = 0;
+            if is_a_restore {
+                let all = std::mem::take(&mut self.fallbacks);
+                self.fall_back(&all, groups, is_at_version_6);
+                // Even if these were committed, their records may be lost.
+                self.parts.retain(|it| it.partition().is_some());
+            }
+            return;
+        }
+        self.ids.forget_what_is_open();
+        self.ids.lose_track();
+        // A stand-in's donor may be newer than the catalog.
+        if is_a_restore {
+            self.ids.ends_seen = 0;
+            (self.fallbacks.older_ids, self.fallbacks.newer_ids) = Default::default();
+        }
+        self.ids.outlive(ends);
+        let torn = self.fallbacks.take_unless(|it| match is_a_restore {
+            true => it.are_safe(ends),
+            false => !it.are_lost(ends),
+        });
+        self.fall_back(&torn, groups, true);
+    }
+
+    fn fall_back(&mut self, to: &Fallbacks, groups: &mut Groups, with_deleted: bool) {
+        let safe = to.offsets();
         for (&(group, partition), was) in &safe {
             groups.fall_back(group, partition, was.as_ref());
         }
-        for group in BTreeSet::from_iter(safe.keys().map(|it| it.0).filter(|_| is_at_version_6)) {
+        let names = BTreeSet::from_iter(safe.keys().map(|it| it.0));
+        for &group in names.iter().filter(|_| with_deleted) {
             groups.fall_back_deleted(group, |id| (*safe.get(&(group, id))?).clone());
         }
-        // Even if these were committed, their records may be lost.
-        self.parts.retain(|it| it.partition().is_some());
+        // A pending offset would take its group past the lost output again.
+        self.parts.retain(|it| it.partition().is_some() || !names.contains(it.name()));
     }
 
     fn mark_groups(&mut self, marker: &Marker, groups: &mut Groups, partitions: &dyn Partitions) {
@@ -144,6 +227,9 @@ impl Transactions {
             let Some(part) = part.filter(|_| marker.decision == Decision::Commit) else { continue };
             let offsets = part.offsets.into_iter().filter(|(id, _)| partitions.may_exist(*id));
             let offsets = Vec::from_iter(offsets);
+            if !offsets.is_empty() {
+                self.fallbacks.note_outputs(group, marker.proof.as_ref().map(|it| &it.outputs));
+            }
             for &(partition, _) in &offsets {
                 if partitions.is_at_version_6() {
                     self.fallbacks.note_lowest(group, partition, groups.position(group, partition));

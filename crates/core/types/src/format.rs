@@ -249,6 +249,29 @@ impl Format for PartitionId {
     }
 }
 
+impl Format for crate::LogEnd {
+    type Proto = transaction::LogEnd;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { shard, incarnation, kept, at } = self;
+        transaction::LogEnd {
+            shard: shard.to_proto(),
+            incarnation: incarnation.0,
+            kept_index: kept.0,
+            catalog_version: at.0,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            shard: live(proto.shard)?,
+            incarnation: live(proto.incarnation)?,
+            kept: live(proto.kept_index)?,
+            at: live(proto.catalog_version)?,
+        })
+    }
+}
+
 impl Format for LogId {
     type Proto = proto::LogId;
 

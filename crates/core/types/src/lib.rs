@@ -58,7 +58,7 @@ pub use since::Since;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use transaction::{
-    Aborted, Decision, ProducerEpoch, TransactionProtocol, TransactionRefusal, Transactor,
+    Aborted, Decision, LogEnd, ProducerEpoch, TransactionProtocol, TransactionRefusal, Transactor,
 };
 pub use user_key::UserKey;
 pub use validation::BatchRules;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Offset, ProducerId};
+use crate::{CatalogVersion, Incarnation, LogIndex, Offset, ProducerId, ShardId};
 
 /// One instance of a transactional producer. Under KIP-890, also one of its transactions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +33,16 @@ pub enum TransactionProtocol {
 pub enum Decision {
     Abort,
     Commit,
+}
+
+/// Where a restore or a revival has cut a shard's log off. The catalog lists these since cluster version 6.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogEnd {
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    /// Every entry through this one is certainly kept.
+    pub kept: LogIndex,
+    pub at: CatalogVersion,
 }
 
 /// An aborted transaction's records in one partition. Other producers' lie among them.

@@ -123,6 +123,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether the catalog records where a disaster has cut each log off.
+    pub fn records_log_ends(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether a revival leaves trimmed batches out of those that it moves past its hole.
     pub fn trims_salvaged_records(self) -> bool {
         self >= Self::SIXTH

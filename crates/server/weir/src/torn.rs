@@ -68,7 +68,13 @@ impl RevivalReport {
 
 fn print_for_revival(doubt: &TransactionsInDoubt) {
     print_ids(doubt);
-    if !doubt.groups.is_empty() {
+    if !doubt.groups.is_empty() && doubt.revivals_take_groups_back {
+        println!(
+            "If their output may be lost, these groups go back at most so far, and read some input again:"
+        );
+        print_groups(doubt);
+        println!("Every producer that commits offsets in transactions must then be started again.");
+    } else if !doubt.groups.is_empty() {
         println!("These groups keep their offsets, and so may skip input whose output is lost:");
         print_groups(doubt);
         println!(

@@ -131,6 +131,9 @@ impl Arrived {
     }
 
     fn set_times_back(&self, catalog: &mut Catalog) {
+        if !self.stand_ins.is_empty() {
+            catalog.vouch_for_no_log();
+        }
         for &(shard, until) in &self.donors_times {
             catalog.set_time_back(shard, Some(until));
         }

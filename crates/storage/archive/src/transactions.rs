@@ -27,6 +27,9 @@ pub struct TransactionsInDoubt {
     pub groups: BTreeMap<String, Vec<SafeOffset>>,
     /// The shards whose checkpoints are not in the bucket, so that any transaction may be torn there.
     pub unknown_on: BTreeSet<ShardId>,
+    /// A revival takes those groups back whose output it loses. Before cluster version 6, only a restore does.
+    #[serde(default)]
+    pub revivals_take_groups_back: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,7 +66,8 @@ impl TransactionsInDoubt {
                 Err(error) if is_absence(&error) => _ = found.unknown_on.insert(id),
                 state => {
                     let shard = Shard::restore(key.range.to, state?).map_err(unreadable(key))?;
-                    found.add(catalog, InDoubt::of(shard.transactions(), shard.groups(), false));
+                    let (state, ends) = (shard.transactions(), catalog.log_ends());
+                    found.add(catalog, InDoubt::of(state, shard.groups(), ends, false));
                 }
             }
         }
@@ -71,6 +75,7 @@ impl TransactionsInDoubt {
     }
 
     pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets }: InDoubt) {
+        self.revivals_take_groups_back = catalog.cluster_version().records_log_ends();
         self.ids.extend(ids);
         for (group, partition, offset) in safe_offsets {
             if let Some(topic) = catalog.stored_topic(partition.topic) {
@@ -82,7 +87,9 @@ impl TransactionsInDoubt {
     }
 
     /// Returns whether `other` had another id or a lower offset.
-    pub fn merge(&mut self, Self { ids, groups, unknown_on }: Self) -> bool {
+    pub fn merge(&mut self, other: Self) -> bool {
+        let Self { ids, groups, unknown_on, revivals_take_groups_back } = other;
+        self.revivals_take_groups_back |= revivals_take_groups_back;
         let mut has_news = !ids.is_subset(&self.ids);
         self.ids.extend(ids);
         self.unknown_on.extend(unknown_on);

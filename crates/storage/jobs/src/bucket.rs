@@ -16,7 +16,7 @@ use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
 use weir_node::job::{
     BucketJob, Done, Finished, ForRevival, ForTail, UploadContents, UploadOwner, Uploaded,
 };
-use weir_shard::{Shard, Uptime, delta_of};
+use weir_shard::{Disaster, Shard, Uptime, delta_of};
 use weir_types::{LogId, ShardId, Timestamp};
 
 use crate::bucket_check;
@@ -141,13 +141,13 @@ impl AdmittedJob {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
             }
-            BucketJob::DownloadSeed { log, checkpoint, is_restored } => Done(
+            BucketJob::DownloadSeed { log, checkpoint, disaster } => Done(
                 log,
-                Finished::SeedDownloaded(download_seed(bucket, &checkpoint, is_restored).await),
+                Finished::SeedDownloaded(download_seed(bucket, &checkpoint, &disaster).await),
             ),
-            BucketJob::DownloadCheckpoint { log, checkpoint, source, is_restored } => {
+            BucketJob::DownloadCheckpoint { log, checkpoint, source, disaster } => {
                 let state = if source.is_seed {
-                    download_seed(bucket, &checkpoint, is_restored).await
+                    download_seed(bucket, &checkpoint, &disaster).await
                 } else {
                     download_checkpoint(bucket, &checkpoint).await
                 };
@@ -208,10 +208,10 @@ fn log_of(upload: &Upload) -> LogId {
 async fn download_seed(
     bucket: &dyn Bucket,
     checkpoint: &ObjectRef,
-    is_restored: bool,
+    disaster: &Disaster,
 ) -> Result<Bytes, ReadFailure> {
     let sealed = download_checkpoint(bucket, checkpoint).await?;
-    Shard::first_checkpoint_after(&sealed, is_restored)
+    Shard::first_checkpoint_after(&sealed, disaster)
         .map_err(|why| ReadFailure::Unreadable(checkpoint.key, why))
 }
 

@@ -42,6 +42,7 @@ impl Format for Catalog {
             progress,
             topics,
             losses,
+            log_ends,
             deleted_names,
             moves,
             group_splits,
@@ -100,6 +101,7 @@ impl Format for Catalog {
             recent_access_changes: unless_empty(recent_access_changes.to_proto()),
             revocations: revocations.to_proto(),
             unanswered: unanswered.to_proto(),
+            log_ends: log_ends.to_proto(),
         }
     }
 
@@ -124,6 +126,7 @@ impl Format for Catalog {
             shards: Arc::new(placed),
             progress: Arc::new(progress),
             losses: Arc::new(losses),
+            log_ends: live(proto.log_ends)?,
             topics: Arc::new(topics),
             deleted_names: live(proto.deleted_topic_names)?,
             moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),

@@ -199,6 +199,7 @@ fn catalog() -> Catalog {
         shards: Arc::new([(ShardId(0), shard.clone()), (SHARD, shard)].into()),
         progress: Arc::new(vec![progress; 2]),
         losses: Arc::new([(SHARD, [Timestamp(1_700_000_000_000)].into())].into()),
+        log_ends: Arc::default(),
         topics: Arc::new(topics()),
         deleted_names: Arc::new([("old".into(), CatalogVersion(45))].into()),
         moves: Arc::new([(PartitionId::new(TOPIC, 0), leaving), (PARTITION, handed_over)].into()),

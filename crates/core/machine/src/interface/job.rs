@@ -14,7 +14,7 @@ use weir_index::{BucketError, Filling, FinishedRun, ObjectRef, Pace, ReadFailure
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
 use weir_shard::{
-    CheckpointRebuild, Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
+    CheckpointRebuild, Contents, Disaster, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
 };
 use weir_types::format::Undecodable;
 use weir_types::{BootId, BrokerId, LogId, LogIndex, Moment, Position, ShardId, Term};
@@ -136,12 +136,12 @@ pub enum BucketJob {
         log: LogId,
         checkpoint: ObjectRef,
         source: Source,
-        is_restored: bool,
+        disaster: Disaster,
     },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
-        is_restored: bool,
+        disaster: Disaster,
     },
 }
 

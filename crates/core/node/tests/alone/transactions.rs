@@ -450,6 +450,130 @@ async fn after_a_restore_no_transaction_stays_open_and_no_group_skips_input_whos
     }
 }
 
+/// From now on no other shard seals.
+fn seal_only(broker: &mut Broker, shard: ShardId) {
+    (broker.held_uploads, broker.spared) = (Some(Default::default()), Some(Address::Shard(shard)));
+}
+
+fn id_on(broker: &Broker, shard: ShardId) -> String {
+    (0..).map(|it| format!("bank-{it}")).find(|it| shard_of(broker, it) == shard).unwrap()
+}
+
+/// No transaction may be open there, and all must be sealed.
+async fn has_an_abort(broker: &mut Broker, partition: PartitionId) -> bool {
+    let fetched = fetch(broker, partition, Offset(0)).await;
+    let catalog = catalog_of(broker);
+    assert_eq!(
+        (fetched.stable(), catalog.past_holes(partition, catalog.history().sealed_end(partition))),
+        (fetched.end, fetched.end)
+    );
+    let roots = catalog.history().roots(catalog.shard_of(partition).unwrap());
+    roots.iter().flat_map(|it| it.table.extents()).any(|it| it.aborts.is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_gives_a_part_that_has_lost_its_marker_the_decision_that_another_shard_has() {
+    for protocol in [Classic, EpochForEach] {
+        for (coordinator, decision) in [(0, Committing), (1, Committing), (0, Abort), (1, Abort)] {
+            let lost = &mut two_shards().await;
+            let id = id_on(lost, ShardId(coordinator));
+            let mut bank = Producer::start(lost, &id, protocol).await;
+            bank.write(lost, SCANS).await;
+            bank.write(lost, PARCELS).await;
+            lost.run_and_archive().await;
+            seal_only(lost, SHARD);
+            assert_eq!(bank.end(lost, decision).await, Ok(()));
+            for later in [Committing, Abort].repeat(10) {
+                bank.write(lost, SCANS).await;
+                assert_eq!(bank.end(lost, later).await, Ok(()));
+                lost.run_and_archive().await;
+            }
+
+            let (broker, _) = &mut restore(lost).await;
+            let is_aborted = has_an_abort(broker, PARCELS).await;
+            assert_eq!(is_aborted, decision == Abort, "{protocol:?} on shard {coordinator}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_has_all_of_a_transactions_records_keeps_its_offsets() {
+    for group_has_its_marker in [true, false] {
+        let lost = &mut two_shards().await;
+        let of_group = shard_of(lost, GROUP);
+        let (output, other) =
+            if of_group == SHARD { (PARCELS, ShardId(1)) } else { (SCANS, SHARD) };
+        lost.produce().await.unwrap();
+        let id = id_on(lost, other);
+        let mut copier = Producer::start(lost, &id, EpochForEach).await;
+        copier.write(lost, output).await;
+        copier.commit_offset(lost, 1).await;
+        lost.run_and_archive().await;
+        seal_only(lost, if group_has_its_marker { of_group } else { other });
+        assert_eq!(copier.end(lost, Committing).await, Ok(()));
+        lost.run_and_archive().await;
+
+        let (broker, doubt) = &mut restore(lost).await;
+        assert_eq!(group_offset(broker).await, (Some(1), false));
+        assert!(doubt.groups.is_empty() && !has_an_abort(broker, output).await);
+    }
+}
+
+/// It loses all that it has not sealed.
+async fn revive(broker: &mut Broker, shard: ShardId) {
+    let incarnation = catalog_of(broker).shards()[&shard].incarnation;
+    let (among, salvage) = ([ME].into(), Default::default());
+    broker.ask(Request::Catalog(Command::Revive { shard, incarnation, among, salvage })).await;
+    broker.held_uploads = None;
+    for _ in 0..2 {
+        broker.run_and_archive().await;
+    }
+    assert_eq!(catalog_of(broker).shards()[&shard].incarnation, incarnation.next());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revived_coordinator_gives_its_own_part_the_decision_that_another_shard_has() {
+    for decision in [Committing, Abort] {
+        let broker = &mut two_shards().await;
+        let id = id_on(broker, ShardId(1));
+        let mut bank = Producer::start(broker, &id, Classic).await;
+        bank.write(broker, SCANS).await;
+        bank.write(broker, PARCELS).await;
+        broker.run_and_archive().await;
+        seal_only(broker, SHARD);
+        assert_eq!(bank.end(broker, decision).await, Ok(()));
+        broker.run_and_archive().await;
+        revive(broker, ShardId(1)).await;
+        assert_eq!(has_an_abort(broker, PARCELS).await, decision == Abort);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revival_takes_a_group_on_another_shard_back_only_if_it_loses_that_groups_output() {
+    for is_lost in [true, false] {
+        let broker = &mut two_shards().await;
+        let of_group = shard_of(broker, GROUP);
+        let (near, far, other) =
+            if of_group == SHARD { (SCANS, PARCELS, ShardId(1)) } else { (PARCELS, SCANS, SHARD) };
+        for _ in 0..2 {
+            broker.produce().await.unwrap();
+        }
+        let id = id_on(broker, of_group);
+        let mut copier = Producer::start(broker, &id, EpochForEach).await;
+        for (offset, output) in [(1, far), (2, if is_lost { far } else { near })] {
+            copier.write(broker, output).await;
+            copier.commit_offset(broker, offset).await;
+            assert_eq!(copier.end(broker, Committing).await, Ok(()));
+            broker.run_and_archive().await;
+            seal_only(broker, of_group);
+        }
+        revive(broker, other).await;
+        assert_eq!(group_offset(broker).await, (Some(if is_lost { 1 } else { 2 }), false));
+        let goes_on = copier.send(broker, near).await;
+        assert_eq!(goes_on, Err(Refusal::Transaction(Fenced)), "it may be past lost output");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_was_held_through_an_abort_does_not_join_the_next_transaction() {
     let broker = &mut two_shards().await;

@@ -268,9 +268,11 @@ fn deletes_what_is_pending(request: &GroupRequest, shard: &Shard) -> bool {
 /// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets
 /// would read as "none". But a topic that both know has the same name in both, unless it was brought back.
 /// A log that has yet to hear of such a topic's return still has its offsets set aside.
+/// One that has yet to hear of a revival may have offsets that must go back.
 pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
     if shard.may_have_renamed_since(catalog.version())
         || shard.adopted() < catalog.last_undeletion()
+        || shard.transactions().may_fall_back_for(catalog.log_ends())
     {
         return false;
     }

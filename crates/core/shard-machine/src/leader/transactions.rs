@@ -2,8 +2,12 @@
 //!
 //! Invariant (I4): whatever is answered from the ledger waits until a quorum has confirmed this leader
 //! since the question came, and all that it had proposed by then is applied.
+//!
+//! Invariant: a note counts only if its sender's ledger had learned of the very disasters that this leader
+//! knows of. So nothing that was said or decided in ignorance of one takes effect after it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Catalog;
@@ -17,9 +21,9 @@ use weir_machine::{Refusal, Reply, TransactionReport};
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{Room, Shard, ShardCommand, pack_markers};
 use weir_transaction::{
-    Asker, Change, Changes, Coordinator, Gate, Ledger, Marker, Note, Notes, Outbox, Outcome,
-    Participant, QuestionId, Read, Route, Routes, Settler, TransactionReply, TransactionRequest,
-    limits,
+    Asker, Change, Changes, Coordinator, Gate, Inquests, Ledger, Marker, Note, Notes, Outbox,
+    Outcome, Participant, QuestionId, Read, Route, Routes, Settler, TransactionKey,
+    TransactionReply, TransactionRequest, limits,
 };
 use weir_types::TransactionRefusal::Unavailable;
 use weir_types::{
@@ -32,12 +36,20 @@ use crate::turn::Turn;
 /// An entry takes no further change once it has so many bytes.
 const ENTRY_BYTES: usize = 256 << 10;
 const MARKERS_IN_AN_ENTRY: usize = 4096;
+const LOG_A_DISASTER_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct TransactionLead {
     here: (ShardId, Incarnation),
     coordinator: Coordinator,
     gate: Gate<Write>,
     settler: Settler,
+    inquests: Inquests,
+    /// How many ends of logs the catalog lists.
+    ends: usize,
+    /// When they are next due in the log, while the ledger lacks some.
+    log_ends_at: Moment,
+    /// A shard that has nothing to do with transactions logs nothing about them.
+    has_had_notes: bool,
     outbox: Outbox,
     /// The next four wait for `entry_pace`, as batches do.
     paced_until: Moment,
@@ -78,6 +90,7 @@ enum Question {
     Marker(ShardId, Marker),
     Producers(Ticket, PartitionId),
     SealGoal(ShardId, QuestionId),
+    Recall(ShardId, TransactionKey),
 }
 
 #[derive(Clone, Copy)]
@@ -98,6 +111,10 @@ impl TransactionLead {
             coordinator,
             gate,
             settler,
+            inquests: Inquests::default(),
+            ends: 0,
+            log_ends_at: Moment::NEVER,
+            has_had_notes: false,
             outbox,
             paced_until,
             changes,
@@ -171,7 +188,34 @@ impl TransactionLead {
         withdrawn
     }
 
-    pub fn receive(&mut self, now: Moment, Notes { from, notes, .. }: Notes) {
+    /// Call before anything else in a turn.
+    pub fn notice_disasters(&mut self, now: Moment, catalog: &Catalog, shard: &Shard) {
+        let (ends, state) = (catalog.log_ends().len(), shard.transactions());
+        if std::mem::replace(&mut self.ends, ends) != ends {
+            self.gate.doubt_all(now);
+            self.settler.ask_again();
+            self.inquests = Inquests::default();
+            self.markers.clear();
+            self.changes.retain(|it| !matches!(it.0, Change::Begin(..)));
+        }
+        if state.ends_seen() >= ends {
+            self.log_ends_at = Moment::NEVER;
+        } else if self.log_ends_at == Moment::NEVER && (self.has_had_notes || !state.is_empty()) {
+            self.log_ends_at = now;
+        }
+        self.coordinator.gives_proofs = shard.is_at_version_6() || ends > 0;
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        Notes { from, notes, ends_seen, .. }: Notes,
+    ) {
+        self.has_had_notes = true;
+        if ends_seen != self.ends || ends_seen < shard.transactions().ends_seen() {
+            return;
+        }
         for note in notes {
             match note {
                 Note::Enlist(question, transactor, all) => {
@@ -191,7 +235,14 @@ impl TransactionLead {
                     self.gate.marker_came(now, &marker.key);
                     self.markers.push((from, marker));
                 }
-                Note::Marked(key, participants) => self.coordinator.marked(&key, &participants),
+                Note::Marked(key, all, written) => {
+                    self.coordinator.marked(&key, &all, (from, written))
+                }
+                Note::Open(key) => self.gate.vouch_for(&key),
+                Note::Recall(key) => self.unasked.push(Question::Recall(from, key)),
+                Note::Recalled(key, is_committed) => {
+                    self.inquests.recalled(from, &key, is_committed, &mut self.outbox)
+                }
                 Note::Inquire(key, all) => {
                     self.unasked.push(Question::Coordinator(Read::Inquire(from, key, all)))
                 }
@@ -231,7 +282,7 @@ impl TransactionLead {
         for (write, why) in leaving.refused {
             write.refuse(turn.out, Ok(why));
         }
-        self.flush(turn);
+        self.flush(turn, shard);
     }
 
     /// When [`Self::propose`] next has something to do.
@@ -240,7 +291,7 @@ impl TransactionLead {
             && self.markers.is_empty()
             && self.passed.is_empty()
             && self.unasked.is_empty();
-        if is_idle { Moment::NEVER } else { self.paced_until }
+        if is_idle { self.log_ends_at } else { self.paced_until }
     }
 
     /// It proposes only what the log `takes`.
@@ -270,10 +321,17 @@ impl TransactionLead {
         self.paced_until = if is_shared { now.next_tick(turn.config.entry_pace) } else { now };
 
         // Markers come last, so a part that the gate let out before its marker came is ahead of it.
-        let marks = markers.iter().filter_map(|(_, marker)| mark_for_groups(marker));
+        let marks = markers.iter().filter_map(|(_, marker)| as_a_change(marker, shard));
         changes.extend(marks.map(|it| (it, Asker::Nobody)));
-        self.propose_changes(now, &mut log, changes);
-        log.propose_markers(shard, markers.iter().map(|(_, marker)| marker));
+        if shard.transactions().ends_seen() < self.ends
+            && (now >= self.log_ends_at || !changes.is_empty())
+        {
+            self.log_ends_at = now + LOG_A_DISASTER_AGAIN_AFTER;
+            changes.insert(0, (Change::Lose(turn.catalog.log_ends().to_vec()), Asker::Nobody));
+        }
+        let has_proofs = self.propose_changes(now, &mut log, shard, changes) || takes < Takes::All;
+        let provable = markers.iter().map(|it| &it.1).filter(|it| has_proofs || it.proof.is_none());
+        log.propose_markers(shard, provable);
         let ended = markers.iter().map(|(_, marker)| marker.key.instance).collect();
         self.unasked.extend(markers.into_iter().map(|(from, it)| Question::Marker(from, it)));
         if !self.unasked.is_empty() {
@@ -321,7 +379,7 @@ impl TransactionLead {
         let readers = confirming.chain(&self.unasked).filter_map(|question| match question {
             Question::Coordinator(read) => read.ticket(),
             Question::Producers(ticket, _) => Some(*ticket),
-            Question::Marker(..) | Question::SealGoal(..) => None,
+            Question::Marker(..) | Question::SealGoal(..) | Question::Recall(..) => None,
         });
         let writers = self
             .proposed
@@ -338,9 +396,17 @@ impl TransactionLead {
             .for_each(|write| write.refuse(out, Err(Refusal::NotLeader)));
     }
 
-    /// What ends a transaction has more of the log than what begins or widens one.
-    fn propose_changes(&mut self, now: Moment, log: &mut Log, changes: Vec<(Change, Asker)>) {
-        let mut changes = changes.into_iter().peekable();
+    /// What ends a transaction has more of the log than what begins or widens one. False if some entry did not fit.
+    fn propose_changes(
+        &mut self,
+        now: Moment,
+        log: &mut Log,
+        shard: &Shard,
+        changes: Vec<(Change, Asker)>,
+    ) -> bool {
+        let (mut changes, mut do_all_fit) = (changes.into_iter().peekable(), true);
+        let limit = limits::stored_bytes(log.raft.smallest_wanted_quota());
+        let must_wait = |id: &str| shard.transactions().fallbacks.has_too_many_runs(id, limit);
         while changes.peek().is_some() {
             let (mut taken, mut bytes, room) = (Vec::new(), 0, log.room(Room::Groups));
             while let Some(it) = changes.next_if(|_| bytes < ENTRY_BYTES) {
@@ -352,9 +418,11 @@ impl TransactionLead {
                     it.0,
                     Change::Abort { .. }
                         | Change::Complete { .. }
+                        | Change::Lose(_)
                         | Change::End { decision: Decision::Abort, .. }
                 );
                 if (grows && footprint(bytes + it.0.bytes()) > room)
+                    || (grows && it.0.about().is_some_and(|id| must_wait(id)))
                     || (log.takes < Takes::All && !is_ending)
                 {
                     self.conclude(now, it, || Err(Unavailable));
@@ -364,19 +432,22 @@ impl TransactionLead {
                 }
             }
             if !taken.is_empty()
+                && do_all_fit
                 && log.propose_changes(taken.iter().map(|it| it.0.clone()).collect())
             {
                 self.proposed.push_back(taken);
             } else {
+                do_all_fit &= taken.is_empty();
                 taken.into_iter().for_each(|it| self.conclude(now, it, || Err(Unavailable)));
             }
         }
+        do_all_fit
     }
 
     fn conclude(&mut self, now: Moment, it: (Change, Asker), outcome: impl FnOnce() -> Outcome) {
         match it.0 {
             // The ledger refuses a write that has no part, and a marker is sent again until it has ended its own.
-            Change::Begin(..) | Change::Mark(_) => {}
+            Change::Begin(..) | Change::Mark(_) | Change::Lose(_) => {}
             Change::Settle => self.settler.concluded(now),
             _ => self.coordinator.applied(now, it, outcome(), &mut self.outbox),
         }
@@ -385,16 +456,35 @@ impl TransactionLead {
     fn answer(&mut self, turn: &mut Turn, shard: &Shard, question: Question) {
         let state = shard.transactions();
         match question {
+            // Whoever asked will ask again.
+            Question::Coordinator(Read::Inquire(..))
+            | Question::Recall(..)
+            | Question::SealGoal(..)
+                if state.ends_seen() != self.ends => {}
+            Question::Coordinator(Read::Inquire(from, key, all))
+                if self.coordinator.gives_proofs =>
+            {
+                let known = (state, shard.groups().split(), turn.catalog.log_ends());
+                let routes = &ByCatalog(turn.catalog);
+                self.inquests.inquire(turn.now, (from, key, all), known, routes, &mut self.outbox)
+            }
+            Question::Recall(from, key) => {
+                let is_committed = state.knows_commit(&key);
+                self.outbox.notes.push((from, Note::Recalled(key, is_committed)))
+            }
+            // Its answer would let the asker forget commits.
+            Question::SealGoal(..) if self.gate.has_doubts(&state.parts) => {}
             Question::Coordinator(read) => {
                 Coordinator::answer(read, &state.ids, shard.groups().split(), &mut self.outbox)
             }
-            Question::Marker(from, Marker { key, mut participants, .. }) => {
+            Question::Marker(from, Marker { key, mut participants, proof, .. }) => {
                 self.gate.marker_applied(&key);
                 participants.retain(|it| {
                     let part = state.parts.get(it, key.instance.producer);
                     shard.stay(it).is_some() && part.is_none_or(|part| part.key != key)
                 });
-                self.outbox.notes.push((from, Note::Marked(key, participants)));
+                let written = proof.map(|_| (self.here.1, shard.last_transactional_write()));
+                self.outbox.notes.push((from, Note::Marked(key, participants, written)));
             }
             Question::Producers(ticket, partition) => {
                 let producers =
@@ -408,7 +498,7 @@ impl TransactionLead {
         }
     }
 
-    fn flush(&mut self, turn: &mut Turn) {
+    fn flush(&mut self, turn: &mut Turn, shard: &Shard) {
         for (ticket, reply) in self.outbox.replies.drain(..) {
             turn.out.reply(ticket, Reply::Transaction(Ok(reply)));
         }
@@ -417,9 +507,11 @@ impl TransactionLead {
             by_shard.entry(to).or_default().push(note);
         }
         for (to, notes) in by_shard {
-            let notes = Notes { from: self.here.0, to, notes };
+            let ends_seen = shard.transactions().ends_seen();
+            let notes = Notes { from: self.here.0, to, notes, ends_seen };
+            self.has_had_notes = true;
             if to == self.here.0 {
-                self.receive(turn.now, notes);
+                self.receive(turn.now, shard, notes);
             } else {
                 turn.send_to_leader(
                     to,
@@ -488,7 +580,7 @@ impl Log<'_> {
             return;
         };
         let mut rows = Vec::new();
-        for Marker { key, decision, participants } in markers {
+        for Marker { key, decision, participants, .. } in markers {
             let batch = Batch::marker(key.instance, MarkerTag::new(key.number, *decision), time);
             // A marker that the ledger refuses comes again, and each copy would take room in the log.
             let partitions = participants.iter().filter_map(Participant::partition);
@@ -512,10 +604,13 @@ fn goes_backward(commit: &Commit, shard: &Shard) -> bool {
     commit.offsets.iter().any(|(partition, new)| Some(new.offset) < stored(*partition))
 }
 
-fn mark_for_groups(marker: &Marker) -> Option<Change> {
+/// A partition's marker is a batch, which has no room for the proof.
+fn as_a_change(marker: &Marker, shard: &Shard) -> Option<Change> {
     let groups = marker.participants.iter().filter(|it| it.partition().is_none());
-    let participants = Some(Vec::from_iter(groups.cloned())).filter(|it| !it.is_empty())?;
-    Some(Change::Mark(Marker { key: marker.key.clone(), decision: marker.decision, participants }))
+    let participants = Vec::from_iter(groups.cloned());
+    let is_news = marker.proof.is_some() && !shard.transactions().knows_commit(&marker.key);
+    (is_news || !participants.is_empty())
+        .then(|| Change::Mark(Marker { participants, ..marker.clone() }))
 }
 
 struct ByCatalog<'a>(&'a Catalog);

@@ -15,7 +15,7 @@ use weir_catalog::Catalog;
 use weir_index::{ObjectRef, ReadFailure};
 use weir_machine::interface::job::BucketJob;
 use weir_machine::interface::job::Source;
-use weir_shard::Shard;
+use weir_shard::{Disaster, Shard};
 use weir_types::{Moment, Position};
 
 use super::ShardReplica;
@@ -55,8 +55,8 @@ impl ShardReplica {
             return self.raft.replace_checkpoint(source.at, Shard::first_checkpoint());
         };
         self.download.due = Moment::NEVER;
-        let (log, is_restored) = (self.log(), turn.catalog.is_restored_since(&checkpoint));
-        turn.out.transfer(BucketJob::DownloadCheckpoint { log, checkpoint, source, is_restored });
+        let (log, disaster) = (self.log(), Disaster::after(&checkpoint, turn.catalog));
+        turn.out.transfer(BucketJob::DownloadCheckpoint { log, checkpoint, source, disaster });
     }
 
     /// The leader's word comes a heartbeat late. So the checkpoint waits for it, and not the download:

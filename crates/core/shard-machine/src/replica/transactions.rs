@@ -17,6 +17,7 @@ impl ShardReplica {
     /// If it has proposed, the replica needs a `poll`.
     pub fn poll_transactions(&mut self, turn: &mut Turn) -> Option<Proposed> {
         let lead = &mut self.leader.as_mut()?.transactions;
+        lead.notice_disasters(turn.now, turn.catalog, &self.shard);
         if lead.poll_at(&self.shard, &self.raft) <= turn.now {
             lead.poll(turn, &self.shard, &self.raft);
         }

@@ -240,7 +240,10 @@ fn the_digest_of_a_log_is_worked_out_as_it_was() {
     check_sample_bytes("shard/checkpoint-with-digest", &checkpoint);
 
     let digest_in = |checkpoint| Shard::restore(LogIndex(17), checkpoint).unwrap().log_digest();
-    assert_eq!(digest_in(Shard::first_checkpoint_after(&checkpoint, false).unwrap()), None);
+    assert_eq!(
+        digest_in(Shard::first_checkpoint_after(&checkpoint, &Default::default()).unwrap()),
+        None
+    );
     assert_eq!(digest_in(checkpoint), shard.range(LogIndex(17)).unwrap().log_digest);
     assert!(shard.log_digest().is_some());
 }

@@ -58,11 +58,14 @@ impl Format for Change {
                 fresh_producer_id: fresh.to_proto(),
             }),
             Self::Abort { id, number } => {
-                Kind::Abort(Numbered { id: id.to_string(), number: number.0 })
+                Kind::Abort(Numbered { id: id.to_string(), number: number.0, proof: None })
             }
-            Self::Complete { id, number } => {
-                Kind::Complete(Numbered { id: id.to_string(), number: number.0 })
-            }
+            Self::Complete { id, number, proof } => Kind::Complete(Numbered {
+                id: id.to_string(),
+                number: number.0,
+                proof: proof.to_proto(),
+            }),
+            Self::Lose(ends) => Kind::Lose(change::Lose { ends: ends.to_proto() }),
             Self::Expire { id, used } => {
                 Kind::Expire(change::Expire { id: id.to_string(), used_ms: used.0 })
             }
@@ -90,7 +93,12 @@ impl Format for Change {
                 fresh: live(it.fresh_producer_id)?,
             },
             Kind::Abort(it) => Self::Abort { id: it.id.into(), number: live(it.number)? },
-            Kind::Complete(it) => Self::Complete { id: it.id.into(), number: live(it.number)? },
+            Kind::Complete(it) => Self::Complete {
+                id: it.id.into(),
+                number: live(it.number)?,
+                proof: live(it.proof)?,
+            },
+            Kind::Lose(it) => Self::Lose(live(it.ends)?),
             Kind::Expire(it) => Self::Expire { id: it.id.into(), used: live(it.used_ms)? },
             Kind::Begin(it) => Self::Begin(required(it.key)?, live(it.participants)?),
             Kind::Mark(it) => Self::Mark(live(it)?),

@@ -14,9 +14,9 @@ mod state;
 
 use weir_proto::transaction as proto;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{PartitionId, TopicId};
+use weir_types::{Incarnation, LogIndex, PartitionId, TopicId};
 
-use crate::{Marker, Participant, TransactionKey};
+use crate::{Marker, Outputs, Participant, Proof, TransactionKey};
 
 impl Format for Participant {
     type Proto = proto::Participant;
@@ -65,11 +65,12 @@ impl Format for Marker {
     type Proto = proto::Marker;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { key, decision, participants } = self;
+        let Self { key, decision, participants, proof } = self;
         proto::Marker {
             key: Some(key.to_proto()),
             decision: decision.to_proto(),
             participants: participants.to_proto(),
+            proof: proof.to_proto(),
         }
     }
 
@@ -78,11 +79,51 @@ impl Format for Marker {
             key: required(proto.key)?,
             decision: live(proto.decision)?,
             participants: live(proto.participants)?,
+            proof: live(proto.proof)?,
         })
     }
 }
 
+impl Format for Proof {
+    type Proto = proto::Proof;
+
+    fn to_proto(&self) -> Self::Proto {
+        proto::Proof { run_from_number: self.run_from.0, outputs: self.outputs.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { run_from: live(proto.run_from_number)?, outputs: live(proto.outputs)? })
+    }
+}
+
+impl Format for Outputs {
+    type Proto = Vec<proto::Output>;
+
+    fn to_proto(&self) -> Self::Proto {
+        let all = self.0.iter().map(|(shard, &through)| proto::Output {
+            shard: shard.to_proto(),
+            through: Some(pack_place(through)),
+        });
+        all.collect()
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let unpack = |it: proto::Output| {
+            Ok((live(it.shard)?, unpack_place(it.through.unwrap_or_default())?))
+        };
+        proto.into_iter().map(unpack).collect::<Decoded<_>>().map(Self)
+    }
+}
+
+fn pack_place((incarnation, index): (Incarnation, LogIndex)) -> proto::LogPlace {
+    proto::LogPlace { incarnation: incarnation.0, index: index.0 }
+}
+
+fn unpack_place(proto: proto::LogPlace) -> Decoded<(Incarnation, LogIndex)> {
+    Ok((live(proto.incarnation)?, live(proto.index)?))
+}
+
 fn keyed(key: &TransactionKey, participants: &[Participant]) -> proto::KeyedParticipants {
     let participants = participants.iter().map(Format::to_proto).collect();
-    proto::KeyedParticipants { key: Some(key.to_proto()), participants }
+    proto::KeyedParticipants { key: Some(key.to_proto()), participants, written_through: None }
 }

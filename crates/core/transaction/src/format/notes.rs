@@ -5,19 +5,29 @@ use weir_proto::transaction::note::{self, Kind};
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
-use super::keyed;
+use super::{keyed, pack_place, unpack_place};
 use crate::{Note, Notes, QuestionId};
 
 impl Format for Notes {
     type Proto = proto::Notes;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { from, to, notes } = self;
-        proto::Notes { from: from.to_proto(), to: to.to_proto(), notes: notes.to_proto() }
+        let Self { from, to, notes, ends_seen } = self;
+        proto::Notes {
+            from: from.to_proto(),
+            to: to.to_proto(),
+            notes: notes.to_proto(),
+            ends_seen: ends_seen.to_proto(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { from: live(proto.from)?, to: live(proto.to)?, notes: live(proto.notes)? })
+        Ok(Self {
+            from: live(proto.from)?,
+            to: live(proto.to)?,
+            notes: live(proto.notes)?,
+            ends_seen: live(proto.ends_seen)?,
+        })
     }
 }
 
@@ -42,7 +52,16 @@ impl Format for Note {
                 refusal: answer.err().to_proto(),
             }),
             Self::Marker(marker) => Kind::Marker(marker.to_proto()),
-            Self::Marked(key, participants) => Kind::Marked(keyed(key, participants)),
+            Self::Marked(key, participants, written) => Kind::Marked(proto::KeyedParticipants {
+                written_through: written.map(pack_place),
+                ..keyed(key, participants)
+            }),
+            Self::Open(key) => Kind::Open(key.to_proto()),
+            Self::Recall(key) => Kind::Recall(key.to_proto()),
+            Self::Recalled(key, is_committed) => Kind::Recalled(note::Recalled {
+                key: Some(key.to_proto()),
+                is_committed: *is_committed,
+            }),
             Self::Inquire(key, participants) => Kind::Inquire(keyed(key, participants)),
             Self::AskSealGoal(question) => Kind::AskSealGoal(question.to_proto()),
             Self::SealGoal(question, incarnation, index) => Kind::SealGoal(note::SealGoal {
@@ -69,7 +88,14 @@ impl Format for Note {
                 Self::Enlisted(required(it.question)?, refusal.map_or(Ok(number), Err))
             }
             Kind::Marker(it) => Self::Marker(live(it)?),
-            Kind::Marked(it) => Self::Marked(required(it.key)?, live(it.participants)?),
+            Kind::Marked(it) => Self::Marked(
+                required(it.key)?,
+                live(it.participants)?,
+                it.written_through.map(unpack_place).transpose()?,
+            ),
+            Kind::Open(it) => Self::Open(live(it)?),
+            Kind::Recall(it) => Self::Recall(live(it)?),
+            Kind::Recalled(it) => Self::Recalled(required(it.key)?, it.is_committed),
             Kind::Inquire(it) => Self::Inquire(required(it.key)?, live(it.participants)?),
             Kind::AskSealGoal(it) => Self::AskSealGoal(live(it)?),
             Kind::SealGoal(it) => {

@@ -49,7 +49,12 @@ fn transactor(number: u64) -> Transactor {
 }
 
 fn marker(number: u64) -> Marker {
-    Marker { key: key(number), decision: Decision::Commit, participants: participants() }
+    Marker {
+        key: key(number),
+        decision: Decision::Commit,
+        participants: participants(),
+        proof: None,
+    }
 }
 
 fn changes() -> Vec<Change> {
@@ -64,7 +69,7 @@ fn changes() -> Vec<Change> {
             Change::Begin(key(number), participants()),
             Change::End { transactor: transactor(number), decision, fresh },
             Change::Mark(marker(number)),
-            Change::Complete { id: id.clone(), number: TransactionNumber(number - 1) },
+            Change::Complete { id: id.clone(), number: TransactionNumber(number - 1), proof: None },
         ]);
         all.extend((number == 1).then_some(Change::Settle));
     }
@@ -121,12 +126,49 @@ fn notes_encode_as_their_sample_does() {
         Note::Enlisted(question, Err(TransactionRefusal::Unavailable)),
         Note::Doom(question, transactor(2), participants()),
         Note::Marker(marker(2)),
-        Note::Marked(key(2), participants()),
+        Note::Marked(key(2), participants(), None),
         Note::Inquire(key(2), participants()),
         Note::AskSealGoal(question),
         Note::SealGoal(question, Incarnation(1), LogIndex(88)),
     ];
-    let notes = Notes { from: ShardId(1), to: ShardId(3), notes };
+    let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 0 };
     check_sample("transaction/notes", &notes);
+    assert_eq!(decode(&encode(&notes)), Ok(notes));
+}
+
+#[test]
+fn what_disasters_need_encodes_as_its_samples_do() {
+    let (shard, incarnation, kept) = (ShardId(2), Incarnation(1), LogIndex(88));
+    let outputs = Outputs([(shard, (incarnation, kept))].into());
+    let proof = Some(Proof { run_from: TransactionNumber(1), outputs });
+    let (mut state, mut groups, mut all) = (Transactions::default(), Groups::default(), changes());
+    all.push(Change::Lose(vec![LogEnd { shard, incarnation, kept, at: CatalogVersion(9) }]));
+    for change in &mut all {
+        if let Change::Mark(Marker { proof: own, .. }) | Change::Complete { proof: own, .. } =
+            change
+        {
+            own.clone_from(&proof);
+        }
+        state.apply(change, (Timestamp(5000), 1 << 20), &mut groups, &Everywhere);
+        if let Change::Begin(key, _) = change {
+            let (charge, offsets) = (Charge::default(), [(SCANS, Committed::default())]);
+            state.hold_offsets(("billing", key.instance), &charge, &offsets, &groups, false);
+        }
+    }
+    let entry = Changes { now: Timestamp(5000), limit: 1 << 20, losses: 0, changes: all };
+    check_sample("transaction/changes-with-proofs", &entry);
+    assert_eq!(decode(&encode(&entry)), Ok(entry));
+    check_sample("transaction/state-with-proofs", &state);
+    assert_eq!(decode(&encode(&state)), Ok(state));
+
+    let notes = vec![
+        Note::Marker(Marker { proof, ..marker(2) }),
+        Note::Marked(key(2), participants(), Some((incarnation, kept))),
+        Note::Open(key(2)),
+        Note::Recall(key(2)),
+        Note::Recalled(key(2), true),
+    ];
+    let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 1 };
+    check_sample("transaction/notes-with-proofs", &notes);
     assert_eq!(decode(&encode(&notes)), Ok(notes));
 }

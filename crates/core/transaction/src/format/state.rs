@@ -7,17 +7,28 @@ use weir_group::{pack_offsets, unpack_offsets};
 use weir_proto::transaction as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{Decision, PartitionId};
+use weir_types::{Decision, PartitionId, TransactionNumber};
 
 use crate::fallback::Offsets;
 use crate::id_state::{IdState, Transaction};
-use crate::{Fallbacks, MovedParts, Part, Transactions};
+use crate::proof::Runs;
+use crate::{Fallbacks, MovedParts, Outputs, Part, Transactions};
 
 impl Format for Transactions {
     type Proto = proto::State;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { ids, parts, fallbacks: Fallbacks { older, newer, older_ids, newer_ids } } = self;
+        let Self { ids, parts, fallbacks } = self;
+        let Fallbacks {
+            older,
+            newer,
+            older_ids,
+            newer_ids,
+            older_runs,
+            newer_runs,
+            older_outputs,
+            newer_outputs,
+        } = fallbacks;
         let parts = parts.all().map(|(participant, part)| proto::PlacedPart {
             participant: Some(participant.to_proto()),
             part: Some(part.to_proto()),
@@ -25,6 +36,11 @@ impl Format for Transactions {
         proto::State {
             ids: ids.after(None).map(|(id, state)| pack_id(id, state)).collect(),
             losses: ids.losses,
+            ends_seen: ids.ends_seen.to_proto(),
+            older_runs: pack_runs(older_runs),
+            newer_runs: pack_runs(newer_runs),
+            older_outputs: pack_outputs(older_outputs),
+            newer_outputs: pack_outputs(newer_outputs),
             parts: parts.collect(),
             older_fallbacks: pack_fallbacks(older),
             newer_fallbacks: pack_fallbacks(newer),
@@ -38,12 +54,22 @@ impl Format for Transactions {
             (unpack_fallbacks(proto.older_fallbacks)?, unpack_fallbacks(proto.newer_fallbacks)?);
         let [older_ids, newer_ids] =
             [proto.older_ids, proto.newer_ids].map(|all| all.into_iter().map(Arc::from).collect());
-        let mut state =
-            Self { fallbacks: Fallbacks { older, newer, older_ids, newer_ids }, ..Self::default() };
+        let fallbacks = Fallbacks {
+            older,
+            newer,
+            older_ids,
+            newer_ids,
+            older_runs: unpack_runs(proto.older_runs)?,
+            newer_runs: unpack_runs(proto.newer_runs)?,
+            older_outputs: unpack_outputs(proto.older_outputs)?,
+            newer_outputs: unpack_outputs(proto.newer_outputs)?,
+        };
+        let mut state = Self { fallbacks, ..Self::default() };
         if !proto.ids.is_sorted_by(|a, b| a.id < b.id) {
             return Err(Malformed);
         }
         state.ids.losses = proto.losses;
+        state.ids.ends_seen = live(proto.ends_seen)?;
         for id in proto.ids {
             state.ids.insert(id.id.as_str().into(), unpack_id(id)?);
         }
@@ -66,6 +92,7 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
         open,
         ending,
         commits,
+        last_outputs,
     } = state;
     let ending = ending.iter().map(|(decision, it)| (Some(*decision), it));
     let transactions = ending.chain(open.iter().map(|it| (None, it))).map(|(decision, it)| {
@@ -75,6 +102,7 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
             began_ms: it.began.0,
             participants: it.participants.to_proto(),
             decision: decision.to_proto(),
+            outlived_shards: it.outlived.to_proto(),
             is_doomed: it.is_doomed,
         }
     });
@@ -94,6 +122,13 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
         last_number: number.0,
         transactions: transactions.collect(),
         commits: commits.collect(),
+        last_outputs: last_outputs.as_ref().map(|(producer, number, outputs)| {
+            proto::id::LastOutputs {
+                producer_id: producer.0,
+                number: number.0,
+                outputs: outputs.to_proto(),
+            }
+        }),
     }
 }
 
@@ -101,7 +136,11 @@ fn unpack_id(proto: proto::Id) -> Decoded<IdState> {
     let run = |it: proto::id::Run| {
         Ok((live(it.producer_id)?, live(it.first_number)?..live(it.end_number)?))
     };
+    let last = |it: proto::id::LastOutputs| {
+        Ok((live(it.producer_id)?, live(it.number)?, live(it.outputs)?))
+    };
     let mut state = IdState {
+        last_outputs: proto.last_outputs.map(last).transpose()?,
         user: proto.user.into(),
         instance: required(proto.instance)?,
         previous: live(proto.previous)?,
@@ -119,6 +158,7 @@ fn unpack_id(proto: proto::Id) -> Decoded<IdState> {
             instance: required(it.instance)?,
             began: live(it.began_ms)?,
             participants: live(it.participants)?,
+            outlived: live(it.outlived_shards)?,
             is_doomed: it.is_doomed,
         };
         match live::<Option<Decision>>(it.decision)? {
@@ -164,6 +204,41 @@ impl Format for MovedParts {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         live(proto.parts).map(Self)
     }
+}
+
+fn pack_runs(Runs(all): &Runs) -> Vec<proto::state::Runs> {
+    let all = all.iter().map(|(id, runs)| {
+        let runs = runs.iter().map(|((producer, first), last)| proto::id::Run {
+            producer_id: producer.0,
+            first_number: first.0,
+            end_number: last.0.wrapping_add(1),
+        });
+        proto::state::Runs { id: id.to_string(), runs: runs.collect() }
+    });
+    all.collect()
+}
+
+fn unpack_runs(all: Vec<proto::state::Runs>) -> Decoded<Runs> {
+    let run = |it: proto::id::Run| {
+        let last = TransactionNumber(it.end_number.wrapping_sub(1));
+        Ok(((live(it.producer_id)?, live(it.first_number)?), last))
+    };
+    let unpack = |it: proto::state::Runs| {
+        Ok((it.id.into(), it.runs.into_iter().map(run).collect::<Decoded<_>>()?))
+    };
+    all.into_iter().map(unpack).collect::<Decoded<_>>().map(Runs)
+}
+
+fn pack_outputs(all: &BTreeMap<Arc<str>, Outputs>) -> Vec<proto::state::GroupOutputs> {
+    let all = all.iter().map(|(group, outputs)| proto::state::GroupOutputs {
+        group: group.to_string(),
+        outputs: outputs.to_proto(),
+    });
+    all.collect()
+}
+
+fn unpack_outputs(all: Vec<proto::state::GroupOutputs>) -> Decoded<BTreeMap<Arc<str>, Outputs>> {
+    all.into_iter().map(|it| Ok((it.group.into(), live(it.outputs)?))).collect()
 }
 
 fn pack_fallbacks(all: &Offsets) -> Vec<proto::Fallback> {

@@ -58,7 +58,12 @@ impl Stage {
     }
 
     fn complete(&mut self, number: u64) {
-        self.apply(Change::Complete { id: ID.into(), number: TransactionNumber(number) }).unwrap();
+        self.apply(Change::Complete {
+            id: ID.into(),
+            number: TransactionNumber(number),
+            proof: None,
+        })
+        .unwrap();
     }
 
     fn time_out(&mut self, number: u64) {

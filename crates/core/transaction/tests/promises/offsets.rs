@@ -48,7 +48,7 @@ fn a_commit_in_a_deleted_topic_looks_at_each_of_its_groups_only_a_few_times() {
         for name in &names {
             state.hold_offsets((name, instance), &charge, &offsets, &groups, is_at_version_6);
         }
-        let marker = Marker { key, decision: Decision::Commit, participants };
+        let marker = Marker { key, decision: Decision::Commit, participants, proof: None };
         state.apply(&Change::Mark(marker), at, &mut groups, &shard);
 
         assert!(shard.looks.get() < 10 * names.len(), "{} looks", shard.looks.get());

@@ -152,11 +152,11 @@ fn transaction() -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
         ShardCommand::Group(pending).encode().to_vec(),
     ];
     let marker = Batch::marker(instance, MarkerTag::new(key.number, decision), Timestamp(6));
-    let complete = Change::Complete { id: "t".into(), number: key.number };
+    let complete = Change::Complete { id: "t".into(), number: key.number, proof: None };
     let end = Change::End { transactor, decision, fresh: None };
     let ending = entry(vec![
         end,
-        Change::Mark(Marker { key, decision, participants }),
+        Change::Mark(Marker { key, decision, participants, proof: None }),
         complete,
         Change::Settle,
     ]);

@@ -2,11 +2,12 @@
 //!
 //! The oracle first learns a transaction's *outcome* from whoever shows it first: the answer to EndTxn,
 //! a reader of any of its writes, or a fetch of its offset. All that is shown later must agree.
-//! A disaster may tear a transaction that began before it, but may show nothing that was not committed.
-//! After a restore a group may repeat input, but may skip none whose output is lost.
+//! A disaster may lose records of a transaction, or its commit. What is left of it is still read wholly or
+//! not at all. A group may then repeat input, but may skip none whose output is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use weir_catalog::Catalog;
 use weir_types::{
     Batch, BatchBuilder, BatchView, Decision, Offset, PartitionId, ProducerId, Sequence, Timestamp,
     batches,
@@ -34,10 +35,8 @@ pub struct Transactions {
     positions: BTreeMap<&'static str, Offset>,
     /// The last transaction whose offset each group has acknowledged.
     pending: BTreeMap<&'static str, TransactionId>,
-    /// Groups may have fallen back past the offsets of so many of the first transactions.
-    may_be_undone: usize,
-    /// A revival lowers no live offset, so from then on a group may be past input whose output is lost.
-    has_had_a_revival: bool,
+    /// The offsets that readers were led past in this era.
+    jumps: BTreeSet<(PartitionId, Offset, Offset)>,
 }
 
 struct Transaction {
@@ -45,8 +44,10 @@ struct Transaction {
     is_commit_asked: bool,
     outcome: Option<Decision>,
     consumes: Option<Consumption>,
-    /// A restore has left its group past its input.
-    is_restored: bool,
+    /// What has been shown of it in this era, if it is of an earlier one.
+    remains: Option<Decision>,
+    /// Its group has gone on from its offset.
+    is_consumed: bool,
 }
 
 /// A transaction's producer has read its group's input from one offset, and commits another.
@@ -55,6 +56,8 @@ pub struct Consumption {
     pub group: &'static str,
     pub from: Offset,
     pub to: Offset,
+    /// The transaction that committed `from`.
+    pub after: Option<TransactionId>,
 }
 
 struct Write {
@@ -90,7 +93,8 @@ impl Transactions {
             is_commit_asked: false,
             outcome: None,
             consumes: None,
-            is_restored: false,
+            remains: None,
+            is_consumed: false,
         };
         self.transactions.push(transaction);
         TransactionId(self.transactions.len() - 1)
@@ -181,9 +185,6 @@ impl Transactions {
             let sent = self.transactions[id.0].consumes.map(|it| it.to);
             assert_eq!(sent, Some(offset), "{id:?} never committed that offset");
             self.learn(id, Decision::Commit, "its offset was fetched");
-            if !self.is_current(id) && !self.has_had_a_revival {
-                self.note_restored_up_to(id);
-            }
         }
     }
 
@@ -206,12 +207,11 @@ impl Transactions {
         let (mut upcoming, mut aborting) = (sorted.into_iter().peekable(), Vec::new());
         for batch in batches(read.records) {
             let base = batch.base_offset();
-            let is_after_a_hole =
-                stretch(base) > stretch(offset) || (base > offset && era != Era::default());
             assert!(
-                base == offset || is_after_a_hole,
+                base == offset || (base > offset && (era != Era::default() || stretch(base) > 0)),
                 "a read of {partition} went from {offset} to {base}"
             );
+            self.jumps.extend((base > offset).then_some((partition, offset, base)));
             assert!(base < stable, "open read: {base} of {partition} is not below {stable}");
             offset = base.next();
             while let Some((_, producer)) = upcoming.next_if(|it| it.0 <= base) {
@@ -237,11 +237,15 @@ impl Transactions {
     }
 
     /// Call once every partition has been read from its start to its end.
-    pub fn check_nothing_is_lost(&mut self) {
+    pub fn check_nothing_is_lost(&mut self, catalog: &Catalog) {
+        for &(partition, from, to) in &self.jumps {
+            let kept = catalog.past_holes(partition, from);
+            assert!(kept >= to, "a read of {partition} went from {from} to {to}, past {kept}");
+        }
         for (id, write) in self.writes.iter().enumerate() {
             let Some(of) = write.of else { continue };
-            let Transaction { outcome, is_restored, .. } = self.transactions[of.0];
-            let is_owed = is_restored || (self.is_current(of) && outcome == Some(Decision::Commit));
+            let Transaction { outcome, is_consumed, .. } = self.transactions[of.0];
+            let is_owed = is_consumed || (self.is_current(of) && outcome == Some(Decision::Commit));
             let (partition, at) = (write.partition, write.seen_at);
             assert!(
                 write.is_read || !is_owed,
@@ -255,26 +259,19 @@ impl Transactions {
         self.writes.iter_mut().for_each(|write| write.is_read = false);
     }
 
-    /// Even if all was sealed, since a group's shard learns that only a little later.
-    pub fn groups_may_fall_back(&mut self) {
-        (self.positions, self.consumers, self.pending) = Default::default();
-        self.may_be_undone = self.transactions.len();
-    }
-
-    pub(super) fn begin_era(&mut self, era: Era, is_a_revival: bool) {
-        (self.era, self.stable) = (era, BTreeMap::new());
-        self.has_had_a_revival |= is_a_revival;
-        self.groups_may_fall_back();
-    }
-
-    fn note_restored_up_to(&mut self, last: TransactionId) {
-        let Transaction { era, consumes, .. } = self.transactions[last.0];
-        let Consumption { group, to, .. } = consumes.expect("its offset was fetched");
-        for earlier in &mut self.transactions {
-            earlier.is_restored |= (earlier.era, earlier.outcome) == (era, Some(Decision::Commit))
-                && earlier.consumes.is_some_and(|it| it.group == group && it.to <= to);
+    /// For a cluster at peace, whose group is at this transaction's offset: no input before that lacks its output.
+    pub fn owe_all_output_up_to(&mut self, mut last: Option<TransactionId>) {
+        while let Some(id) = last {
+            self.transactions[id.0].is_consumed = true;
+            last = self.transactions[id.0].consumes.and_then(|it| it.after);
         }
-        self.transactions[last.0].is_restored = true;
+    }
+
+    pub(super) fn begin_era(&mut self, era: Era) {
+        self.era = era;
+        (self.stable, self.positions, self.consumers, self.pending, self.jumps) =
+            Default::default();
+        self.transactions.iter_mut().for_each(|it| (it.remains, it.is_consumed) = (None, false));
     }
 
     fn read_write(&mut self, partition: PartitionId, batch: BatchView, is_aborted: bool) {
@@ -304,6 +301,12 @@ impl Transactions {
         let is_allowed = outcome == Decision::Abort || transaction.is_commit_asked;
         assert!(is_allowed, "aborted read: nobody committed {id:?}, and {source} that it was");
         if transaction.era != self.era {
+            let before = transaction.remains.replace(outcome);
+            let before = before.or(transaction.outcome.filter(|it| *it == Decision::Abort));
+            assert!(
+                before.is_none_or(|it| it == outcome),
+                "torn by a disaster: {id:?} had {before:?}, and {source} {outcome:?}"
+            );
             return;
         }
         let before = transaction.outcome.replace(outcome);
@@ -311,9 +314,8 @@ impl Transactions {
             before.is_none_or(|it| it == outcome),
             "torn: {id:?} had {before:?}, and {source} {outcome:?}"
         );
-        if let (Decision::Commit, Some(Consumption { group, from, to })) =
+        if let (Decision::Commit, Some(Consumption { group, from, to, .. })) =
             (outcome, transaction.consumes)
-            && id.0 >= self.may_be_undone
         {
             let first = *self.consumers.entry((group, from)).or_insert(id);
             assert_eq!(first, id, "repeated: two transactions took {group} on from {from}");

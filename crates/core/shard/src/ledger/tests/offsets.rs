@@ -62,7 +62,10 @@ fn send(ledger: &mut Ledger, group: &str, offset: u64) -> bool {
 
 fn end(ledger: &mut Ledger, group: &str) {
     let participants = vec![Participant::Group(group.into())];
-    log(ledger, Change::Mark(Marker { key: key(), decision: Decision::Commit, participants }));
+    log(
+        ledger,
+        Change::Mark(Marker { key: key(), decision: Decision::Commit, participants, proof: None }),
+    );
 }
 
 fn delete_group(ledger: &mut Ledger) {
@@ -95,7 +98,7 @@ fn set_topic(ledger: &mut Ledger, is_live: bool) {
 
 fn restore(ledger: &mut Ledger) {
     ledger.cut(LogIndex(9), Duration::ZERO);
-    ledger.transactions.fall_back(&mut ledger.groups, ledger.is_at_version_6);
+    ledger.transactions.start_again(&[], true, &mut ledger.groups, ledger.is_at_version_6);
 }
 
 fn offset(ledger: &Ledger) -> Option<u64> {
@@ -158,7 +161,7 @@ fn an_offset_that_is_deleted_during_a_restore_falls_back_and_is_reported() {
                 delete_group(ledger)
             }
             ledger.cut(LogIndex(8), Duration::ZERO);
-            let reported = ledger.transactions.safe_offsets(&ledger.groups).len();
+            let reported = ledger.transactions.safe_offsets(&ledger.groups, &[]).len();
             restore(ledger);
             set_topic(ledger, true);
             undelete_group(ledger);

@@ -7,12 +7,13 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use tokio::task::{JoinHandle, spawn_local};
+use weir_catalog::{Command, Topic};
 use weir_types::{PartitionId, TransactionProtocol};
 
 use self::producer::{Application, Instance};
 use self::reader::Reader;
-use crate::clients::admin::{TRANSACTIONAL_TOPIC, create};
-use crate::clients::next_turn;
+use crate::clients::admin::{TRANSACTIONAL_TOPIC, create, dated_command};
+use crate::clients::{any_broker, next_turn};
 use crate::world::World;
 
 const APPLICATIONS: [Application; 3] = [
@@ -47,7 +48,8 @@ pub async fn audit(world: &Rc<World>) {
             let goal = format!("no transaction is open in {partition}, and it has been read");
             world.eventually(&goal, async || reader.read_to_the_end().await).await;
         }
-        world.oracle.borrow_mut().transactions.check_nothing_is_lost();
+        let catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
+        world.oracle.borrow_mut().transactions.check_nothing_is_lost(&catalog);
     };
     // First, while only timeouts can have ended what the producers left open.
     read_everything().await;
@@ -61,11 +63,22 @@ pub async fn audit(world: &Rc<World>) {
 async fn keep_the_topic(world: Rc<World>) {
     while next_turn(&world).await {
         find_or_create(&world).await;
+        if world.plan.undeletes && !world.is_closing.get() && world.dice.chance(0.1) {
+            change(&world, Command::DeleteTopic { name: TRANSACTIONAL_TOPIC.into() }).await;
+        }
     }
 }
 
-async fn find_or_create(world: &Rc<World>) -> Option<Vec<PartitionId>> {
-    if partitions(world).is_none() {
+async fn change(world: &Rc<World>, command: Command) -> Option<()> {
+    dated_command(world, &*any_broker(world, &world.cluster())?, command).await?.ok().map(drop)
+}
+
+pub async fn find_or_create(world: &Rc<World>) -> Option<Vec<PartitionId>> {
+    if let Some(deletion) = topic(world).and_then(|it| it.deletion()) {
+        change(world, Command::UndeleteTopic { deletion, name: TRANSACTIONAL_TOPIC.into() })
+            .await?;
+    }
+    if world.cluster().catalog().is_some() && partitions(world).is_none() {
         let (count, forever) =
             (world.plan.partitions.clamp(2, 4), ("retention.ms".into(), "-1".into()));
         create(world, TRANSACTIONAL_TOPIC.into(), count, vec![forever]).await;
@@ -74,5 +87,10 @@ async fn find_or_create(world: &Rc<World>) -> Option<Vec<PartitionId>> {
 }
 
 fn partitions(world: &World) -> Option<Vec<PartitionId>> {
-    Some(world.cluster().catalog()?.topic(TRANSACTIONAL_TOPIC)?.partitions().collect())
+    Some(topic(world)?.partitions().collect())
+}
+
+/// It may be deleted for the moment.
+fn topic(world: &World) -> Option<Topic> {
+    world.cluster().catalog()?.stored_topics().find(|it| it.name == TRANSACTIONAL_TOPIC).cloned()
 }

@@ -52,7 +52,8 @@ pub struct Instance {
     partitions: Vec<PartitionId>,
     identity: ProducerEpoch,
     sequences: BTreeMap<PartitionId, i32>,
-    position: Offset,
+    /// With the transaction that took it there.
+    position: Option<(Offset, TransactionId)>,
     /// By the kind of key.
     coordinators: [Option<Connection>; 2],
     /// A request of its transaction has had no answer, or none that says what became of it.
@@ -105,7 +106,7 @@ impl Instance {
             partitions: partitions(world)?,
             identity: ProducerEpoch::default(),
             sequences: BTreeMap::new(),
-            position: Offset(0),
+            position: None,
             coordinators: [None, None],
             is_in_doubt: false,
         })
@@ -116,7 +117,10 @@ impl Instance {
         let id = self.begin();
         self.write(id, self.partitions.clone()).await?;
         self.commit_offset(id).await?;
-        self.end(id, Decision::Commit).await
+        self.end(id, Decision::Commit).await?;
+        let last = self.position.map(|it| it.1);
+        self.client.world.oracle.borrow_mut().transactions.owe_all_output_up_to(last);
+        Some(())
     }
 
     /// `None` if the process ends.
@@ -212,7 +216,7 @@ impl Instance {
         let by = usize::try_from(found.committed_leader_epoch).ok().map(TransactionId);
         let found = u64::try_from(found.committed_offset).ok().map(Offset).zip(by);
         world.oracle.borrow_mut().transactions.fetched_offset(expected, found);
-        self.position = found.map_or(Offset(0), |it| it.0);
+        self.position = found;
         Some(())
     }
 
@@ -252,8 +256,10 @@ impl Instance {
     /// It has consumed its input as far as that is known to reach.
     async fn commit_offset(&mut self, of: TransactionId) -> Option<()> {
         let (world, (producer, epoch)) = (self.client.world.clone(), self.on_the_wire());
-        let (from, to) =
-            (self.position, world.oracle.borrow().transactions.reached(self.partitions[0]));
+        let (from, to) = (
+            self.position.map_or(Offset(0), |it| it.0),
+            world.oracle.borrow().transactions.reached(self.partitions[0]),
+        );
         if to <= from {
             return Some(());
         }
@@ -265,7 +271,12 @@ impl Instance {
                 .with_group_id(self.name());
             self.ask(TRANSACTION, 3, &request, |it| it.error_code).await?;
         }
-        let consumption = Consumption { group: self.application.name, from, to };
+        let consumption = Consumption {
+            group: self.application.name,
+            from,
+            to,
+            after: self.position.map(|it| it.1),
+        };
         world.oracle.borrow_mut().transactions.consumes(of, consumption);
         let offset = TxnOffsetCommitRequestPartition::default()
             .with_committed_offset(to.0 as i64)
@@ -282,7 +293,7 @@ impl Instance {
         self.repeat_later(GROUP, version, &request);
         self.ask(GROUP, version, &request, |it| it.topics[0].partitions[0].error_code).await?;
         world.oracle.borrow_mut().transactions.offset_acknowledged(of, self.application.name);
-        self.position = to;
+        self.position = Some((to, of));
         Some(())
     }
 

@@ -118,6 +118,7 @@ impl Reader {
         match Code::try_from_code(part.error_code) {
             None => {}
             Some(Code::NotLeaderOrFollower | Code::UnknownTopicId) => return None,
+            Some(Code::UnknownTopicOrPartition) if world.plan.undeletes => return None,
             // It began some offsets before one that follows a hole, or a disaster has lost them.
             Some(Code::OffsetOutOfRange) if self.client.era != Default::default() => return None,
             Some(_) if !self.client.is_current() => return None,
