@@ -64,3 +64,12 @@ To rank survivors by what follows the damage might have mended that, and was not
   Their disks, their catalogs and their buckets are the same, byte for byte. The first must be revived with all its later records (P1), and there is no further command that a refusal could wait for.
 - **A checkpoint that is damaged on every replica** is replaced by the bucket's. The digest up to there was in it, so the entries after it prove nothing.
   To wait there too stopped a shard that had no fork and had lost no entry, against P1: `weir-sim run --from 8100088 --seeds 1 --growing --rotting` was stuck for good.
+
+## The headers tell
+
+The two disks are the same only if the damage takes the entries' headers too. Since cluster version 5 the digest goes by each command's length and checksum, which its header has.
+So a damaged log that has no leader now carries its digest on over the headers, before it takes the bucket's checkpoint. If that differs from the history's, the log has diverged, and no revival starts from it.
+A sound log agrees, so no sound shard stops. It costs one more reading of the sealed entries.
+The tests are `a_leaderless_log_that_is_damaged_where_it_differs_from_a_forks_takes_no_record` and `a_leaderless_log_that_is_damaged_knows_its_own_history`.
+
+Where a header or the checkpoint is lost, or the entries are of version 4, the argument above still holds. `nor_does_one_that_has_lost_the_header_of_that_entry` is expected to fail.

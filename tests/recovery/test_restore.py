@@ -64,6 +64,31 @@ def test_a_restore_gives_every_sealed_record_and_reuses_no_offset_even_twice(sta
         topic.check(dense=False)
 
 
+def test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "5s"})
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    cluster.wait_sealed()
+    topic.commit("readers", 7)
+    cluster.wait_sealed()
+    lose_every_disk_and_restore(cluster)
+    assert topic.committed("readers") == 7
+
+
+def test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
+    admin = topic.admin()
+    admin.delete_topics([topic.name], operation_timeout=60)[topic.name].result()
+    kill_at_once(*cluster.brokers)
+    cluster.bucket.kill()
+    cluster.bucket.restart()
+    assert "with 0 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
+
+
 def test_offsets_that_were_only_ever_unsealed_are_not_reused_by_a_second_restore(start_cluster):
     cluster = start_cluster(settings=QUICK)
     topic = Topic(cluster)

@@ -460,7 +460,6 @@ def test_a_dry_run_with_an_era_notices_a_running_cluster(start_cluster):
     assert "It is or lately was running" in said
 
 
-@pytest.mark.xfail(strict=False, reason="the restored cluster still needs objects that the lost one had replaced")
 def test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers

@@ -70,17 +70,34 @@ impl Catalog {
             && !self.backlog.has_room_within(room, 0, Some(user))
     }
 
-    fn urgency(&self, command: &Command) -> Urgency {
-        let revokes = match command.bare() {
+    fn revokes(&self, command: &Command) -> bool {
+        match command.bare() {
             // A new password shuts out whoever has stolen the old one.
             Command::Access(AccessChange::Passwords { user, .. }) => {
                 self.access.user(user).is_some()
             }
             Command::Access(change) => change.revoked_user().is_some(),
             _ => false,
-        };
+        }
+    }
+
+    /// Whether records or rights would come back, if a disaster undid the command.
+    pub fn takes_away(&self, command: &Command) -> bool {
+        use Command::{DeleteTopic, DeleteTopicById, DeleteTopicOnce, PurgeTopic, RaiseStart};
+        self.revokes(command)
+            || matches!(
+                command.bare(),
+                DeleteTopic { .. }
+                    | DeleteTopicById(_)
+                    | DeleteTopicOnce { .. }
+                    | PurgeTopic(_)
+                    | RaiseStart(_)
+            )
+    }
+
+    fn urgency(&self, command: &Command) -> Urgency {
         match command.limited_user() {
-            _ if !revokes => command.urgency(),
+            _ if !self.revokes(command) => command.urgency(),
             Some(_) => Urgency::Revokes,
             None => Urgency::RevokesAsSuperUser,
         }

@@ -146,6 +146,21 @@ pub enum GroupOutcome {
 pub struct ChangeId(pub u64);
 
 impl GroupChange {
+    /// Whether a client has asked to commit, delete or bring back offsets.
+    pub fn changes_offsets(&self) -> bool {
+        matches!(
+            self,
+            Self::Commit { .. }
+                | Self::CommitInTransaction { .. }
+                | Self::Delete { .. }
+                | Self::DeleteOffsets { .. }
+                | Self::DeleteOnce { .. }
+                | Self::DeleteAndKeep { .. }
+                | Self::Undelete { .. }
+                | Self::Purge(_)
+        )
+    }
+
     /// Whether it may take milliseconds to encode.
     pub fn is_large(&self) -> bool {
         matches!(self, Self::GroupMetadata { group_metadata, .. } if group_metadata.weight() > 128 << 10)

@@ -206,6 +206,7 @@ impl ShardMachine {
             (Finished::CheckpointRebuilt(at, state), Some(replica)) => {
                 replica.checkpoint_rebuilt(now, at, state);
             }
+            (Finished::Digested(at, digest), Some(replica)) => replica.digested(at, digest),
             (Finished::ForTail(owner, finished), Some(replica)) => {
                 replica.finished(now, owner, finished);
             }

@@ -187,6 +187,12 @@ impl ShardRevival {
             return self.propose(turn, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
+            Step::Begin
+                if replica.as_ref().is_some_and(|it| it.headers_show_another_log(turn.catalog)) =>
+            {
+                self.fail(turn.now, &DOES_NOT_CONTINUE);
+                Step::Begin
+            }
             // The entries after the damage can be kept, once that has been downloaded.
             Step::Begin
                 if replica

@@ -55,6 +55,8 @@ pub struct Range {
     /// The batches up to here are past their retry window. `None` at version 4.
     pub retries_after: Option<LogIndex>,
     pub record_bytes: u64,
+    /// Of the entries that commit or delete groups' offsets.
+    pub commit_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
@@ -72,6 +74,7 @@ struct OpenRange {
     from: LogIndex,
     began: Uptime,
     record_bytes: u64,
+    commit_bytes: u64,
     footprint: u64,
     /// The part of that which its latest assignment takes.
     last_assignment: u64,
@@ -89,6 +92,7 @@ impl OpenRange {
             from,
             began,
             record_bytes: 0,
+            commit_bytes: 0,
             footprint: 0,
             last_assignment: 0,
             saved: 0,
@@ -203,6 +207,9 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Group(change)) => {
                 self.open.dirty = true;
+                if change.changes_offsets() {
+                    self.open.commit_bytes += entry.data.len() as u64;
+                }
                 Applied::Group(self.ledger.change_groups(&change))
             }
             Decoded::Command(ShardCommand::Freeze { most_producers }) => {
@@ -211,6 +218,10 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Transactions(changes)) => {
                 self.open.dirty = true;
+                if changes.changes.iter().any(|it| matches!(it, weir_transaction::Change::Mark(_)))
+                {
+                    self.open.commit_bytes += entry.data.len() as u64;
+                }
                 Applied::Transactions(self.ledger.change_transactions(&changes))
             }
             Decoded::Command(ShardCommand::Thaw) => {
@@ -293,7 +304,7 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let OpenRange { from, began, record_bytes, .. } =
+        let OpenRange { from, began, record_bytes, commit_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, self.ledger.clock.now));
         let age = Some(age).filter(|age| !age.is_zero());
         let aborted = Arc::new(self.ledger.transactions.parts.cut());
@@ -310,6 +321,7 @@ impl Shard {
             began,
             retries_after,
             record_bytes,
+            commit_bytes,
             age,
             spans,
             aborted,
@@ -497,7 +509,7 @@ impl Shard {
         newest(topics).max(newest(deleted_topics))
     }
 
-    pub(crate) fn log_digest(&self) -> Option<LogDigest> {
+    pub fn log_digest(&self) -> Option<LogDigest> {
         self.ledger.log_digest
     }
 
@@ -525,6 +537,10 @@ impl Shard {
 
     pub fn unsealed_bytes(&self) -> u64 {
         self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
+    }
+
+    pub fn unsealed_commit_bytes(&self) -> u64 {
+        self.open.commit_bytes + self.unsealed.iter().map(|range| range.commit_bytes).sum::<u64>()
     }
 
     /// Without the latest assignment, unless the next one waits for its room. Every seal brings a new

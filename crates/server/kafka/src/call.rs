@@ -54,6 +54,8 @@ pub struct Call<'a, B> {
     pub frame: Frame,
     /// How much longer than its timeout it waited for `controller_mutation_rate`. `None` if it was refused.
     pub turn_to_mutate: OnceCell<Option<Duration>>,
+    /// The version of the catalog in which it has taken records or rights away, with its deadline.
+    pub has_taken_away: Cell<Option<(CatalogVersion, Instant)>>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
 }
 
@@ -65,6 +67,7 @@ impl<'a, B: Backend> Call<'a, B> {
             account,
             frame,
             turn_to_mutate: OnceCell::new(),
+            has_taken_away: Cell::new(None),
             decoded: Cell::new(None),
         }
     }
@@ -234,8 +237,13 @@ impl<'a, B: Backend> Call<'a, B> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         let by = self.client.pass.as_ref().map(|pass| pass.requester());
         let command = self.view().catalog.requested_by(by, command, seen);
+        let takes_away = self.view().catalog.takes_away(&command);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
+                if takes_away && outcome.is_ok() {
+                    let version = self.view().catalog.newest_unarchived();
+                    self.has_taken_away.set(version.map(|it| (it, deadline)));
+                }
                 if outcome
                     .as_ref()
                     .err()

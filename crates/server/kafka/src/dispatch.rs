@@ -111,8 +111,12 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     call: &'a Call<'a, B>,
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
 ) -> Running<'a> {
-    async move { call.encode(&answer(call, call.decode().await?).await, call.version()) }
-        .boxed_local()
+    async move {
+        let response = answer(call, call.decode().await?).await;
+        crate::admin::wait_for_the_archive(call).await;
+        call.encode(&response, call.version())
+    }
+    .boxed_local()
 }
 
 /// For a request to a transaction's coordinator. `sender` finds its producer id and epoch.

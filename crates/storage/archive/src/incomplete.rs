@@ -21,7 +21,7 @@ use crate::late_objects::Recent;
 use crate::lost_markers::replace_lost_aborts;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
-use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
+use crate::stand_ins::{Donor, copy_checkpoints, find_donors, is_absence, write_stand_ins};
 use crate::store::Archive;
 
 const PARALLEL_READS: usize = 32;
@@ -161,6 +161,7 @@ pub async fn restore_what_has_arrived(
     catalog.begin_era(era, brokers, by);
     replace_lost_aborts(bucket, &mut catalog, &arrived.lost, Attempt(by.0)).await?;
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(by.0)).await?;
+    copy_checkpoints(bucket, &mut catalog, &arrived.stand_ins, Attempt(!by.0)).await?;
     arrived.set_times_back(&mut catalog);
     // Brokers know their bucket by its last segment. It comes first, so that no snapshot lacks it.
     let first = archive.fill(catalog.next_segment(Body::Founding)).await?;

@@ -117,6 +117,25 @@ pub(crate) async fn write_stand_ins(
     Ok(())
 }
 
+/// The lost cluster deleted each checkpoint some time after the next, and replication may yet bring that
+/// deletion. So every shard that has no stand-in gets its checkpoint under a key of this restore's.
+pub(crate) async fn copy_checkpoints(
+    bucket: &dyn Bucket,
+    catalog: &mut Catalog,
+    stand_ins: &BTreeMap<ShardId, Option<ObjectRef>>,
+    attempt: Attempt,
+) -> Result<(), ArchiveError> {
+    let history = catalog.history();
+    let shards = history.shards().filter(|shard| !stand_ins.contains_key(shard));
+    for checkpoint in Vec::from_iter(shards.filter_map(|shard| history.checkpoint(shard))) {
+        let state = download_checkpoint(bucket, &checkpoint).await.map_err(archive_error)?;
+        let no_records = Layout::new(Vec::new(), None);
+        let copy = upload(bucket, checkpoint.key.range, attempt, no_records, state).await?;
+        catalog.replace_checkpoint(copy.checkpoint);
+    }
+    Ok(())
+}
+
 async fn write_stand_in(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,

@@ -42,6 +42,9 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
             let state = rebuild.run(|from| Ok(reader.read(log, from, at.index, READ_BACK_STEP)?));
             Done(log, Finished::CheckpointRebuilt(at, state))
         }
+        BlockingJob::Digest { log, digest, after, at } => {
+            Done(log, Finished::Digested(at, reader.digest(log, digest, after, at.index)))
+        }
         BlockingJob::DecodeCatalog { at, state } => {
             let catalog = Catalog::decode(&state)
                 .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));

@@ -4,12 +4,14 @@
 
 use std::ops::Range;
 
-use weir_log::{Entry, ReadError, footprint};
-use weir_types::{DAMAGE, LogId, LogIndex};
+use weir_log::{Entry, EntryKind, ReadError, footprint};
+use weir_types::{DAMAGE, LogDigest, LogId, LogIndex};
 
-use crate::format::entry::{self, Parsed, Parser, ParserInput};
+use crate::format::entry::{self, EntryHeader, Parsed, Parser, ParserInput};
 use crate::format::live_range::{LiveRange, SparseIndexEntry};
 use crate::volume::{Reader, Volume};
+
+const DIGEST_STEP: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct LogReader {
@@ -51,6 +53,35 @@ impl LogReader {
             route = now;
         }
         Ok(entries.read)
+    }
+
+    /// Carries a digest on over the commands after `after`. It needs only their headers, and gives
+    /// `None` if one of those is lost.
+    pub fn digest(
+        &self,
+        log: LogId,
+        mut digest: LogDigest,
+        mut after: LogIndex,
+        through: LogIndex,
+    ) -> Option<LogDigest> {
+        while after < through {
+            let route = self.route(log, after.next(), through, DIGEST_STEP)?;
+            let (live_range, secret) = (&route.live_range, self.volume.secret());
+            let mut parser = Parser::new(secret, live_range, route.start, after.next());
+            let end = route.end.min(route.start.offset + DIGEST_STEP as u64);
+            while after < route.last {
+                let Some(header) = parser.pop_header() else {
+                    parser.feed(self.read_for(&parser, live_range, end)?);
+                    continue;
+                };
+                let EntryHeader { position, kind, len, data_checksum } = header?;
+                if position.index > after && kind == EntryKind::Command {
+                    digest = digest.followed_by(position, len as usize, data_checksum);
+                }
+                after = after.max(position.index);
+            }
+        }
+        Some(digest)
     }
 
     /// The size of the segments that hold something live.

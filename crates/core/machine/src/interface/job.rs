@@ -17,7 +17,7 @@ use weir_shard::{
     CheckpointRebuild, Contents, Disaster, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
 };
 use weir_types::format::Undecodable;
-use weir_types::{BootId, BrokerId, LogId, LogIndex, Moment, Position, ShardId, Term};
+use weir_types::{BootId, BrokerId, LogDigest, LogId, LogIndex, Moment, Position, ShardId, Term};
 
 use crate::Proofs;
 pub use crate::interface::bucket_check::CheckJob;
@@ -71,6 +71,13 @@ pub enum BlockingJob {
         log: LogId,
         at: Position,
         rebuild: CheckpointRebuild,
+    },
+    /// Carries the log's digest on from `after` to `at`, past damaged data.
+    Digest {
+        log: LogId,
+        digest: LogDigest,
+        after: LogIndex,
+        at: Position,
     },
     EncodeCatalog {
         at: Position,
@@ -156,6 +163,7 @@ pub enum Finished {
     CheckpointEncoded(Position, Bytes),
     CheckpointDecoded(Position, Box<weir_shard::Shard>),
     CheckpointRebuilt(Position, Result<Bytes, ReadBackError>),
+    Digested(Position, Option<LogDigest>),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
     /// For the shard's leader of this term.

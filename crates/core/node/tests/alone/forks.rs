@@ -120,13 +120,32 @@ async fn a_log_that_forked_just_after_its_cluster_was_upgraded_takes_no_record()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it takes the history for its own")] // A known issue.
 async fn a_leaderless_log_that_is_damaged_where_it_differs_from_a_forks_takes_no_record() {
     let broker =
         meet(Broker::found().await, &["the forks one"], &["soon damaged!"], as_it_is).await;
     let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
     broker.disk.flip_bit(&file, at);
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes the history for its own")] // A known issue.
+async fn nor_does_one_that_has_lost_the_header_of_that_entry() {
+    let broker =
+        meet(Broker::found().await, &["the forks one"], &["soon damaged!"], as_it_is).await;
+    let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
+    (at - 80..=at).for_each(|at| broker.disk.flip_bit(&file, at));
+    assert_it_keeps_its_log_and_takes_no_record(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaderless_log_that_is_damaged_knows_its_own_history() {
+    let values = ["scan", "soon damaged!", "span"];
+    let mut broker = meet(Broker::found().await, &values, &values, as_it_is).await;
+    let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
+    broker.disk.flip_bit(&file, at);
+    broker.run().await;
+    assert_eq!(broker.produce().await, Ok(Offset(3)));
 }
 
 #[tokio::test(start_paused = true)]

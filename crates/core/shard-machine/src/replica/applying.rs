@@ -45,6 +45,7 @@ impl ShardReplica {
     fn apply(&mut self, turn: &mut Turn, entry: &Entry) {
         let (log, position) = (self.log(), entry.position);
         assert!(position.index > self.shard.last_cut(), "an entry is applied once");
+        self.applied = position.index;
         if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
             self.step_down(turn);
         }
@@ -58,6 +59,7 @@ impl ShardReplica {
         let is_own = slots.len() > 0;
 
         let topics = self.shard.topics().len();
+        let was_sealed = self.leader.is_some() && !is_own && self.unsealed_bytes() == 0;
         let applied = self.shard.follow_in_groups(entry, &mut |rows, outcomes| {
             let judged = || rows.iter().zip(outcomes.iter().copied());
             // The tail's memory arrives while the producers are answered.
@@ -91,6 +93,7 @@ impl ShardReplica {
         assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.leader.is_some() && self.shard.topics().len() < topics;
+        self.has_news |= was_sealed && self.unsealed_bytes() > 0;
 
         self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
         if let Some(follower) = &mut self.follower {

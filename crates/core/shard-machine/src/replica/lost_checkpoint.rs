@@ -13,10 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_index::{ObjectRef, ReadFailure};
+use weir_machine::interface::job::BlockingJob;
 use weir_machine::interface::job::BucketJob;
 use weir_machine::interface::job::Source;
 use weir_shard::{Disaster, Shard};
-use weir_types::{Moment, Position};
+use weir_types::{LogDigest, Moment, Position};
 
 use super::ShardReplica;
 use crate::turn::Turn;
@@ -29,6 +30,14 @@ pub(super) struct CheckpointDownload {
     pub failure: Option<ReadFailure>,
     /// It has been downloaded, and has yet to be taken.
     held: Option<(Source, Bytes)>,
+}
+
+/// The digest of a damaged log at the history's end, by its entries' headers.
+#[derive(Clone, Copy)]
+pub(super) enum OwnDigest {
+    Awaited,
+    Unknown,
+    Is(LogDigest),
 }
 
 impl ShardReplica {
@@ -61,7 +70,7 @@ impl ShardReplica {
 
     /// The leader's word comes a heartbeat late. So the checkpoint waits for it, and not the download:
     /// on a busy shard that word would never be of the newest.
-    fn take_the_downloaded_checkpoint(&mut self, turn: &Turn) {
+    fn take_the_downloaded_checkpoint(&mut self, turn: &mut Turn) {
         let Some((source, state)) = self.download.held.take() else { return };
         if !self.raft.may_replace_checkpoint(source.at) || self.has_diverged {
             return;
@@ -70,11 +79,51 @@ impl ShardReplica {
         // A damaged log may have no other way to go on, and no leader until it has.
         let has_nobody_to_ask =
             !self.raft.damage().is_empty() && turn.view.leader_of(self.log()).is_none();
-        let may_take = source.is_seed || leaders_word >= Some(source.at.index) || has_nobody_to_ask;
+        let may_take = source.is_seed
+            || leaders_word >= Some(source.at.index)
+            || (has_nobody_to_ask && self.may_be_its_own(turn, source.at));
         match may_take {
             true => self.raft.replace_checkpoint(source.at, state),
             false => self.download.held = Some((source, state)),
         }
+    }
+
+    /// False until the headers have been read, and if they show another log.
+    fn may_be_its_own(&mut self, turn: &mut Turn, at: Position) -> bool {
+        // Version 4's digest needs the data, and a damaged checkpoint has taken the digest along.
+        let can_tell = self.shard.has_producer_table()
+            && !self.raft.damage().checkpoint
+            && self.applied < at.index;
+        let Some(digest) = self.shard.log_digest().filter(|_| can_tell) else { return true };
+        match self.own_digest {
+            Some((_, OwnDigest::Awaited)) => false,
+            Some((of, _)) if of == at => !self.headers_show_another_log(turn.catalog),
+            // The disk may still have entries that were replaced.
+            _ if self.raft.persisted() < at.index => false,
+            _ => {
+                self.own_digest = Some((at, OwnDigest::Awaited));
+                turn.out.start(BlockingJob::Digest {
+                    log: self.log(),
+                    digest,
+                    after: self.applied,
+                    at,
+                });
+                false
+            }
+        }
+    }
+
+    pub fn digested(&mut self, at: Position, digest: Option<LogDigest>) {
+        self.own_digest = Some((at, digest.map_or(OwnDigest::Unknown, OwnDigest::Is)));
+    }
+
+    /// Once the damage is mended, the ledger's own digest tells.
+    pub fn headers_show_another_log(&self, catalog: &Catalog) -> bool {
+        let Some((at, OwnDigest::Is(own))) = self.own_digest else { return false };
+        catalog.history().last_recorded(self.id) == Some(at)
+            && catalog.history().log_digest(self.id).is_some_and(|it| it != own)
+            && !self.raft.damage().is_empty()
+            && self.applied < at.index
     }
 
     /// The newest, if it would mend some damage or spare some reading. The first seed of all has no object.

@@ -29,7 +29,7 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, Shard
 
 use self::draining::Draining;
 use self::in_flight::InFlight;
-use self::lost_checkpoint::CheckpointDownload;
+use self::lost_checkpoint::{CheckpointDownload, OwnDigest};
 use self::restoring::Restoring;
 use crate::follower::ShardFollower;
 use crate::leader::sealing::{has_diverged, lost_entry};
@@ -50,6 +50,8 @@ pub(crate) struct ShardReplica {
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
     shard: Shard,
+    /// The last entry that `shard` has followed.
+    applied: LogIndex,
     restoring: Option<Restoring>,
     recent: RecentEntries,
     leader: Option<ShardLeader>,
@@ -64,6 +66,7 @@ pub(crate) struct ShardReplica {
     /// See [`has_diverged`]. It takes no records, but goes on serving those that only it has.
     has_diverged: bool,
     download: CheckpointDownload,
+    own_digest: Option<(Position, OwnDigest)>,
     /// The last cut that is sealed. The log is truncated there once its checkpoint is at hand.
     truncate_at: Position,
     /// A later one, at which the log is not yet worth truncating, and since when none has been.
@@ -88,6 +91,7 @@ impl ShardReplica {
             next_entry_at: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            applied: LogIndex(0),
             restoring: None,
             recent: RecentEntries::default(),
             leader: None,
@@ -99,6 +103,7 @@ impl ShardReplica {
             outdated_in: None,
             has_diverged: false,
             download: CheckpointDownload::default(),
+            own_digest: None,
             truncate_at: Position::default(),
             put_off_truncation: None,
             rebuild_at: Moment::START,
@@ -216,7 +221,8 @@ impl ShardReplica {
         }
         self.step_down_if_outdated(turn);
         self.step_down_if_beyond_repair(turn);
-        self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
+        self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard)
+            || self.headers_show_another_log(turn.catalog);
         if !self.has_diverged && !self.has_yet_to_compare(turn) {
             self.drop_sealed_ranges(turn);
         }
@@ -383,6 +389,6 @@ impl ShardReplica {
 
     /// Counts what is in flight too, so that the news travels ahead of the acknowledgement.
     fn unsealed_bytes(&self) -> u64 {
-        self.shard.unsealed_bytes() + self.in_flight.bytes()
+        self.shard.unsealed_bytes() + self.shard.unsealed_commit_bytes() + self.in_flight.bytes()
     }
 }

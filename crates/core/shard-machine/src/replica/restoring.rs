@@ -63,7 +63,7 @@ impl ShardReplica {
         if shard.census().rows() > 0 {
             turn.out.start(BlockingJob::Free(shard));
         }
-        self.truncate_at = at;
+        (self.truncate_at, self.applied) = (at, at.index);
         self.raft.set_restoring(turn.now, false);
         entries
     }

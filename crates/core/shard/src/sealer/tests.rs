@@ -41,6 +41,7 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
         from: LogIndex(0),
         to: Position { term: Term(1), index: LogIndex(9) },
         record_bytes: 96_000_000,
+        commit_bytes: 0,
         age: None,
         aborted: Default::default(),
         spans: Default::default(),

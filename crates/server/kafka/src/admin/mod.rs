@@ -115,3 +115,18 @@ async fn wait_until_spread<B: Backend>(call: &Call<'_, B>, version: weir_types::
         sleep(LOOK_AGAIN_AFTER).await;
     }
 }
+
+/// A disaster undoes what the archive lacks, so a deletion or a revocation is answered once it is there.
+/// It is in force already, and must work without the bucket too. So it waits for half its time at most.
+pub(crate) async fn wait_for_the_archive<B: Backend>(call: &Call<'_, B>) {
+    let Some((version, deadline)) = call.has_taken_away.take() else { return };
+    let until = Instant::now() + (deadline - Instant::now()) / 2;
+    while let view = call.view()
+        && view.catalog.archive_end().through < version
+        && view.is_archiving()
+        && Instant::now() < until
+    {
+        drop(view);
+        sleep(LOOK_AGAIN_AFTER).await;
+    }
+}

@@ -21,11 +21,11 @@ pub const HEADER: usize = 23;
 const INDEX_BYTES: usize = 3;
 
 #[derive(Clone, Copy)]
-struct EntryHeader {
-    position: Position,
-    kind: EntryKind,
-    len: u32,
-    data_checksum: u32,
+pub struct EntryHeader {
+    pub position: Position,
+    pub kind: EntryKind,
+    pub len: u32,
+    pub data_checksum: u32,
 }
 
 pub fn header(secret: u64, stream: StreamId, entry: &Entry) -> [u8; HEADER] {
@@ -177,6 +177,16 @@ impl Parser {
             }
         }
         None
+    }
+
+    /// The next entry's header, whatever has become of its data. The inner `None` if the header is damaged.
+    pub fn pop_header(&mut self) -> Option<Option<EntryHeader>> {
+        if self.header.is_none() && self.take_header()?.is_some_and(|run| run.last >= self.wanted) {
+            return Some(None);
+        }
+        let header = self.header.filter(|_| self.lacks() == 0)?;
+        self.take_data(header);
+        Some(Some(header))
     }
 
     fn take_data(&mut self, header: EntryHeader) -> Option<Parsed> {

@@ -1,0 +1,17 @@
+# A disaster undid commits and deletions although the bucket answered
+
+**Who found it.** The review of [what was left to try](what-is-left-to-try.md).
+
+**How it showed.** An operator waited until `unsealed_bytes` was 0, and the restore still took a group's offset back. And a topic whose deletion had been confirmed came back.
+
+**Cause.** That figure counted only records. A change of the catalog was answered once it had committed, which is one PUT before the archive has it.
+
+**Fix.** The figure also counts the entries that commit or delete offsets.
+A request that deletes or purges a topic, trims records, or takes a right or a password away is answered only once the archive has that.
+
+**What is left.** A revocation must work in an outage of the bucket too, and it is in force once it has committed. So the request waits only while the archive is being written, and for half its timeout at most.
+What only the lost disks had cannot come back.
+
+**Cost.** Such a request takes two or three more round trips to the bucket. In the first seconds of an outage it takes up to 12 s.
+
+**Tests.** `test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed`, `test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered`.
