@@ -6,7 +6,8 @@
 
 **Cause.** The broker believed the caller while the archive's answer was still on its way.
 
-**Fix.** It waits for that answer. If the bucket fails, it still believes the caller, since its disk may be a fork. The status then names the rehearsal and `weir vouch`.
+**Fix.** It waits for that answer. If the bucket fails, it serves nobody, since its disk may be a fork, and goes on by itself once the bucket shows no later generation.
+Only a broker that is restarted meanwhile still needs `weir vouch`, since its disk does not store the reason for the doubt.
 
 **Cost.** A fork whose bucket is silent goes on until its first request has timed out.
 

@@ -12,6 +12,7 @@ import pytest
 
 import raw_kafka
 from cluster import WEIR, Cluster, wait_until, weir
+from kits.any_request import commit
 from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
 from kits.old_disks import first_acknowledgement, holds_within, kill_at_once, troubles_of
@@ -68,8 +69,10 @@ def test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed(start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "5s"})
     topic = Topic(cluster, partitions=1)
     topic.write(10)
+    wait_until(lambda: cluster.verify()["records"] == 10, "the seal")
     cluster.wait_sealed()
-    topic.commit("readers", 7)
+    assert commit(cluster.brokers[0].kafka, "readers", topic.name, 0, 7) == 0
+    time.sleep(1)  # The figure may lag a moment.
     cluster.wait_sealed()
     lose_every_disk_and_restore(cluster)
     assert topic.committed("readers") == 7
@@ -170,7 +173,8 @@ def test_a_cluster_that_has_just_been_grown_is_not_restored_over(start_cluster, 
     assert "lately was running" in restore(cluster, tmp_path / "new", succeeds=False)
 
 
-def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path):
+@pytest.mark.parametrize("bucket", ["slow", "down"])
+def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path, bucket):
     with Site(tmp_path / "real", brokers=1) as real:
         topic, (broker,) = Topic(real.found(), partitions=1), real.brokers
         topic.write(1)
@@ -182,9 +186,13 @@ def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path)
             rehearsal.brokers[0].command.append(f'--set=join=["127.0.0.1:{real.port + 25}"]')
             rehearsal.run("restore", "--era=1", "--brokers=1", "--accept-data-loss")
             rehearsal.start()
-            real.bucket.set_faults(latency_ms={"p50": 500, "p99": 500})
+            real.bucket.set_faults(latency_ms={"p50": 500, "p99": 500}, down=bucket == "down")
             broker.kill()
             broker.restart()
+            if bucket == "down":
+                wait_until(lambda: "old disk" in troubles_of(broker), "the broker to doubt its disk")
+                real.bucket.set_faults()
+                wait_until(lambda: "old disk" not in troubles_of(broker), "the bucket to end the doubt", seconds=60)
             assert not holds_within(5, lambda: "old disk" in troubles_of(broker))
         assert first_acknowledgement([broker], topic.name, 0, b"next", seconds=60) is not None
 

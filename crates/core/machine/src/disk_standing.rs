@@ -4,7 +4,7 @@
 //! This state machine alone remembers it. Each replica still guards its own votes, in `weir-raft`.
 //!
 //! Invariant (P9): a disk is current only once its catalog has caught up in this boot, and since it was
-//! last superseded. Only a vouch ends `Outgrown`, which also outlasts a restart.
+//! last superseded. `Outgrown` outlasts a restart. Only a vouch ends it, or the archive's word against a caller's.
 
 use weir_log::Provenance;
 
@@ -49,6 +49,8 @@ pub enum Evidence {
     RunsAsSingle(bool),
     /// A larger cluster has gone on without this single broker's disk.
     Outgrown,
+    /// It was taken for outgrown only for want of the archive's answer, which shows no later generation.
+    NeverOutgrown,
     /// The operator's word. The larger cluster may be lost for good.
     Vouch,
 }
@@ -91,8 +93,9 @@ impl DiskStanding {
                 assert_ne!(kind, Kind::AmongPeers, "a disk that has peers catches up with them");
                 self.kind = Kind::Outgrown;
             }
-            (Evidence::Vouch, Kind::Outgrown) => self.kind = Kind::Single,
-            (Evidence::Vouch, _) | (Evidence::RunsAsSingle(_), Kind::Outgrown) => {}
+            (Evidence::Vouch | Evidence::NeverOutgrown, Kind::Outgrown) => self.kind = Kind::Single,
+            (Evidence::Vouch | Evidence::NeverOutgrown, _)
+            | (Evidence::RunsAsSingle(_), Kind::Outgrown) => {}
             (Evidence::RunsAsSingle(true), _) => self.kind = Kind::Single,
             (Evidence::RunsAsSingle(false), _) => self.kind = Kind::AmongPeers,
         }

@@ -28,6 +28,7 @@ impl Node {
 
     /// Call after each poll of the catalog.
     pub(super) fn notice_catching_up(&mut self, now: Moment) {
+        self.hold_a_caller_against_the_archive(now);
         self.weigh(now, Evidence::BehindTheArchive(self.copy.is_behind_the_archive()));
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
         if !self.disk.has_caught_up()

@@ -77,6 +77,8 @@ pub struct Node {
     started_at: Moment,
     next_leadership_transfer: Moment,
     housekeeping_at: Moment,
+    /// That its disk is outgrown.
+    has_only_a_callers_word: bool,
     announce_at: Moment,
     /// The term in which it last said that it leads the catalog.
     announced_leading: Option<Term>,
@@ -119,6 +121,7 @@ impl Node {
             started_at: now,
             next_leadership_transfer: now,
             housekeeping_at: now,
+            has_only_a_callers_word: false,
             announce_at: now,
             announced_leading: None,
             chores: housekeeping::Chores::default(),

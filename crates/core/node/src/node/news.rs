@@ -123,7 +123,7 @@ impl Node {
         if self.disk.has(Doubt::Outgrown) {
             // Whoever reads this may stop the broker at once.
             let is_stored = self.out.is_flushed(self.provenance_flush);
-            heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| super::single::OUTGROWN.into()));
+            heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| self.why_outgrown().into()));
         }
         for &peer in &self.peers {
             let told = if self.is_isolated() {

@@ -14,7 +14,9 @@ use weir_types::{BrokerId, Moment, assert_ascending, timing};
 use super::Node;
 use crate::version_4;
 
-pub(super) const OUTGROWN: &str = "old disk: it is from before the other brokers joined, so it \
+const PERHAPS_OUTGROWN: &str = "old disk: a later generation calls this broker, so it serves nobody \
+    until the bucket answers; keep this disk, since that may be a rehearsal on a copy of the bucket";
+const OUTGROWN: &str = "old disk: it is from before the other brokers joined, so it \
     serves nobody; stop this broker, and start it on its newer disk or an empty one. If those brokers \
     only rehearse a restore on a copy of the bucket, keep this disk, and run `weir vouch`";
 /// A broker that wants to join sends several heartbeats in this time.
@@ -55,6 +57,7 @@ impl Node {
         {
             self.caller = self.is_isolated().then_some((from, now));
             if version_4::has_outgrown(from, heartbeat, &self.copy) {
+                self.has_only_a_callers_word = false;
                 self.weigh(now, Evidence::Outgrown);
             }
         }
@@ -66,7 +69,24 @@ impl Node {
     pub(super) fn hear_of_a_later_generation(&mut self, now: Moment) {
         let cannot_ask = self.copy.replica.damage().checkpoint && self.copy.witness.is_unheard();
         if self.is_isolated() && (cannot_ask || !self.copy.witness.may_be_satisfied()) {
+            self.has_only_a_callers_word |= !self.disk.has(Doubt::Outgrown) && !cannot_ask;
             self.weigh(now, Evidence::Outgrown);
+        }
+    }
+
+    /// Call after each poll of the catalog. The answer counts as it would have, had it come first.
+    pub(super) fn hold_a_caller_against_the_archive(&mut self, now: Moment) {
+        let witness = &self.copy.witness;
+        if self.has_only_a_callers_word && !witness.is_unheard() && witness.may_be_satisfied() {
+            self.has_only_a_callers_word = false;
+            self.weigh(now, Evidence::NeverOutgrown);
+        }
+    }
+
+    pub(super) fn why_outgrown(&self) -> &'static str {
+        match self.has_only_a_callers_word && self.copy.witness.is_unheard() {
+            true => PERHAPS_OUTGROWN,
+            false => OUTGROWN,
         }
     }
 
