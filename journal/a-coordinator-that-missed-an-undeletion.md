@@ -12,3 +12,8 @@ So before a group that has offsets hears -1 for an unknown name, the broker send
 **Tests.** `test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset`.
 
 **Cost.** Such a request costs one entry in the catalog's log, and waits while the catalog has no majority.
+
+## Two more ways
+
+The independent tester of the promises found that the barrier was left out where it seemed needless. A listing of all a group's offsets left out a topic that had come back, and a group with a member got the old topic's offset for a new one of its name.
+The exceptions are gone: every answer that takes one of the group's topics for deleted now waits for the barrier. The same test shows both.

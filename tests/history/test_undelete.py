@@ -144,8 +144,11 @@ def test_a_deleted_topic_holds_up_no_member_of_a_group(start_cluster):
         wait_until(lambda: fetched_offset(cluster.brokers[0].kafka, "billing", "scans", stable=True) == (0, 70), "its offset")
 
 
-@pytest.mark.parametrize("name", ["scans", "old-scans"])
+@pytest.mark.parametrize("name", ["scans", "old-scans", None])
 def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cluster, ports, name):
+    """Without a name, a new topic takes the old one's place. A group with a member must not get the old offset for it."""
+    is_new, name = name is None, name or "scans"
+    expected = -1 if is_new else 5
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL | {"topics.auto_create": "false"})
     with relays_between(cluster, ports) as network:
         status = cluster.status()
@@ -167,16 +170,24 @@ def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cl
 
         def is_back():
             # `weir` would ask the catalog's leader, which may be one of the pair. The others then hold an election.
-            raw_kafka.exchange(others[0].kafka, raw_kafka.undelete_frame({"undelete_topic": {"id": deletion["id"], "name": name}}))
+            if is_new:
+                any_request.ask(others[0].kafka, "CreateTopics", 7, **trial | {"validateOnly": False})
+            else:
+                raw_kafka.exchange(others[0].kafka, raw_kafka.undelete_frame({"undelete_topic": {"id": deletion["id"], "name": name}}))
             return any_request.ask(others[0].kafka, "Metadata", 12, Topics=[{"Name": name}])["Topics"][0]["Partitions"]
 
+        if is_new:
+            join = {"SessionTimeoutMs": 300_000, "ProtocolType": "test", "Protocols": [{"Name": "any", "Metadata": b""}]}
+            wait_until(lambda: not any_request.ask(any_request.coordinator(coordinator, group), "JoinGroup", 0, GroupId=group, **join)["ErrorCode"], "a member")
         with network.cut([link for it in pair for link in between(cluster.brokers[it], others)]):
             wait_until(is_back, "the undeletion")
             for _ in range(25):
                 code, offset = fetched_offset(coordinator, group, name)
-                assert code != 0 or offset == 5
+                assert code != 0 or offset == expected
+                listed = any_request.ask(coordinator, "OffsetFetch", 7, GroupId=group, Topics=None)
+                assert listed["ErrorCode"] != 0 or [it["Name"] for it in listed["Topics"]] == [name] * (not is_new)
                 time.sleep(0.2)
-        assert any_request.committed(others[0].kafka, group, name, 0) == 5
+        assert any_request.committed(others[0].kafka, group, name, 0) == expected
 
 
 @pytest.mark.parametrize("deletion", ["group delete billing", "group delete billing --topic scans"])

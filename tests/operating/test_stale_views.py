@@ -227,3 +227,24 @@ def test_a_restarted_broker_opens_its_port_only_with_the_topics_that_came_meanwh
         cluster.wait_in_sync()
         # Beside a catalog that has no leader, it rightly serves with what it has.
         assert name in [it["Name"] for it in topics] or first.status()["catalog"]["term"] > term
+
+
+def test_consume_leaves_out_no_partition_that_a_restarted_broker_cannot_learn_of(start_cluster, ports):
+    cluster = start_cluster(settings=SMALL_LOG)
+    with relays_between(cluster, ports) as network:
+        head, stale = head_and_bystander(cluster)
+        at = f"--bootstrap={head.kafka}"
+        weir("topic", "create", "scans", "--partitions=1", "--if-not-exists", at)
+        cluster.wait_in_sync()
+        stale.kill(signal.SIGTERM)
+        weir("topic", "alter", "scans", "--partitions=2", at)
+        weir("produce", "scans", "--partition=1", at, input="parcel\n")
+        with network.cut([(head.id, stale.id), (stale.id, head.id)]):
+            stale.restart()
+
+            def is_open():
+                with contextlib.suppress(OSError, EOFError):
+                    return wire.ask(stale.kafka, "ApiVersions", 0)
+
+            wait_until(is_open, "its port to open")
+            assert weir("consume", "scans", f"--bootstrap={stale.kafka}") == "parcel\n"

@@ -18,7 +18,7 @@ use weir_types::{BrokerId, ShardId, Term};
 
 use crate::accounts::Ticket;
 use crate::admin::acls::{NO_OPERATIONS, authorized};
-use crate::admin::wait_until_topics_have_spread;
+use crate::admin::{LOOK_AGAIN_AFTER, wait_until_topics_have_spread};
 use crate::call::{Call, distinct};
 use crate::codec::Writer;
 use crate::codes::{self, Code};
@@ -41,11 +41,18 @@ const CREATIONS_PER_REQUEST: usize = 64;
 /// About what one takes in an answer.
 const PARTITION_BYTES: usize = 48;
 
+/// Weir's own field. The `weir` command asks only once, so it sends this to have no answer that is known to be old.
+const CURRENT_TAG: i32 = 119;
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(1);
+
 const FEW_TOPICS: usize = 16;
 const FEW_PARTITIONS: usize = 1024;
 
 pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: MetadataRequest = call.decode().await?;
+    if request.unknown_tagged_fields.contains_key(&CURRENT_TAG) {
+        catch_up_with_peers(call).await?;
+    }
     let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
     let on_cluster =
         authorized(call, request.include_cluster_authorized_operations, Resource::Cluster);
@@ -107,6 +114,16 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     }
     answer.end(on_cluster);
     Ok(finish(out))
+}
+
+async fn catch_up_with_peers<B: Backend>(call: &Call<'_, B>) -> Result<(), Closed> {
+    let newest = call.view().brokers.values().map(|it| it.catalog_version).max();
+    let caught_up = async {
+        while Some(call.view().catalog.version()) < newest {
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    };
+    timeout_at(Instant::now() + CATCHES_UP_WITHIN, caught_up).await.map_err(|_| Closed::Behind)
 }
 
 /// Each topic once, or `None` for all of them.

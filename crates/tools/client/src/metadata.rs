@@ -13,6 +13,9 @@ use crate::partition::topic_name;
 use crate::refusal::{Final, check};
 use crate::{Address, Client, Partition};
 
+/// Weir's own field. A broker then hangs up sooner than answer from a catalog that it knows to be old.
+const CURRENT_TAG: i32 = 119;
+
 pub struct Topic {
     pub name: String,
     /// Tells it from another of its name.
@@ -86,7 +89,10 @@ impl Client {
 
     async fn metadata(&self, names: Option<Vec<&str>>, may_create: bool) -> Result<Vec<Topic>> {
         let ask = |name| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
+        let wants_topics = names.as_ref().is_none_or(|names| !names.is_empty());
+        let tag = wants_topics.then(|| (CURRENT_TAG, Default::default()));
         let request = MetadataRequest::default()
+            .with_unknown_tagged_fields(tag.into_iter().collect())
             .with_topics(names.map(|names| names.into_iter().map(ask).collect()))
             .with_allow_auto_topic_creation(may_create);
         let response = self.call_any(&request).await?;

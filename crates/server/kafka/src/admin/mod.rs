@@ -38,7 +38,7 @@ assert_ascending!(USUAL_WAIT, LONGEST_WAIT);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A broker that takes longer to learn of a change is not waited for.
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(2);
+pub(crate) const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(2);
 const COMMANDS_AT_ONCE: usize = 32;
 
 /// A message may quote the client, and must still fit in one of Kafka's strings.

@@ -257,6 +257,8 @@ async fn read<B: Backend>(
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
             let mut committed = BTreeMap::from_iter(committed);
+            let is_in_doubt = rests_on_a_deletion(call, &view, asked, committed.keys());
+            let view = if is_in_doubt { current_view(call).await? } else { view };
             for (id, it) in committed.iter_mut().filter(|(_, it)| it.is_log_start()) {
                 *it = Committed {
                     offset: view.catalog.start(*id).unwrap_or_default().max(it.offset),
@@ -264,20 +266,28 @@ async fn read<B: Backend>(
                 };
             }
             size.add(bytes_of(committed.values()))?;
-            // One of the group's topics may have come back under a name that this broker has yet to hear.
-            let unknown = unknown_names(call, &view, asked).map(|(_, it)| it.len()).sum::<usize>();
-            let has_heard_of_deletions = view.catalog.cluster_version().tracks_topic_names();
-            let may_be_back = |it: &PartitionId| {
-                !has_heard_of_deletions || view.catalog.topic_by_id(it.topic).is_none()
-            };
-            let is_in_doubt = unknown > 0
-                && committed.keys().any(may_be_back)
-                && unknown > set_aside(call, &view, asked, committed.keys()).len();
-            return Ok((committed, if is_in_doubt { current_view(call).await? } else { view }));
+            return Ok((committed, view));
         }
         // A name has come to mean another topic. Asking for everything depends on no name.
         partitions = None;
     }
+}
+
+/// Whether the answer takes one of the group's topics for deleted. That may have come back under any
+/// name, or its name may have gone to another, before this broker has heard.
+fn rests_on_a_deletion<'a, B: Backend>(
+    call: &Call<B>,
+    view: &View,
+    asked: &Asked,
+    mut held: impl Iterator<Item = &'a PartitionId>,
+) -> bool {
+    let is_gone = |it: &PartitionId| view.catalog.topic_by_id(it.topic).is_none();
+    if asked.is_none() {
+        return held.any(is_gone);
+    }
+    let has_heard_of_deletions = view.catalog.cluster_version().tracks_topic_names();
+    unknown_names(call, view, asked).any(|(_, indexes)| !indexes.is_empty())
+        && held.any(|it| !has_heard_of_deletions || is_gone(it))
 }
 
 /// Without `partitions` it reads all, a page at a time.
