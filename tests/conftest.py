@@ -13,7 +13,7 @@ from kits.stalls import stalling
 
 
 def pytest_addoption(parser):
-    parser.addoption("--stalls", action="store_true", help="stall a broker every few seconds, to find tests that an election upsets")
+    parser.addoption("--stalls", action="store_true", help="stall a broker now and then, to find tests that an election upsets")
 
 
 @pytest.hookimpl(wrapper=True)

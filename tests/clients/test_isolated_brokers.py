@@ -43,7 +43,7 @@ def test_a_client_produces_and_reads_past_a_broker_that_is_cut_off(start_cluster
 
     cluster = start_cluster(shards=1, settings=SMALL)
     with relays_between(cluster, ports) as network, Topic(cluster.bootstrap).create() as topic:
-        producer = topic.start(client, "produce", acks="all" if client.name == "kafka-go" else None)
+        producer = topic.start(client, "produce")
         consumer = topic.start(client, "consume")
         write_and_read()
         ill = cluster.leader()

@@ -115,8 +115,7 @@ def test_a_client_follows_its_partitions_round_the_shards(start_cluster, client)
 
 def carry_on_through(ordeal, cluster, client):
     with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
-        acks = "all" if client.name == "kafka-go" else None
-        producer = topic.start(client, "produce", acks=acks)
+        producer = topic.start(client, "produce")
         consumer = topic.start(client, "consume")
         stop = threading.Event()
         sending = threads.submit(keep_sending, topic, client, producer, stop)

@@ -160,6 +160,8 @@ def test_added_shards_take_new_groups_and_every_group_keeps_its_offsets(start_cl
         def commit():
             broker = groups.coordinator(cluster, group)
             answer = kafka.exchange(broker.kafka, groups.commit(group, topic.name, [(0, offset, "")]))
+            if answer is None:  # A broker that has stalled may hang up.
+                return None
             (error,) = groups.commit_errors(topic.name, answer)
             assert error == 0 or error in groups.RETRIABLE
             return error == 0 and broker

@@ -130,9 +130,14 @@ def test_added_shards_take_no_room_from_the_groups_that_are_there(start_cluster)
     address = cluster.leader().kafka
     wire.create_topic(address, "scans", 1000)
     offsets = [{"Name": "scans", "Partitions": [{"PartitionIndex": index} for index in range(1000)]}]
+
+    def commit(group):
+        answer = wire.ask(wire.coordinator(address, group), "OffsetCommit", 8, GroupId=group, Topics=offsets)
+        codes = {it["ErrorCode"] for it in answer["Topics"][0]["Partitions"]}
+        return codes.isdisjoint(wire.RETRIABLE) and codes
+
     for number in range(75):
-        answer = wire.ask(address, "OffsetCommit", 8, GroupId=f"service-{number}", Topics=offsets)
-        assert {it["ErrorCode"] for it in answer["Topics"][0]["Partitions"]} == {0}
+        assert wait_until(lambda group=f"service-{number}": commit(group), "a commit to be answered") == {0}
     assert start_a_consumer(address, "service-0") == 0
     time.sleep(2)
     assert "groups are at" not in str(cluster.status()["troubles"])

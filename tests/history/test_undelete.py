@@ -177,8 +177,8 @@ def test_a_coordinator_that_missed_an_undeletion_does_not_say_no_offset(start_cl
             return any_request.ask(others[0].kafka, "Metadata", 12, Topics=[{"Name": name}])["Topics"][0]["Partitions"]
 
         if is_new:
-            join = {"SessionTimeoutMs": 300_000, "ProtocolType": "test", "Protocols": [{"Name": "any", "Metadata": b""}]}
-            wait_until(lambda: not any_request.ask(any_request.coordinator(coordinator, group), "JoinGroup", 0, GroupId=group, **join)["ErrorCode"], "a member")
+            join = {"GroupId": group, "SessionTimeoutMs": 300_000, "ProtocolType": "test", "Protocols": [{"Name": "any", "Metadata": b""}]}
+            wait_until(lambda: not any_request.ask(any_request.coordinator(coordinator, group), "JoinGroup", 0, **join)["ErrorCode"], "a member")
         with network.cut([link for it in pair for link in between(cluster.brokers[it], others)]):
             wait_until(is_back, "the undeletion")
             for _ in range(25):

@@ -10,7 +10,8 @@ from collections.abc import Iterator
 
 from cluster import Broker, Cluster
 
-MEAN_SECONDS_BETWEEN = 4
+# Each wait is twice as long on average, since leads come to rest only among brokers that have been well for a while.
+FIRST_MEAN_WAIT = 2
 SHORTEST, LONGEST = 0.5, 0.8
 
 
@@ -32,7 +33,9 @@ def stalling() -> Iterator[None]:
     is_over = threading.Event()
 
     def run() -> None:
-        while not is_over.wait(random.expovariate(1 / MEAN_SECONDS_BETWEEN)):
+        mean_wait = FIRST_MEAN_WAIT
+        while not is_over.wait(random.uniform(0, 2 * mean_wait)):
+            mean_wait *= 2
             brokers = [broker for cluster in list(Cluster.started) for broker in cluster.brokers if not broker.paused]
             if brokers:
                 stall(random.choice(brokers))

@@ -137,7 +137,7 @@ def test_dev_describes_a_cluster_that_is_ready(start_cluster, brokers):
     assert {"objects", "bytes", "puts", "gets", "put_bytes", "get_bytes", "overwrites"} <= set(
         stats
     )
-    assert "All is well" in weir("status", f"--admin={cluster.brokers[0].admin}")
+    wait_until(lambda: "All is well" in weir("status", f"--admin={cluster.brokers[0].admin}"), "all to be well")
     assert len(json.loads(weir("status", "--json", f"--dir={cluster.dir}"))["shards"]) == 4
 
 

@@ -43,7 +43,9 @@ def finish_with_the_previous_release(cluster):
 
 def change_nothing(cluster):
     """One turn of the loop in docs/upgrades.md."""
-    weir("topic", "alter", "scans", "--unset", "0" * 4000, f"--dir={cluster.dir}", executable=PREVIOUS)
+    command = [PREVIOUS, "topic", "alter", "scans", "--unset", "0" * 4000, f"--dir={cluster.dir}"]
+    # That release's command gives up if a broker hangs up, as one that has stalled does.
+    wait_until(lambda: subprocess.run(command).returncode == 0, "a change of nothing")
 
 
 def snapshot_the_logs(cluster):

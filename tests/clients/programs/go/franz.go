@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"time"
 
@@ -136,6 +137,10 @@ func franzRead(client *kgo.Client) {
 		if ctx.Err() != nil {
 			return
 		}
-		check(fetches.Err())
+		// A join that meets a change of coordinator is reported, and the client then joins again by itself.
+		var session *kgo.ErrGroupSession
+		if err := fetches.Err(); !errors.As(err, &session) || !errors.Is(err, kerr.UnknownMemberID) {
+			check(err)
+		}
 	}
 }
