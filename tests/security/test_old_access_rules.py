@@ -212,7 +212,7 @@ def test_a_deleted_user_cannot_delete_a_topic_through_a_broker_that_was_drained_
 
 # --- A user is deleted while it has a connection to a shard's leader that does not hear the catalog's.
 
-CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
+DESCRIBE_ACLS, CREATE_ACLS, ALTER_CREDENTIALS = 29, 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
@@ -270,6 +270,40 @@ def test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker(deleted)
     with pytest.raises(OSError, match="401"):
         http(f"{deleted.broker.admin}/", headers=basic_login(deleted.login["user"], deleted.login["password"]))
     assert deleted.broker.status()
+
+
+@pytest.mark.parametrize("others", ["run", "are_down"])
+def test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing(tmp_path, ports, others):
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        leaver, as_admin = cluster.add_user(("ALL", "TOPIC", topic), LOOK), cluster.login("admin", cluster.admin_password)
+        alone, *rest = cluster.brokers
+        network = stack.enter_context(relays_between(cluster, ports))
+
+        def answer(login, request):
+            with contextlib.suppress(OSError), cluster.logged_in(alone.kafka, login) as link:
+                return ask(link, request) or b""
+            return b""
+
+        every_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))
+        one_topic = raw_kafka.frame(raw_kafka.METADATA, 1, raw_groups.array([raw_kafka.string(topic)]))
+        every_acl = raw_kafka.frame(DESCRIBE_ACLS, 1, struct.pack(">bhbhhbb", 1, -1, 1, -1, -1, 1, 1))
+        is_told = lambda login: [topic.encode() in answer(login, it) for it in (every_topic, every_acl)]
+        wait_until(lambda: all(is_told(leaver)), "the user to be answered")
+
+        stack.enter_context(network.cut(between(alone, rest)))
+        wait_until(lambda: rest[0].status()["catalog"]["leader"] in [it.id for it in rest], "the others to go on")
+        with cluster.logged_in(rest[0].kafka, as_admin) as link:
+            delete(link, leaver)
+        for broker in rest if others == "are_down" else []:
+            broker.kill()
+
+        wait_until(lambda: not any(is_told(leaver)), "the broker to doubt its rules", 60)
+        wait_until(lambda: logs_in(cluster, alone, leaver) == (others == "are_down"), "it to see how the others are")
+        assert not any(is_told(leaver)) and all(is_told(as_admin))
+        assert not any(answer(leaver, one_topic).partition(topic.encode())[2]), "it was told of partitions"
+        with pytest.raises(OSError, match="401"):
+            http(f"{alone.admin}/", headers=basic_login(leaver["user"], leaver["password"]))
 
 
 def deny_reading(as_admin, users):

@@ -17,6 +17,7 @@ import subprocess
 import time
 import types
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka import KafkaException, admin
@@ -24,7 +25,7 @@ from confluent_kafka import KafkaException, admin
 import raw_kafka as kafka
 from cluster import SMALL_LOG, WEIR, basic_login, claim_ports, http, wait_until
 from raw_kafka import frame, receive, sized, string
-from secured import Secured, connect, make_secrets, read_to_end, weir
+from secured import SASL_AUTHENTICATE, Secured, connect, make_secrets, read_to_end, weir
 from traffic import MB, Topic
 
 API_VERSIONS, SASL_HANDSHAKE = 18, 17
@@ -421,6 +422,33 @@ def test_a_password_lets_a_user_look_if_it_may_describe_the_cluster_and_never_ch
         return len(json.loads(http(f"{admin}/page/overview", headers=as_viewer))["totals"])
 
     wait_until(lambda: brokers_heard() == 3, "the brokers to let each other look")
+
+
+def test_a_password_can_reach_the_admin_port_over_tls(cluster):
+    address = cluster.brokers[0].admin.removeprefix("http://")
+    login = basic_login("admin", cluster.admin_password)["Authorization"]
+    with cluster.tls(address) as link:
+        link.sendall(f"GET /v1/status HTTP/1.1\r\nHost: {address}\r\nAuthorization: {login}\r\n\r\n".encode())
+        assert link.recv(4096).startswith(b"HTTP/1.1 200")
+
+
+def test_guesses_on_many_connections_are_held_to_ten_a_second_and_lock_nobody_out(own_cluster):
+    address, van = own_cluster.brokers[0].kafka, own_cluster.add_user()
+    as_admin = own_cluster.login("admin", own_cluster.admin_password)
+    own_cluster.logged_in(address, as_admin).close()
+
+    def is_refused(user):
+        with contextlib.suppress(OSError), own_cluster.tls(address) as link:
+            link.sendall(frame(SASL_HANDSHAKE, 1, string("PLAIN")) + frame(SASL_AUTHENTICATE, 0, sized(b"\0%s\0guess" % user)))
+            return b"wrong user name or password" in read_to_end(link)
+        return False
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(20) as guessers:
+        refusals = guessers.map(is_refused, [b"ops", b"admin"] * 300)
+        for login in [van, as_admin] * 20:
+            own_cluster.logged_in(address, login).close()
+        assert 0 < sum(list(refusals)[::2]) <= 51 + 10 * (time.monotonic() - began)
 
 
 def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):

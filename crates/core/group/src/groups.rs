@@ -82,7 +82,7 @@ impl Groups {
                 }
             }
             GroupChange::SetAside { group, topic } => self.set_aside(group, *topic),
-            GroupChange::Undelete { group, id } => self.undelete(group, *id),
+            GroupChange::Undelete { group, id } => self.undelete(rules, group, *id),
             GroupChange::Purge(ids) => {
                 ids.iter().for_each(|&id| self.deleted.remove(None, id));
                 Ok(GroupOutcome::Done)
@@ -244,27 +244,26 @@ impl Groups {
         self.clock
     }
 
-    pub(crate) fn admits(&self, group: &str, user: &str, limit: usize) -> bool {
-        self.admits_by(Rules::Version5, group, user, limit)
-    }
-
     pub(crate) fn admits_by(&self, rules: Rules, group: &str, user: &str, limit: usize) -> bool {
-        self.get(group).is_some() || self.percent_used(user, limit, rules.reserved(user)) < 100
+        self.get(group).is_some() || self.percent_used(rules, user, limit) < 100
     }
 
     /// The owner who is nearest to being refused new groups, and how near, in percent.
-    pub(crate) fn fullest_owner(&self, limit: usize) -> Option<(&str, usize)> {
-        let owners = self.counts.users().map(|user| (user, self.percent_used(user, limit, (0, 0))));
+    pub(crate) fn fullest_owner(&self, rules: Rules, limit: usize) -> Option<(&str, usize)> {
+        let owners = self.counts.users().map(|user| (user, self.percent_used(rules, user, limit)));
         owners.max_by_key(|&(_, percent)| percent)
     }
 
     /// The last third of a user's share is kept for its groups to grow in, so that a flood of new
     /// ones does not starve the old.
-    fn percent_used(&self, user: &str, limit: usize, reserved: (usize, usize)) -> usize {
+    fn percent_used(&self, rules: Rules, user: &str, limit: usize) -> usize {
+        let reserved = rules.reserved(user);
         let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
-        let for_new_groups = self.weights.share(user, self.left_by_split(limit)) / 3 * 2;
-        let by_count =
-            percent(self.counts.held(user) + reserved.1, self.counts.share(user, limits::GROUPS));
+        let for_new_groups = rules.share(&self.weights, user, self.left_by_split(limit)) / 3 * 2;
+        let by_count = percent(
+            self.counts.held(user) + reserved.1,
+            rules.share(&self.counts, user, limits::GROUPS),
+        );
         percent(self.weights.held(user) + reserved.0, for_new_groups).max(by_count)
     }
 
@@ -422,9 +421,7 @@ impl Groups {
             return Err(GroupRefusal::Full);
         }
         let room = self.room_for(rules, name, user, *limit, reserve);
-        self.grow_within(name, user, 0, |group, _| {
-            edit(group, limits::GROUP_BYTES.min(group.weight + room))
-        })
+        self.grow_within(name, user, |_, _| room, edit)
     }
 
     /// By how much this user may make the group grow, if its owner has so much beyond its share.
@@ -437,7 +434,8 @@ impl Groups {
         reserve: usize,
     ) -> usize {
         let owner = self.get(name).map_or(user, |it| &it.owner);
-        let share = self.weights.share(owner, self.left_by_split(limit).max(self.kept_room));
+        let share =
+            rules.share(&self.weights, owner, self.left_by_split(limit).max(self.kept_room));
         let bare = limits::GROUP_OVERHEAD + name.len() + user.len();
         let new = if self.get(name).is_none() { bare } else { 0 };
         let reserved = rules.reserved(owner).0.max(rules.reserved(user).0);
@@ -449,15 +447,16 @@ impl Groups {
     fn reserve_for_members(&self, rules: Rules, name: &str, charge: &Charge) -> usize {
         let running = self.get(name).filter(|it| rules.are_version_6() && it.member_count() > 0);
         let limit = self.left_by_split(charge.limit).max(self.kept_room);
-        running.map_or(0, |it| self.weights.share(&it.owner, limit) / 12)
+        running.map_or(0, |it| rules.share(&self.weights, &it.owner, limit) / 12)
     }
 
     /// Likewise, but a new group may also take the room that is kept for its owner's old ones.
+    /// `room` says by how much it may grow, given the weights and its owner.
     pub(crate) fn grow_within<T>(
         &mut self,
         name: &str,
         user: &str,
-        limit: usize,
+        room: impl FnOnce(&Shares, &str) -> usize,
         edit: impl FnOnce(&mut Group, usize) -> T,
     ) -> Result<T, GroupRefusal> {
         if self.get(name).is_none() {
@@ -467,7 +466,7 @@ impl Groups {
             self.insert(name, Group { owner: user.into(), ..Group::default() });
         }
         let group = self.get(name).expect("it is there by now");
-        let room = self.weights.room(&group.owner, limit);
+        let room = room(&self.weights, &group.owner);
         let most = limits::GROUP_BYTES.min(group.weight + room);
         self.changes.0 = self.changes.0.saturating_add(1);
         let now = (self.changes, self.clock);

@@ -129,12 +129,13 @@ impl LiveGroups {
 
     /// The most that a group of this owner's may weigh, while it is taken out.
     pub fn room_for(&self, owner: &str) -> usize {
-        self.weights.room(owner, limits::LIVE_BYTES).min(limits::GROUP_METADATA_BYTES)
+        let share = self.weights.sparing_share(owner, limits::LIVE_BYTES);
+        share.saturating_sub(self.weights.held(owner)).min(limits::GROUP_METADATA_BYTES)
     }
 
     /// The owner whose members are nearest to their limit, and how near, in percent.
     pub fn fullest_owner(&self) -> Option<(&str, usize)> {
-        let share = |user| self.weights.share(user, limits::LIVE_BYTES).max(1);
+        let share = |user| self.weights.sparing_share(user, limits::LIVE_BYTES).max(1);
         let percent = |user| (user, self.weights.held(user) * 100 / share(user));
         self.weights.users().map(percent).max_by_key(|&(_, percent)| percent)
     }

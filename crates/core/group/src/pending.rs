@@ -53,7 +53,7 @@ impl Groups {
                 .for_each(|(partition, new)| _ = group.commit(*partition, new, usize::MAX))
         };
         // Only a disaster can have passed its name on.
-        _ = self.grow_within(name, user, 0, publish);
+        _ = self.grow_within(name, user, |_, _| 0, publish);
         self.make_room();
     }
 
@@ -64,7 +64,7 @@ impl Groups {
                 group.delete_offset(partition);
                 was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
             };
-            self.grow_within(name, "", 0, lower).expect("the group was just found");
+            self.grow_within(name, "", |_, _| 0, lower).expect("the group was just found");
         }
     }
 

@@ -21,6 +21,13 @@ impl Rules<'_> {
         matches!(self, Self::Version6(_))
     }
 
+    pub(crate) fn share(self, of: &Shares, user: &str, limit: usize) -> usize {
+        match self {
+            Self::Version5 => of.share(user, limit),
+            Self::Version6(_) => of.sparing_share(user, limit),
+        }
+    }
+
     /// The weight and the number of groups that the user has reserved.
     pub(crate) fn reserved(self, user: &str) -> (usize, usize) {
         match self {

@@ -32,6 +32,14 @@ impl Shares {
         left_by_others - left_by_others / 4
     }
 
+    /// Likewise, but of the last eighth a user gets only a sixteenth of what is left. By the plain rule,
+    /// eight users in turn would leave nothing to speak of.
+    pub fn sparing_share(&self, user: &str, limit: usize) -> usize {
+        let left_by_others = limit.saturating_sub(self.total - self.held(user));
+        let spared = left_by_others.saturating_sub(limit / 8).max(left_by_others / 16);
+        self.share(user, limit).min(spared)
+    }
+
     /// How much more the user may take.
     pub fn room(&self, user: &str, limit: usize) -> usize {
         self.share(user, limit).saturating_sub(self.held(user))

@@ -10,7 +10,8 @@ use weir_types::{CatalogVersion, PartitionId, Timestamp, TopicId};
 
 use crate::stored_group::Group;
 use crate::{
-    Committed, DeletedOffsets, DeletionId, GroupChange, GroupOutcome, GroupRefusal, Groups, limits,
+    Committed, DeletedOffsets, DeletionId, GroupChange, GroupOutcome, GroupRefusal, Groups, Rules,
+    Shares, limits,
 };
 
 const PURGES_AT_ONCE: usize = 256;
@@ -63,7 +64,8 @@ impl Groups {
         for deleted in Vec::from_iter(self.deleted.of(Some(topic), DeletionId(0)).cloned()) {
             self.deleted.remove(Some(topic), deleted.id);
             // Its owner has filled the room meanwhile. They wait as if a client had deleted them.
-            if self.merge(&deleted).is_err() {
+            // Running consumers need them, so they go by the more generous rule.
+            if self.merge(Rules::Version5, &deleted).is_err() {
                 self.keep(DeletedOffsets { topic: None, ..(*deleted).clone() });
             }
         }
@@ -154,11 +156,12 @@ impl Groups {
 
     pub(crate) fn undelete(
         &mut self,
+        rules: Rules,
         name: &str,
         id: DeletionId,
     ) -> Result<GroupOutcome, GroupRefusal> {
         let deleted = self.deleted.get(name, id).ok_or(GroupRefusal::UnknownDeletion)?.clone();
-        self.merge(&deleted)?;
+        self.merge(rules, &deleted)?;
         self.deleted.remove(None, id);
         Ok(GroupOutcome::Done)
     }
@@ -181,13 +184,20 @@ impl Groups {
     }
 
     /// All or nothing. The group keeps any offset of its own that is as high.
-    fn merge(&mut self, deleted: &DeletedOffsets) -> Result<(), GroupRefusal> {
+    fn merge(&mut self, rules: Rules, deleted: &DeletedOffsets) -> Result<(), GroupRefusal> {
         let DeletedOffsets { group: name, owner, offsets, .. } = deleted;
-        if self.get(name).is_none() && self.counts.room(owner, limits::GROUPS) == 0 {
+        let room = |of: &Shares, user: &str, limit| {
+            rules.share(of, user, limit).saturating_sub(of.held(user))
+        };
+        if self.get(name).is_none() && room(&self.counts, owner, limits::GROUPS) == 0 {
             return Err(GroupRefusal::Full);
         }
-        self.grow_within(name, owner, self.logged_room(), |group, most| {
-            group.raise_to(offsets, most)
-        })?
+        let limit = self.logged_room();
+        self.grow_within(
+            name,
+            owner,
+            |weights, owner| room(weights, owner, limit),
+            |group, most| group.raise_to(offsets, most),
+        )?
     }
 }

@@ -28,7 +28,7 @@ use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::{ConnectionSlots, LastHeard};
 use crate::node_handle::NodeHandle;
-use crate::security::ClientTls;
+use crate::security::{ClientTls, watch_solitude};
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
 use crate::{descriptors, silent_peers};
@@ -101,6 +101,9 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
         tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
+        if let Some(security) = &acceptor.security {
+            tokio::spawn(watch_solitude(acceptor.node.clone(), security.clone()));
+        }
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 

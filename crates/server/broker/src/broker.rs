@@ -84,9 +84,10 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let outlets = broker.start_machines(node, views, log, hand_back)?;
     broker.start_peers(&outlets, ports.peer)?;
     let (acceptor, kafka) = (broker.start_client_threads(files)?, broker.kafka_ports(ports.kafka)?);
+    let admin_tls = kafka.iter().find_map(|port| port.tls.clone());
     broker.start_background();
     crate::time_reached::keep(settings.data_dir.clone(), broker.node.clone())?;
-    broker.start_admin_port(ports.admin, routes)?;
+    broker.start_admin_port(ports.admin, routes, admin_tls)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 
     let serving = broker.serve_clients(kafka, acceptor, idle_log, told_to_stop);
@@ -242,14 +243,19 @@ impl<'a> Broker<'a> {
             .merge(observed))
     }
 
-    fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
+    fn start_admin_port(
+        &self,
+        listener: std::net::TcpListener,
+        routes: Router,
+        tls: Option<ClientTls>,
+    ) -> Result<()> {
         let secured = self.settings.secret()?.zip(self.security.clone());
         let logins = secured.map(|(secret, users)| {
             Logins::new(secret, users, self.node.clone(), self.connections.clone())
         });
         let _entered = self.pools.admin.enter();
         let listener = TcpListener::from_std(listener)?;
-        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins));
+        tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins, tls));
         Ok(())
     }
 

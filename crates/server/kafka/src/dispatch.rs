@@ -26,6 +26,9 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         api if api.has_old_format(call.version()) => {
             async { unsupported::old_format(&call.frame) }.boxed_local()
         }
+        api if !may_be_answered_alone(api) && security::doubts_rights(call) => {
+            async { Err(Closed::CutOff) }.boxed_local()
+        }
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
@@ -105,6 +108,32 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeUserScramCredentials => run(call, users::describe),
         Api::AlterUserScramCredentials => run(call, users::alter),
     }
+}
+
+/// Producers and consumers send these. A broker that hears no other tells them only to ask again.
+fn may_be_answered_alone(api: Api) -> bool {
+    matches!(
+        api,
+        Api::ApiVersions
+            | Api::Metadata
+            | Api::FindCoordinator
+            | Api::Produce
+            | Api::InitProducerId
+            | Api::Fetch
+            | Api::ListOffsets
+            | Api::OffsetForLeaderEpoch
+            | Api::JoinGroup
+            | Api::SyncGroup
+            | Api::Heartbeat
+            | Api::LeaveGroup
+            | Api::ConsumerGroupHeartbeat
+            | Api::OffsetCommit
+            | Api::OffsetFetch
+            | Api::AddPartitionsToTxn
+            | Api::AddOffsetsToTxn
+            | Api::EndTxn
+            | Api::TxnOffsetCommit
+    )
 }
 
 fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(

@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `listener`, `login`, `connection`, `security`, `pass`, `closed` |
+//! | one client's socket | `listener`, `login`, `guesses`, `connection`, `security`, `pass`, `closed` |
 //! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
@@ -41,6 +41,7 @@ mod fetch;
 mod fetcher;
 mod frame;
 mod groups;
+mod guesses;
 mod leaders;
 mod listener;
 mod login;
@@ -84,7 +85,7 @@ pub use quirks::hang_ups::HangUps;
 pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
-pub use security::Security;
+pub use security::{Security, Solitude};
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

@@ -3,7 +3,7 @@
 //! Invariant: an unauthenticated client costs a few small frames, one at a time, for one deadline.
 //! No byte beyond the exchange is read, so a client may send its first requests right behind it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Mechanism, Principal, Verifier};
 use weir_node::View;
 
-use crate::Security;
 use crate::api::Api;
 use crate::api_versions::api_versions;
 use crate::call::text;
@@ -26,7 +25,7 @@ use crate::frame::Frame;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
-use crate::{Arrival, Closed, ConnectionId, Listener};
+use crate::{Arrival, Closed, ConnectionId, Listener, Security, Solitude};
 
 const LARGEST_FRAME: usize = 4 << 10;
 /// A client asks again only to step down to a version that we have.
@@ -76,6 +75,8 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
                 profile,
                 has_tls,
                 has_transactions: listener.has_transactions,
+                from: peer.ip(),
+                user: String::new(),
                 is_bare: false,
                 unanswered: None,
             };
@@ -95,6 +96,9 @@ struct Login<'a, V, S> {
     profile: &'a mut ClientProfile,
     has_tls: bool,
     has_transactions: bool,
+    from: IpAddr,
+    /// Who it claims to be.
+    user: String,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
@@ -108,10 +112,18 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
             Method::Scram(mechanism) => self.scram(mechanism, &token).await?,
             Method::Plain => self.plain(&token).await.map(|identity| (identity, String::new())),
         };
-        if let Ok((identity, last_word)) = outcome {
+        if self.security.solitude_for(&self.user) == Some(Solitude::LeftOut) {
+            return Err(Closed::CutOff);
+        }
+        let may_tell = self.security.may_tell(self.from, &self.user, outcome.is_ok());
+        if may_tell && let Ok((identity, last_word)) = outcome {
             return self.send_token(&last_word).await.map(|()| identity);
         }
         sleep(AFTER_A_WRONG_PASSWORD).await;
+        // Clients give up at a refusal, and try again after a hang-up.
+        if !may_tell {
+            return Err(Closed::LoginFailed("its address has tried too many wrong passwords"));
+        }
         if let Some(frame) = self.unanswered.take() {
             let refusal = SaslAuthenticateResponse::default()
                 .with_error_code(Code::SaslAuthenticationFailed.code())
@@ -149,6 +161,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         token: &[u8],
     ) -> Result<Result<(Principal, String), Denied>, Closed> {
         let Ok(hello) = Hello::parse(token) else { return Ok(Err(Denied)) };
+        self.user.clone_from(&hello.user);
         let (identity, verifier) = self.claim(&hello.user, &[mechanism]);
         let challenged = hello.challenge(verifier, &format!("{:032x}", rand::random::<u128>()));
         self.send_token(challenged.message()).await?;
@@ -161,6 +174,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         if !["", user].contains(&acting_as) {
             return Err(Denied);
         }
+        user.clone_into(&mut self.user);
         let (identity, verifiers) =
             self.security.gate.claim_plain((self.view)().catalog.access(), user);
         self.security.check(verifiers, password.into()).await.map(|()| identity)

@@ -3,7 +3,7 @@
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kafka_protocol::messages::{
@@ -11,12 +11,14 @@ use kafka_protocol::messages::{
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use weir_access::{Denied, Gate, Operation, Resource, Verifier};
+use tokio::time::Instant;
+use weir_access::{ADMIN, Denied, Gate, Operation, Resource, Verifier};
 use weir_catalog::Catalog;
 
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
+use crate::guesses::Guesses;
 use crate::pass::Pass;
 
 const HASHES_AT_ONCE: usize = 2;
@@ -27,6 +29,17 @@ pub struct Security {
     pub gate: Gate,
     hashers: Handle,
     turns: Arc<Semaphore>,
+    guesses: Mutex<Guesses>,
+    solitude: Mutex<Option<Solitude>>,
+}
+
+/// A broker that has heard no other for some seconds. Any user but `admin` may have lost its rights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Solitude {
+    /// The others may be down, so clients have nowhere to go, and some would end if they could not log in.
+    InDoubt,
+    /// Enough others are seen to run, so clients are better off with those.
+    LeftOut,
 }
 
 impl Security {
@@ -35,7 +48,23 @@ impl Security {
 
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
     pub fn new(gate: Gate, hashers: Handle) -> Self {
-        Self { gate, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
+        let (turns, guesses) = (Semaphore::new(HASHES_AT_ONCE), Guesses::new(Instant::now()));
+        Self { gate, hashers, turns: turns.into(), guesses: guesses.into(), solitude: None.into() }
+    }
+
+    pub fn set_solitude(&self, solitude: Option<Solitude>) {
+        *self.solitude.lock().expect("a panic ends the process") = solitude;
+    }
+
+    /// `None` if this user's rights are not in doubt for that.
+    pub fn solitude_for(&self, user: &str) -> Option<Solitude> {
+        self.solitude.lock().expect("a panic ends the process").filter(|_| user != ADMIN)
+    }
+
+    /// Whether a client may learn that its password is right, or wrong.
+    pub(crate) fn may_tell(&self, from: IpAddr, user: &str, is_right: bool) -> bool {
+        let mut guesses = self.guesses.lock().expect("a panic ends the process");
+        guesses.may_tell(Instant::now(), from, user, is_right)
     }
 
     /// For the admin port: whether this is the password of a user who may describe the cluster.
@@ -47,7 +76,9 @@ impl Security {
         from: IpAddr,
     ) -> bool {
         let (identity, verifiers) = self.gate.claim_plain(catalog.access(), user);
-        self.check(verifiers, password.into()).await.is_ok()
+        let is_right = self.check(verifiers, password.into()).await.is_ok();
+        self.may_tell(from, user, is_right)
+            && is_right
             && Pass::new(identity, from, catalog.incarnation()).allows(
                 catalog,
                 Operation::Describe,
@@ -84,4 +115,12 @@ pub async fn late_authenticate<B: Backend>(
     _: SaslAuthenticateRequest,
 ) -> SaslAuthenticateResponse {
     SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code())
+}
+
+/// Whether the client may have lost its rights without this broker's hearing of it.
+pub(crate) fn doubts_rights<B: Backend>(call: &Call<B>) -> bool {
+    let secured = call.wire.config.security.as_ref().zip(call.client.pass.as_ref());
+    secured.is_some_and(|(security, pass)| {
+        call.view().is_cut_off(call.wire.config.me) && security.solitude_for(pass.user()).is_some()
+    })
 }

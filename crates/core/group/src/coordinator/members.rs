@@ -26,7 +26,7 @@ impl Coordinator {
             return Err(GroupRefusal::InvalidGroupId);
         } else if !limits::SESSION_TIMEOUT.contains(&join.session_timeout) {
             return Err(GroupRefusal::InvalidSessionTimeout);
-        } else if !groups.admits(&join.group, &join.user, self.outbox.limit) {
+        } else if !groups.admits_by(self.rules(), &join.group, &join.user, self.outbox.limit) {
             return Err(GroupRefusal::Full);
         }
         let joined = self.with_classic(now, groups, &join.group, &join.user, |group, this| {
@@ -135,7 +135,7 @@ impl Coordinator {
                 return Err(self.make_way(now, groups, &heartbeat));
             }
             Some(_) => return Err(GroupRefusal::Busy),
-            None if groups.admits(name, user, self.outbox.limit) => {}
+            None if groups.admits_by(self.rules(), name, user, self.outbox.limit) => {}
             None => return Err(GroupRefusal::Full),
         }
         let kept_bytes = self.keep_places(now, groups, topics, &heartbeat)?;

@@ -11,6 +11,7 @@ mod roll_call;
 mod schedule;
 
 use std::ops::Bound;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use weir_types::{ClusterVersion, Moment, Term, Ticket};
@@ -24,7 +25,7 @@ use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
 use crate::{
     ChangeId, ExpiryRules, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
-    GroupReply, GroupRequest, Groups, KnownTopics, Targets, inspection, limits,
+    GroupReply, GroupRequest, Groups, KnownTopics, Reserved, Rules, Targets, inspection, limits,
 };
 
 /// The timers of one poll stop at the group that brings them to this many members.
@@ -198,7 +199,7 @@ impl Coordinator {
                  stop some of its members, split it, or raise log.capacity"
             ));
         }
-        let stored = groups.fullest_owner(self.outbox.limit).map(|fullest| {
+        let stored = groups.fullest_owner(self.rules(), self.outbox.limit).map(|fullest| {
             let advice =
                 "delete those that are unused, set groups.retention, or raise log.capacity";
             (fullest, "new groups are", advice)
@@ -226,6 +227,16 @@ impl Coordinator {
     /// Whether dropping it would take long enough to be worth a job.
     pub fn is_large(&self) -> bool {
         self.live.weight() > 256 << 10
+    }
+
+    /// As the log will judge, but for what transactions have reserved, which a coordinator does not know.
+    fn rules(&self) -> Rules<'static> {
+        static NOTHING: LazyLock<Reserved> = LazyLock::new(Reserved::default);
+        if self.version.has_sixth_ledger_rules() {
+            Rules::Version6(&NOTHING)
+        } else {
+            Rules::Version5
+        }
     }
 
     fn flush(&mut self, now: Moment, out: &mut Vec<GroupEffect>) {

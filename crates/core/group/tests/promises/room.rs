@@ -79,6 +79,19 @@ fn a_user_who_takes_all_it_can_leaves_room_for_the_others() {
 }
 
 #[test]
+fn twenty_users_who_take_all_they_can_leave_room_for_another() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
+    stage.coordinator.set_quota(24 << 20);
+    for user in (0..20).map(|number| format!("mallory-{number}")) {
+        for metadata in [0, 400] {
+            commits(&mut stage, &user, &user, 4000, metadata);
+        }
+    }
+    assert!(commits(&mut stage, "alice", "billing", 50, 0));
+}
+
+#[test]
 fn many_groups_are_listed_a_page_at_a_time() {
     let mut stage = Stage::new();
     assert!((0..1500).all(|number| commits(&mut stage, "", &format!("{number:04}"), 1, 0)));

@@ -1,12 +1,11 @@
 //! Who may use the admin port of a secured cluster, beyond its health and its metrics.
 //!
-//! The port is plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
+//! The port takes plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
 //! challenge, and call again with the challenge and their call signed. A browser cannot do that, so it
-//! may give a user's password instead, which is good only for looking.
+//! may give a user's password instead, which is good only for looking, and needs TLS where the port has that.
 //!
 //! Invariant: a signature admits one change, once, or one page for two minutes at most.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -23,7 +22,7 @@ use weir_access::{ADMIN, Purpose, Secret};
 use weir_kafka::Security;
 use weir_node::AccessRules;
 
-use super::{HEALTH, LARGEST_BODY};
+use super::{HEALTH, LARGEST_BODY, Visitor};
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 
@@ -32,6 +31,8 @@ const TO_CHANGE: &str =
     "this call needs the cluster's secret; give --secret-file the brokers' file";
 const TO_LOOK: &str = "this cluster is secured; give --secret-file the brokers' file, or in a browser \
                        log in as a user who may describe the cluster";
+const USE_TLS: &str = "this cluster is secured; give --secret-file the brokers' file, or to log in \
+                       with a password, use https:// on this same port";
 
 pub(crate) struct Logins {
     secret: Secret,
@@ -78,7 +79,7 @@ pub async fn send_signed(
 /// Goes by the method and a list of what is open, so that a new route is guarded by default.
 pub(super) async fn check(
     State(logins): State<Arc<Logins>>,
-    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    ConnectInfo(from): ConnectInfo<Visitor>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -100,9 +101,11 @@ pub(super) async fn check(
     match admitted {
         Ok(()) => next.run(Request::from_parts(head, body.into())).await,
         Err(challenge) => {
-            let basic = only_looks.then(|| "Basic realm=\"Weir\", charset=\"UTF-8\"".to_owned());
+            let basic = (only_looks && !from.is_exposed)
+                .then(|| "Basic realm=\"Weir\", charset=\"UTF-8\"".to_owned());
             let ways = [challenge].into_iter().chain(basic).map(|way| (WWW_AUTHENTICATE, way));
-            let advice = if only_looks { TO_LOOK } else { TO_CHANGE };
+            let to_look = if from.is_exposed { USE_TLS } else { TO_LOOK };
+            let advice = if only_looks { to_look } else { TO_CHANGE };
             (StatusCode::UNAUTHORIZED, AppendHeaders(ways), advice).into_response()
         }
     }
@@ -154,7 +157,7 @@ impl Logins {
         &self,
         call: &Call<'_>,
         given: &[u8],
-        from: SocketAddr,
+        from: Visitor,
     ) -> Result<(), String> {
         let minute = self.started.elapsed().as_secs() / 60;
         let [current, last] =
@@ -163,7 +166,7 @@ impl Logins {
         if is_signed || self.has_a_password(given, from).await { Ok(()) } else { Err(current) }
     }
 
-    async fn has_a_password(&self, given: &[u8], from: SocketAddr) -> bool {
+    async fn has_a_password(&self, given: &[u8], from: Visitor) -> bool {
         let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
         let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         let Some((user, password)) = basic.split_once(':') else { return false };
@@ -172,8 +175,11 @@ impl Logins {
         if user != ADMIN && !(view.caught_up && view.access_rules() == AccessRules::Current) {
             return false;
         }
+        if from.is_exposed || self.passwords.solitude_for(user).is_some() {
+            return false;
+        }
         let catalog = view.catalog.clone();
-        let is_right = self.passwords.lets_look(&catalog, user, password, from.ip()).await;
+        let is_right = self.passwords.lets_look(&catalog, user, password, from.address).await;
         if !is_right {
             self.counts.wrong_password();
             tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;

@@ -5,6 +5,7 @@
 mod hosts;
 mod login;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::Router;
@@ -21,7 +22,11 @@ pub(crate) use self::hosts::Hosts;
 pub(crate) use self::login::Logins;
 pub use self::login::send_signed;
 use crate::descriptors;
+use crate::security::ClientTls;
+use crate::socket::{Socket, Tcp};
 
+/// The first byte of TLS, and of no request of HTTP.
+const TLS_HANDSHAKE: u8 = 22;
 const LARGEST_HEAD: usize = 16 << 10;
 const LARGEST_BODY: usize = 64 << 10;
 const HEAD_WITHIN: Duration = Duration::from_secs(5);
@@ -31,24 +36,44 @@ const ALL_WITHIN: Duration = Duration::from_secs(20);
 /// Probes have no password, and a load balancer's may name any host.
 const HEALTH: [&str; 2] = ["/healthz", "/readyz"];
 
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+struct Visitor {
+    address: IpAddr,
+    /// It crosses the network in the clear, although the port has TLS.
+    is_exposed: bool,
+}
+
 /// `logins` is `None` on an open cluster. Not `axum::serve`, which has no limit on its connections.
 pub(crate) async fn serve(
     listener: TcpListener,
     routes: Router,
     hosts: Hosts,
     logins: Option<Logins>,
+    tls: Option<ClientTls>,
 ) {
     let mut routes = routes.layer(DefaultBodyLimit::max(LARGEST_BODY));
     if let Some(logins) = logins {
         routes = routes.layer(from_fn_with_state(logins.into(), login::check));
     }
     let routes = routes.layer(from_fn_with_state(hosts.into(), hosts::check));
-    let start = |stream| tokio::spawn(timeout(ALL_WITHIN, answer(stream, routes.clone())));
+    let start =
+        |stream| tokio::spawn(timeout(ALL_WITHIN, answer(stream, routes.clone(), tls.clone())));
     descriptors::accept_unauthenticated(listener, start).await;
 }
 
-async fn answer(stream: TcpStream, routes: Router) -> anyhow::Result<()> {
-    let (from, routes) = (stream.peer_addr()?, TowerToHyperService::new(routes));
+/// Probes, commands and brokers send no password, and go on using plain HTTP on the same port.
+async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> anyhow::Result<()> {
+    let (address, mut first_byte) = (stream.peer_addr()?.ip(), [0]);
+    let is_local = address.to_canonical().is_loopback() || address == stream.local_addr()?.ip();
+    timeout(HEAD_WITHIN, stream.peek(&mut first_byte)).await??;
+    let wants_tls = first_byte == [TLS_HANDSHAKE];
+    let from = Visitor { address, is_exposed: tls.is_some() && !wants_tls && !is_local };
+    let stream = match tls.filter(|_| wants_tls) {
+        Some(tls) => tls.accept(Tcp::new(stream)).await?,
+        None => Socket::Plain(Tcp::new(stream)),
+    };
+    let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ConnectInfo(from));
         routes.call(request)

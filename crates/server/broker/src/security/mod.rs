@@ -2,6 +2,7 @@
 
 mod certificate;
 mod relocking;
+mod solitude;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use weir_kafka::Security;
 
 pub(crate) use certificate::{ClientTls, Expiries};
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
+pub(crate) use solitude::watch_solitude;
 
 use crate::Settings;
 
