@@ -136,16 +136,20 @@ impl Clocks {
         let (median, is_refused) = (latest[count / 2], self.bucket == Witness::Refuses);
         let is_disputed = between(median, sorted(shown)[(count - 1) / 2]) >= FAR_APART;
         let is_uncompared = needs_a_peer && self.peers.is_empty();
-        let sound = if is_refused && self.was_accepted {
-            Some(own.without_jump)
-        } else if count > 2 && self.stands_apart(now).is_some() {
+        // Most clocks come first. A clock that the bucket refuses never vouches for itself.
+        let is_outvoted =
+            count > 2 && self.apart.is_some() && (is_refused || self.stands_apart(now).is_some());
+        let sound = if is_outvoted {
             Some(median)
+        } else if is_refused {
+            let has_jumped = between(own.wall, own.without_jump) >= FAR_APART;
+            (has_jumped && self.was_accepted).then_some(own.without_jump)
         } else {
             (count > 2).then(|| median.max(own.without_jump))
         };
         ClusterTime {
             is_uncompared,
-            is_unknown: is_refused && !self.was_accepted && (count < 3 || self.apart.is_none()),
+            is_unknown: is_refused && sound.is_none(),
             reached: (!is_uncompared && !is_refused).then(|| earliest[(count - 1) / 2]),
             reached_here: self.resumed(now).or(self.was_accepted.then_some(own.without_jump)),
             median: Some((now, median)),
@@ -343,6 +347,18 @@ mod tests {
         let mut started = Clocks::default();
         started.read(at(0), time(-DAY), Refuses);
         assert!(started.agreed(false).is_unknown);
+    }
+
+    #[test]
+    fn a_clock_that_has_drifted_until_the_bucket_refuses_it_dates_nothing() {
+        for times in [&[0][..], &[0, 920], &[0, 920, 920]] {
+            let mut clocks = showing(times);
+            clocks.read(at(0), time(0), Refuses);
+            clocks.compare(at(0), |_| true);
+            let agreed = clocks.agreed(times.len() > 1);
+            let date = (!agreed.is_unknown).then(|| agreed.for_records(at(0), time(0)));
+            assert_eq!(date, (times.len() == 3).then_some(time(920)));
+        }
     }
 
     #[test]
