@@ -31,6 +31,10 @@ impl KnownTopics for Catalog {
         self.stored_topic(topic).is_some_and(|it| !it.is_live())
     }
 
+    fn each_deleted(&self, visit: &mut dyn FnMut(&str, TopicId, u32)) {
+        self.deleted_topics().for_each(|(_, it)| visit(&it.name, it.id, it.shards.len() as u32));
+    }
+
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         self.stored_topic(topic).map_or(topic, Topic::as_new_as)
     }

@@ -24,6 +24,8 @@ pub struct GroupMetadata {
     /// The first topic that the leader may not have seen, and that no coordinator has looked at.
     /// `None` if there are no members, and before cluster version 4.
     pub(crate) next_topic: Option<TopicId>,
+    /// Some member was assigned a topic that did not exist, when this was the next topic id.
+    pub(crate) lacks_topic_since: Option<TopicId>,
 }
 
 /// What all members of one generation agree on.
@@ -110,6 +112,7 @@ pub(crate) mod tests {
             members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
             fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
             next_topic: None,
+            lacks_topic_since: None,
         })
     }
 

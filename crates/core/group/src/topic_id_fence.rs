@@ -32,6 +32,9 @@ pub trait KnownTopics {
         false
     }
 
+    /// Shows the name, id and number of partitions of each that can be, in the order of their deletion.
+    fn each_deleted(&self, _visit: &mut dyn FnMut(&str, TopicId, u32)) {}
+
     /// Its own id, unless it was brought back. It then appeared as late as a topic with this id.
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         topic

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{Moment, PartitionId, Ticket, TopicId};
+use weir_types::{CatalogVersion, Moment, PartitionId, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
@@ -33,8 +33,11 @@ use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, KnownTopics, Leaver,
-    limits,
+    PartitionSet, limits,
 };
+
+/// Of one look. An assignment can name one partition a million times.
+const MOST_INTERRUPTED: usize = 1 << 16;
 
 pub(crate) struct ClassicGroup {
     pub name: Arc<str>,
@@ -56,6 +59,8 @@ pub(crate) struct ClassicGroup {
     /// The topics before this one have been looked at by [`Self::notice_unread_partitions`].
     next_topic: Option<TopicId>,
     last_look: Option<LastLook>,
+    /// The version of the topics at which its [`Self::interrupted`] partitions were last seen to.
+    pub places_kept_at: Option<CatalogVersion>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,7 +103,9 @@ impl ClassicGroup {
         let mut members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
             .map(|((id, profile), fence)| (id.clone(), Member::new(profile.clone(), fence, now)))
             .collect();
-        members.values_mut().for_each(|member| member.is_absent = true);
+        for member in members.values_mut() {
+            (member.is_absent, member.lacks_topic_since) = (true, group_metadata.lacks_topic_since);
+        }
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
         let agreement = group_metadata.agreement.clone();
         let holder =
@@ -117,6 +124,7 @@ impl ClassicGroup {
             expelled: None,
             next_topic: group_metadata.next_topic,
             last_look: None,
+            places_kept_at: None,
         }
     }
 
@@ -203,6 +211,44 @@ impl ClassicGroup {
         };
         let mut older = self.members.iter().filter(|(_, it)| it.fence.excludes(newest, topics));
         older.find(|(_, member)| holds_one(member)).map(|(id, _)| &**id)
+    }
+
+    /// What its members hold in topics that are deleted, or have come back since they were assigned.
+    pub fn interrupted(&self, topics: &dyn KnownTopics) -> PartitionSet {
+        let (mut found, mut lost) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for member in self.members.values() {
+            let Some(fence) = member.fence.0 else { continue };
+            for (name, indexes) in
+                subscription::assigned(&member.profile.assignment).into_iter().flatten()
+            {
+                match topics.named(name).map(|it| (it, topics.as_new_as(it))) {
+                    Some((_, age)) if age < fence => {}
+                    Some((id, age)) if age != id => {
+                        found.push((id, topics.partition_count(id).unwrap_or(0), indexes));
+                    }
+                    _ => lost.entry(name).or_default().push((fence, indexes)),
+                }
+            }
+        }
+        let mut deleted = BTreeMap::<_, Vec<_>>::new();
+        if !lost.is_empty() {
+            topics.each_deleted(&mut |name, id, count| {
+                if let Some((&name, _)) = lost.get_key_value(name) {
+                    deleted.entry(name).or_default().push((id, count));
+                }
+            });
+        }
+        for (name, namesakes) in deleted {
+            found.extend(lost[name].iter().filter_map(|&(fence, indexes)| {
+                let &(id, count) = namesakes.iter().rfind(|(id, _)| *id < fence)?;
+                Some((id, count, indexes))
+            }));
+        }
+        let partitions = found.into_iter().flat_map(|(topic, count, indexes)| {
+            let indexes = indexes.iter().map(|it| u32::from_be_bytes(*it));
+            indexes.filter(move |&it| it < count).map(move |it| PartitionId::new(topic, it))
+        });
+        partitions.take(MOST_INTERRUPTED).collect()
     }
 
     /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.

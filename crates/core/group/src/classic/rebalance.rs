@@ -152,11 +152,13 @@ impl ClassicGroup {
         }
         self.received = 0;
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
+        let lacks = self.members.values().filter_map(|member| member.lacks_topic_since);
         let group_metadata = Arc::new(GroupMetadata {
             agreement: self.agreement.clone(),
             members: members.collect(),
             fences: self.members.values().map(|member| member.fence).collect(),
             next_topic: self.next_topic.filter(|_| !self.members.is_empty()),
+            lacks_topic_since: lacks.min().filter(|_| out.logs_members_past),
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());

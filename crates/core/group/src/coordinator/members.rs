@@ -138,7 +138,6 @@ impl Coordinator {
             None if groups.admits_by(self.rules(), name, user, self.outbox.limit) => {}
             None => return Err(GroupRefusal::Full),
         }
-        let kept_bytes = self.keep_places(now, groups, topics, &heartbeat)?;
         let mut group = match self.live.take(name) {
             Some(LiveGroup::Consumer(group)) => group,
             _ => self.consumer_group(now, groups, name, user),
@@ -146,9 +145,6 @@ impl Coordinator {
         let room = self.live.room_for(&group.owner);
         let member = heartbeat.member.clone();
         let result = group.heartbeat(now, ticket, heartbeat, topics, room, &mut self.outbox);
-        if kept_bytes > 0 {
-            self.outbox.metadata_pace.book(now, &group.owner, kept_bytes);
-        }
         if group.delay(&member).is_some_and(|it| it.told_at.is_some()) {
             self.roll_calls.watch_delays(now, &group.name);
         }

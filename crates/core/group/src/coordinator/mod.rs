@@ -7,6 +7,7 @@ mod cost;
 mod loading;
 mod members;
 mod offsets;
+mod places;
 mod roll_call;
 mod schedule;
 
@@ -280,6 +281,22 @@ impl Coordinator {
             self.load(now, groups, name);
             self.roll_calls.hasten(now, groups, name);
         }
+        let kept = self.keep_places(now, groups, topics, &request)?;
+        let reply = self.carry_out(now, groups, topics, ticket, request);
+        if let Some((owner, bytes)) = kept {
+            self.outbox.metadata_pace.book(now, &owner, bytes);
+        }
+        reply
+    }
+
+    fn carry_out(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        ticket: Ticket,
+        request: GroupRequest,
+    ) -> Result<Option<GroupReply>, GroupRefusal> {
         Ok(match request {
             GroupRequest::Join(join) => {
                 self.join(now, groups, topics, ticket, &join)?;

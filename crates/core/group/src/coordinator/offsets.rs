@@ -10,8 +10,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
-    Caller, Commit, Committed, ConsumerHeartbeat, Deletion, GroupChange, GroupRefusal, GroupReply,
-    Groups, KnownTopics, MemberEpoch, inspection, limits,
+    Caller, Commit, Committed, Deletion, GroupChange, GroupRefusal, GroupReply, Groups,
+    KnownTopics, inspection, limits,
 };
 
 impl Coordinator {
@@ -125,43 +125,6 @@ impl Coordinator {
             }
         }
         Ok(GroupReply::Offsets(offsets))
-    }
-
-    /// A member forgets its positions in a topic that is revoked for a deletion. Once the topic is back,
-    /// it might start at the end wherever its group has no offset. So those partitions get their start.
-    ///
-    /// Returns the bytes to book, after the revocation itself has had its turn.
-    pub(super) fn keep_places(
-        &mut self,
-        now: Moment,
-        groups: &Groups,
-        topics: &dyn KnownTopics,
-        ConsumerHeartbeat { group, member, epoch, .. }: &ConsumerHeartbeat,
-    ) -> Result<usize, GroupRefusal> {
-        let live = self.live.consumer(group).filter(|_| *epoch > MemberEpoch::JOIN);
-        let Some(live) = live else { return Ok(0) };
-        let interrupted = live.interrupted(member, topics);
-        let lacking =
-            Vec::from_iter(interrupted.iter().filter(|it| groups.position(group, *it).is_none()));
-        if !lacking.is_empty() && !self.outbox.metadata_pace.take(now, &live.owner, 0) {
-            return Err(GroupRefusal::Busy);
-        }
-        let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
-        for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
-            let start = |it| Committed::log_start_from(topics.log_start(it));
-            let commit = GroupChange::Commit {
-                group: group.clone(),
-                charge: self.outbox.charge(live.owner.to_string()),
-                from_member: false,
-                offsets: part.iter().map(|&it| (it, start(it))).collect(),
-            };
-            self.outbox.propose(commit, Awaited::Nobody);
-            let set_aside = GroupChange::SetAside { group: group.clone(), topic: part[0].topic };
-            if topics.can_be_undeleted(part[0].topic) {
-                self.outbox.propose(set_aside, Awaited::Nobody);
-            }
-        }
-        Ok(lacking.len() * Committed::log_start().weight())
     }
 
     pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {

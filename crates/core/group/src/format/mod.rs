@@ -342,7 +342,7 @@ impl Format for GroupMetadata {
     type Proto = proto::GroupMetadata;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { agreement, members, fences, next_topic } = self;
+        let Self { agreement, members, fences, next_topic, lacks_topic_since } = self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
         assert_eq!(members.len(), fences.len(), "the metadata has one fence for each member");
         let members = members.iter().zip(fences);
@@ -353,6 +353,7 @@ impl Format for GroupMetadata {
             leader: leader.clone(),
             members: members.map(|((id, it), fence)| member(id, it, *fence)).collect(),
             next_topic: next_topic.to_proto(),
+            lacks_topic_since: lacks_topic_since.to_proto(),
         }
     }
 
@@ -369,8 +370,12 @@ impl Format for GroupMetadata {
             protocol: proto.protocol_name,
             leader: proto.leader,
         };
-        let mut group_metadata =
-            Self { agreement, next_topic: live(proto.next_topic)?, ..Self::default() };
+        let mut group_metadata = Self {
+            agreement,
+            next_topic: live(proto.next_topic)?,
+            lacks_topic_since: live(proto.lacks_topic_since)?,
+            ..Self::default()
+        };
         for member in proto.members {
             let profile = Profile {
                 instance: member.instance_id,

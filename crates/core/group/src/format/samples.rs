@@ -285,3 +285,13 @@ fn a_members_past_is_read_as_it_was_written() {
     check_sample("group/member-with-a-past", &change);
     assert_eq!(decode(&encode(&change)), Ok(change));
 }
+
+#[test]
+fn a_lacking_topic_is_read_as_it_was_written() {
+    let metadata =
+        GroupMetadata { lacks_topic_since: Some(TopicId(7)), ..(*group_metadata()).clone() };
+    let (group, charge) = ("billing".into(), Charge::default());
+    let change = GroupChange::GroupMetadata { group, charge, group_metadata: metadata.into() };
+    check_sample("group/lacking-topic", &change);
+    assert_eq!(decode(&encode(&change)), Ok(change));
+}

@@ -73,6 +73,12 @@ impl KnownTopics for Created {
         self.kept == Some(topic) && self.partition_count(topic).is_none()
     }
 
+    fn each_deleted(&self, visit: &mut dyn FnMut(&str, TopicId, u32)) {
+        if let Some(id) = self.kept.filter(|&it| self.can_be_undeleted(it)) {
+            visit(self.topics[id.0 as usize].0, id, u32::MAX);
+        }
+    }
+
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         self.undeleted.get(&topic).copied().unwrap_or(topic)
     }

@@ -140,3 +140,21 @@ fn offsets_that_are_set_aside_are_read_in_order_among_the_live_ones() {
     let fetch = GroupRequest::FetchOffsetsAfter { group: GROUP.into(), after: SCANS };
     assert_eq!(stage.ask_in_turn(fetch), GroupReply::Offsets(all[1..].to_vec()));
 }
+
+#[test]
+fn a_classic_member_that_starts_over_for_a_deletion_has_an_offset_in_the_topic_that_is_back() {
+    for (has_namesake, is_back_first) in [(false, false), (true, false), (true, true)] {
+        let mut stage = Stage::new();
+        let member = crate::unread_partitions::take(&mut stage, newcomer(), 1);
+        stage.topics.resize(SCANS.topic, 0);
+        stage.topics.kept = Some(SCANS.topic);
+        if has_namesake {
+            stage.topics.create("scans");
+        }
+        if is_back_first {
+            stage.topics.undelete(SCANS.topic);
+        }
+        stage.ask_in_turn(leave(&member));
+        assert_eq!(stage.groups.position(GROUP, SCANS), Some(&Committed::log_start()));
+    }
+}

@@ -7,7 +7,7 @@ use crate::consumer::with_scans;
 use crate::stage::*;
 
 /// The group's only member joins, and takes the first so many partitions of "scans".
-fn take(stage: &mut Stage, join: Join, partitions: u32) -> Caller {
+pub fn take(stage: &mut Stage, join: Join, partitions: u32) -> Caller {
     let ticket = stage.send(GroupRequest::Join(join));
     stage.wait(LULL);
     let caller = caller(&stage.joined(ticket));
@@ -109,10 +109,10 @@ fn a_group_rebalances_for_each_growth_by_the_same_number_of_partitions() {
 }
 
 #[test]
-#[should_panic(expected = "it is left as it is")] // A known issue.
 fn a_member_that_was_given_a_deleted_topic_starts_over_though_its_coordinator_goes_as_that_returns()
 {
     let mut stage = with_scans(0);
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
     let member = take(&mut stage, newcomer(), 1);
     stage.topics.undelete(SCANS.topic);
     stage.fail_over();

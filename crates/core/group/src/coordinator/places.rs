@@ -1,0 +1,87 @@
+//! Keeps a group's places through a topic's deletion, whichever protocol its members speak.
+//!
+//! A deletion makes members forget their positions: they are relieved of the partitions, are put out, or
+//! restart by themselves. Once the topic is back, they might start at the end wherever their group has no
+//! offset. So each such partition gets its start, before the request that could take it from its member.
+
+use std::sync::Arc;
+
+use weir_types::Moment;
+
+use super::Coordinator;
+use crate::live::LiveGroup;
+use crate::outbox::Awaited;
+use crate::{
+    Committed, GroupChange, GroupRefusal, GroupRequest, Groups, KnownTopics, MemberEpoch,
+    PartitionSet, limits,
+};
+
+impl Coordinator {
+    /// Returns the owner, and the bytes to book once the request itself has had its turn.
+    pub(super) fn keep_places(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        request: &GroupRequest,
+    ) -> Result<Option<(Arc<str>, usize)>, GroupRefusal> {
+        let interrupted = self.interrupted(now, topics, request);
+        let Some((group, interrupted)) = request.group().zip(interrupted) else { return Ok(None) };
+        let live = self.live.get_mut(group).expect("it has just been looked at");
+        let owner = live.owner().clone();
+        let lacking =
+            Vec::from_iter(interrupted.iter().filter(|it| groups.position(group, *it).is_none()));
+        if !lacking.is_empty() && !self.outbox.metadata_pace.take(now, &owner, 0) {
+            let takes_nothing = matches!(request, GroupRequest::Heartbeat(_));
+            return if takes_nothing { Ok(None) } else { Err(GroupRefusal::Busy) };
+        }
+        if let LiveGroup::Classic(live) = live {
+            live.places_kept_at = Some(topics.topics_version());
+        }
+        let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
+        for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
+            let start = |it| Committed::log_start_from(topics.log_start(it));
+            let commit = GroupChange::Commit {
+                group: group.to_owned(),
+                charge: self.outbox.charge(owner.to_string()),
+                from_member: false,
+                offsets: part.iter().map(|&it| (it, start(it))).collect(),
+            };
+            self.outbox.propose(commit, Awaited::Nobody);
+            let set_aside = GroupChange::SetAside { group: group.to_owned(), topic: part[0].topic };
+            if topics.can_be_undeleted(part[0].topic) {
+                self.outbox.propose(set_aside, Awaited::Nobody);
+            }
+        }
+        Ok((!lacking.is_empty()).then(|| (owner, lacking.len() * Committed::log_start().weight())))
+    }
+
+    /// `None` if this request calls for no look.
+    fn interrupted(
+        &mut self,
+        now: Moment,
+        topics: &dyn KnownTopics,
+        request: &GroupRequest,
+    ) -> Option<PartitionSet> {
+        let name = request.group()?;
+        let live = match (self.live.get(name)?, request) {
+            (LiveGroup::Consumer(live), GroupRequest::ConsumerHeartbeat(it)) => {
+                return (it.epoch > MemberEpoch::JOIN)
+                    .then(|| live.interrupted(&it.member, topics));
+            }
+            (LiveGroup::Classic(it), _) if it.places_kept_at != Some(topics.topics_version()) => it,
+            _ => return None,
+        };
+        let is_due = match request {
+            GroupRequest::Join(_) | GroupRequest::Sync(_) | GroupRequest::Leave(_) => true,
+            GroupRequest::Commit(commit) => self.may_expel(commit, topics),
+            // It waits for no turn, so this is left to a later one while others wait for theirs.
+            GroupRequest::Heartbeat(_) => self.queue.is_open(now),
+            _ => false,
+        };
+        let interrupted = is_due.then(|| live.interrupted(topics))?;
+        let (members, weight) = self.live.size(name);
+        self.queue.charge_for_reading(now, members + interrupted.count(), weight);
+        Some(interrupted)
+    }
+}
