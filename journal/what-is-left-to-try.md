@@ -44,17 +44,17 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
     Bounded memory cannot know every retry, and [two refusals failed](a-share-of-no-producers.md#a-retry-can-outlast-any-share). But that argument leaves out the bucket.
     **Try:** keep forgotten rows there, and look up an unknown producer before its batch is taken. That is a new format, and such producers would wait out an outage of the bucket.
 11. **Some answers differ from Kafka's.** Of [that list](answers-held-against-kafka.md), DescribeProducers has since been served. The refusals of settings are true answers, since Weir would not honour them. The probes were not run again.
-    **Try:** describe the settings of groups, loggers and clients' metrics, and answer a topic name of over 255 bytes with an error instead of hanging up.
+    **Judged again, by reading:** none of the rest says anything untrue. Groups, loggers and clients' metrics are described with no settings, and have none. A name of over 255 bytes gets no answer, by [a documented bound](../docs/security.md#what-a-client-can-cost).
 
 ### Leaks
 
-12. **A broker that hears no other keeps revoked users and ACLs.** It can serve no record, since a read needs a quorum, but it still lets such a user log in and describe topics. No cure was attempted.
-    **Try:** after some seconds alone, answer only with the list of brokers, by which clients leave. Those seconds would remain, unless a revocation waited them out.
-13. **Passwords reach the admin port in clear, and nothing limits guesses across connections.** No cure was attempted.
-    **Try:** serve that port with the clients' certificate, and limit failed logins for each address. Encryption at rest and an audit log are missing features, and were not judged.
+12. **A broker that hears no other keeps revoked users and ACLs.** It can serve no record, since a read needs a quorum, but it let such a user log in and describe topics.
+    **Fixed:** after some seconds [it answers only `admin`](old-rules-at-a-broker-that-is-alone.md). Those seconds remain. So do brokers that are cut off together, which see the same as if the catalog were down.
+13. **Passwords reach the admin port in clear, and nothing limits guesses across connections.**
+    **Fixed:** [that port has TLS, and guesses have a limit](passwords-in-the-clear-and-guesses.md). A guesser at the real user's address cannot be told from that user, and so is not limited. Encryption at rest and an audit log are missing features, and were not judged.
 14. **Another user can make a producer's sends fail, if its id is older than cluster version 4.** `ProducerId::in_name_of` still leaves an id alone if it has no owner.
     **Try:** a producer's row now has its user, so the leader can refuse another user's batch under such an id. That protects only the partitions in which the producer has a row.
-15. **Several users together can take the groups' room.** fee86501 gave running groups a reserve. **Try:** keep a last part for users who hold little, as [the producers' table](one-table-of-producers.md#shares) does. No rule holds against any number of users.
+15. **Several users together can take the groups' room.** fee86501 gave running groups a reserve. **Fixed:** [the last eighth](several-users-and-the-groups-room.md) is kept for users who hold little. No rule holds against any number of users.
     That a user with Alter on the cluster [makes users faster than they are deleted](putting-off-a-revocation.md) has no cure: it is what that right means in Kafka, and one denial ends it.
 16. **Expired records stay in an object that they share.** [Three attempts](erasure-among-hundreds-of-topics.md) to give every topic its own objects failed.
     **Try:** [copy the live records out](erasure-beside-a-lengthened-neighbour.md), or encrypt each topic under a key that can be deleted. Either is a new format for the bucket.
