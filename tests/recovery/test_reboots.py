@@ -92,7 +92,6 @@ def test_a_start_keeps_its_proof_for_as_long_as_a_slow_bucket_answers(start_clus
     assert takes_a_record([leader, restarted], topic.name, 60), troubles_of(leader)
 
 
-@pytest.mark.xfail(strict=False, reason="the claim names only the process that made it")
 def test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority(start_cluster):
     cluster, has_claimed = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
     well, restarted, missing = cluster.brokers

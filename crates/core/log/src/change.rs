@@ -148,6 +148,8 @@ pub struct Recovered {
     pub dismissed_at: Position,
     /// If this proof can be claimed, an `Unproven` log is current.
     pub clean_stop: Option<CleanStop>,
+    /// In whose name to claim it. That is an earlier boot's, if it ended and the mark proves the disk unchanged.
+    pub claimant: Option<BootId>,
     pub own_disk: OwnDisk,
     pub registry: Registry,
     pub seeded_by: Option<BootId>,

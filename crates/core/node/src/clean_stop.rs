@@ -28,6 +28,7 @@ const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// depend on the bucket.
 pub(crate) struct Claim {
     pub stop: CleanStop,
+    by: BootId,
     /// The replicas hold their rejoins back until then.
     pub expected_until: Moment,
     try_at: Moment,
@@ -35,14 +36,14 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    pub fn new(stop: CleanStop, now: Moment) -> Self {
-        Self { stop, expected_until: now, try_at: now, failure: None }
+    pub fn new(stop: CleanStop, by: BootId, now: Moment) -> Self {
+        Self { stop, by, expected_until: now, try_at: now, failure: None }
     }
 
-    pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, boot_id: BootId, out: &mut Output) {
+    pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, out: &mut Output) {
         if now >= self.try_at {
             self.try_at = Moment::NEVER;
-            out.transfer(BucketJob::ClaimCleanStop { proofs, stop: self.stop, boot_id });
+            out.transfer(BucketJob::ClaimCleanStop { proofs, stop: self.stop, boot_id: self.by });
         }
     }
 

@@ -229,6 +229,7 @@ impl Seeds {
             newest_entries: Vec::new(),
             dismissed_at: Position::default(),
             clean_stop: None,
+            claimant: None,
             own_disk: OwnDisk::default(),
             registry: Registry::default(),
             seeded_by,

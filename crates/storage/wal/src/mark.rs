@@ -12,6 +12,7 @@
 //!
 //! From a clean stop on, the mark proves nothing by itself, and names the stop's proof instead. Only
 //! one copy of the disk can claim that, whether or not it has the stop's last write.
+//! The mark names the claimant, so a process that ends meanwhile leaves its claim to the next.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -56,7 +57,17 @@ pub fn advance(
         .filter_map(marked)
         .chain(manifest.lacked.values().copied())
         .collect();
-    let mark = Mark { disk: identity.secret, write, complete, manifest: encoded, clean_stop: None };
+    let is_claiming = manifest.cluster_version >= ClusterVersion::SIXTH
+        && manifest.replicas.values().any(|it| it.clean_stop.is_some());
+    let claimant = manifest.claimant.filter(|_| is_claiming);
+    let mark = Mark {
+        disk: identity.secret,
+        write,
+        complete,
+        manifest: encoded,
+        clean_stop: None,
+        claimant,
+    };
     store(disk, identity.broker, manifest.cluster_version, mark, stop)
 }
 
@@ -78,7 +89,7 @@ fn store(
     mut mark: Mark,
     stop: Option<CleanStop>,
 ) -> Result<(), LogError> {
-    mark.clean_stop = stop;
+    (mark.clean_stop, mark.claimant) = (stop, mark.claimant.filter(|_| stop.is_none()));
     for marked in mark.complete.iter_mut().filter(|_| stop.is_some()) {
         marked.is_stopped |= std::mem::take(&mut marked.proven);
     }

@@ -133,7 +133,7 @@ impl Node {
         if self.bucket_check.is_shared(&self.peer_table)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
-            claim.try_if_due(now, proofs, self.config.boot_id, &mut self.out);
+            claim.try_if_due(now, proofs, &mut self.out);
         } else if self.bucket_check.trouble().is_some() {
             claim.failure = Some("no other broker is known to have the same bucket".into());
             let stop = claim.stop;

@@ -91,6 +91,7 @@ impl Node {
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
+        let claimant = recovered.values().find_map(|log| log.claimant).unwrap_or(config.boot_id);
         let provenance = recovered.values().next().map(|log| log.provenance).unwrap_or_default();
         let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
@@ -115,7 +116,7 @@ impl Node {
             provenance,
             provenance_flush: FlushId::default(),
             readiness: BTreeMap::new(),
-            clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
+            clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, claimant, now)),
             too_old_for: None,
             stopping: Stopping::No,
             started_at: now,

@@ -139,6 +139,7 @@ impl Disk {
             checkpoint,
             dismissed_at: self.dismissed_at,
             clean_stop: self.clean_stop,
+            claimant: None,
             own_disk: self.own_disk,
             seeded_by: None,
             registry: self.registry.clone(),

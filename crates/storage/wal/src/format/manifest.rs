@@ -31,6 +31,8 @@ pub struct Manifest {
     /// What an earlier mark said of the replicas that this disk, being an old copy, has yet to catch up
     /// with. It goes into each mark, and not onto the disk.
     pub lacked: BTreeMap<LogId, Marked>,
+    /// Likewise, so that no copy of the disk has it.
+    pub claimant: Option<BootId>,
 }
 
 impl Manifest {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_log::{CleanStop, Registration, Vote};
-use weir_types::{LogId, Position};
+use weir_types::{BootId, LogId, Position};
 
 use crate::format::manifest::WriteName;
 
@@ -16,6 +16,8 @@ pub struct Mark {
     pub manifest: Bytes,
     /// The broker was stopping, and had put this proof in the bucket. Since cluster version 4.
     pub clean_stop: Option<CleanStop>,
+    /// In whose name the proof of the last clean stop is being claimed. Since cluster version 6.
+    pub claimant: Option<BootId>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -71,6 +71,7 @@ impl Format for Manifest {
                 .map(metadata_from_proto)
                 .collect::<Decoded<_>>()?,
             lacked: Default::default(),
+            claimant: None,
         })
     }
 }
@@ -85,6 +86,7 @@ pub(super) fn manifest_without_replicas(manifest: &Manifest) -> proto::Manifest 
         spare,
         replicas: _,
         lacked: _,
+        claimant: _,
     } = manifest;
     proto::Manifest {
         cluster_version: cluster_version.to_proto(),
@@ -232,24 +234,26 @@ impl Format for Mark {
     type Proto = proto::Mark;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { disk, write, complete, manifest, clean_stop } = self;
+        let Self { disk, write, complete, manifest, clean_stop, claimant } = self;
         proto::Mark {
             secret: *disk,
             write: Some(write.to_proto()),
             replicas: complete.to_proto(),
             manifest: manifest.clone(),
             clean_stop: clean_stop.to_proto(),
+            claimant: claimant.to_proto(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let proto::Mark { secret, write, replicas, manifest, clean_stop } = proto;
+        let proto::Mark { secret, write, replicas, manifest, clean_stop, claimant } = proto;
         Ok(Self {
             disk: secret,
             write: required(write)?,
             complete: live(replicas)?,
             manifest,
             clean_stop: live(clean_stop)?,
+            claimant: live(claimant)?,
         })
     }
 }

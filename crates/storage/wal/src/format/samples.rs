@@ -76,6 +76,7 @@ fn manifest() -> Manifest {
         in_use: Bytes::from_static(&[0b101]),
         spare: Some(SegmentId(0)),
         lacked: BTreeMap::new(),
+        claimant: None,
         replicas: [
             (LogId::Catalog, ReplicaMetadata::default()),
             (LogId::Shard(ShardId(1), Incarnation(2)), metadata),

@@ -78,11 +78,12 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let mut surveys =
         survey(&volume, &written, &newest, config.memory.newest_entries).map_err(unreadable)?;
     let Manifest { cluster_version, provenance, .. } = newest.manifest;
+    let claimant = Some(*newest.manifest.claimant.get_or_insert(config.boot_id));
     newest.manifest.replicas.retain(|&log, metadata| {
         let Some(found) = describe(log, metadata, cluster_version, provenance, &mut surveys) else {
             return false;
         };
-        replicas.insert(log, found);
+        replicas.insert(log, Recovered { claimant: found.clean_stop.and(claimant), ..found });
         true
     });
     let manifest = Manifest { boot_id: config.boot_id, previous: newest.name, ..newest.manifest };
@@ -101,6 +102,7 @@ fn hold_against(
     // The disk is level with the mark, or one write ahead of it: the process merely ended.
     let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
     if is_current {
+        newest.manifest.claimant = mark.claimant;
         // The stop's last write may never have landed. A later boot's write says for itself.
         let stop = mark.clean_stop.filter(|stop| stop.boot_id == newest.name.boot_id);
         for (&log, metadata) in &mut newest.manifest.replicas {
@@ -286,6 +288,7 @@ fn describe(
         newest_entries,
         dismissed_at,
         clean_stop: metadata.clean_stop,
+        claimant: None,
         own_disk: metadata.own_disk,
         seeded_by: metadata.seeded_by,
         registry: metadata.registry.clone(),

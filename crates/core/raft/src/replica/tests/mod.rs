@@ -62,6 +62,7 @@ fn disk(voters: &[u16]) -> Recovered {
         footprints: Vec::new(),
         dismissed_at: Position::default(),
         clean_stop: None,
+        claimant: None,
         own_disk: Default::default(),
         seeded_by: None,
         registry: Registry::default(),

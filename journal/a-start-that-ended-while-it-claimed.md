@@ -1,0 +1,13 @@
+# A start that ended while it claimed its proof had spent it
+
+**Who found it.** The independent tester of the core.
+
+**How it showed.** One broker of three was down. Another was restarted cleanly, and was stopped or killed again within seconds. It then waited for the missing broker, and so did every producer.
+
+**Cause.** The claim in the bucket named a boot, and the next boot could not know that this was its own predecessor.
+
+**Fix.** While a proof is unclaimed, the mark names the claimant. A start whose disk is level with the mark claims in that name. No copy of the disk has the mark, and a disk that went back is not level with it.
+
+**Cost.** The mark has a new field, so this needs cluster version 6. A machine that loses its mark in those seconds still rejoins.
+
+**Test.** `test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority`.
