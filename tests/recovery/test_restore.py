@@ -74,6 +74,8 @@ def test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed(start_cluster):
     assert commit(cluster.brokers[0].kafka, "readers", topic.name, 0, 7) == 0
     time.sleep(1)  # The figure may lag a moment.
     cluster.wait_sealed()
+    kill_at_once(*cluster.brokers)
+    cluster.bucket.set_faults(down=True)
     lose_every_disk_and_restore(cluster)
     assert topic.committed("readers") == 7
 

@@ -460,18 +460,22 @@ def test_a_dry_run_with_an_era_notices_a_running_cluster(start_cluster):
     assert "It is or lately was running" in said
 
 
-def test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs(start_cluster):
+COPIES_NO_RECORDS = pytest.mark.xfail(strict=False, reason="a restore does not copy the objects of records")
+
+
+@pytest.mark.parametrize("kind", ["checkpoint", pytest.param("data-0", marks=COPIES_NO_RECORDS)])
+def test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs(start_cluster, kind):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     write_and_seal_one(cluster, Topic(cluster, partitions=1))
     broker.kill()
     broker.wipe()
-    # The lost cluster deletes these once it has sealed again.
-    replaced = cluster.bucket.files("*.checkpoint")
+    # The lost cluster deletes these once it has sealed again, or has given up their records.
+    replaced = cluster.bucket.files(f"*.{kind}")
     weir(*RESTORE, *FROM_A_COPY, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
     cluster.bucket.kill()
-    for checkpoint in replaced:
-        checkpoint.unlink()
+    for path in replaced:
+        path.unlink()
     cluster.bucket.restart()
     assert cluster.verify()["records"] == 1
 

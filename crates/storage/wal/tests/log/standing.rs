@@ -189,6 +189,27 @@ fn another_disks_mark_says_nothing_though_it_is_further_on() {
 }
 
 #[test]
+fn only_a_disk_that_is_level_with_its_mark_inherits_a_claim() {
+    let (disk, mut log) = seeded();
+    let write = |log: &mut Log| log.write(&[(A, Change::Upgrade(ClusterVersion::NEWEST))]).unwrap();
+    write(&mut log);
+    log.close(CleanStop { number: 1, boot_id: BootId(7) }).unwrap();
+    let start = |disk: &MemoryDisk| {
+        let (mut log, found) = open(disk);
+        write(&mut log);
+        found[&A].claimant.unwrap()
+    };
+    let (first, image) = (start(&disk), disk.image());
+    assert_eq!([start(&disk), start(&disk)], [first; 2]);
+
+    let elsewhere = MemoryDisk::new(2);
+    for disk in [elsewhere, disk] {
+        disk.roll_back(&image);
+        assert!(start(&disk) != first && start(&disk) != first);
+    }
+}
+
+#[test]
 fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
     let stop = CleanStop { number: 1, boot_id: weir_types::BootId(7) };
     for changes in 0..5 {
