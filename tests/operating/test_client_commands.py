@@ -492,3 +492,11 @@ def test_users_are_described_where_nobody_logs_in(run):
     describe = [ROOT / "scripts/kafka", "tool", "configs", "--bootstrap-server", run.cluster.bootstrap]
     describe += ["--describe", "--entity-type", "users"]
     assert subprocess.run(describe, timeout=300).returncode == 0
+
+
+def test_a_group_that_consumed_from_the_end_goes_on_from_there_though_it_got_nothing(start_cluster):
+    at, _ = hourly_scans(start_cluster(brokers=1, settings=SMALL_LOG))
+    consume = ["consume", "scans", "--group=billing", "--from=end", at]
+    assert weir(*consume) == ""
+    weir("produce", "scans", at, input="later\n")
+    assert weir(*consume) == "later\n"

@@ -95,6 +95,11 @@ impl Args {
             ensure!(is_idle, "{name} has members; stop them, or read without --group");
             let mut committed = client.committed(name).await?;
             committed.retain(|partition, _| starts.contains_key(partition));
+            // Such a place moves on, so the next run would skip what had come to a quiet partition.
+            starts.retain(|partition, _| !committed.contains_key(partition));
+            if !starts.is_empty() && !matches!(self.from, Position::Start | Position::Offset(_)) {
+                client.commit(name, std::slice::from_ref(topic), &starts).await?;
+            }
             starts.extend(committed);
         }
         if self.follow {
