@@ -100,6 +100,21 @@ def test_a_client_reads_and_copies_just_what_it_has_committed(topic, client):
         wait_for_exactly(committed + held, output)
 
 
+def test_kafkajs_reads_no_aborted_record_whose_key_is_that_of_a_marker(topic):
+    (kafkajs,) = [it for it in CLIENTS if it.name == "kafkajs"]
+    reader = topic.start(kafkajs, "consume")
+    producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name})
+    producer.init_transactions()
+    for value, end in ("aborted", producer.abort_transaction), ("committed", producer.commit_transaction):
+        producer.begin_transaction()
+        for key in bytes(4), b"next":
+            producer.produce(topic.name, value, key, partition=0, headers={"origin": "test"})
+        assert producer.flush(60) == 0
+        end()
+    wait_until(lambda: [it["value"] for it in reader.events("record")].count("committed") == 2, "the committed records")
+    assert [it["value"] for it in reader.events("record")] == ["committed"] * 2
+
+
 @each_client
 def test_a_new_producer_fences_the_old_one_and_aborts_its_transaction(topic, client):
     zombie = topic.start(client, "transactions", id=topic.name)

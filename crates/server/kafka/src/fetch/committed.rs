@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use weir_types::{Aborted, Offset, Sequence, batches_below};
+use weir_types::{
+    Aborted, Batch, BatchView, Decision, MarkerTag, Offset, ProducerEpoch, ProducerId, Sequence,
+    batches, batches_below, stamp,
+};
 
 use super::gather::READ_AGAIN_AFTER;
 use super::unready::HOLD;
@@ -104,6 +107,42 @@ fn cut(served: &mut Served, end: Offset) {
     }
 }
 
+/// Puts an abort marker in the place of each aborted batch, at its last offset, so that the reader still gets past it.
+pub(super) fn withhold_aborted(served: &mut Served) {
+    let aborted = std::mem::take(&mut served.aborted).into_iter();
+    let aborted = BTreeMap::from_iter(aborted.map(|it| ((it.producer, it.marker), it)));
+    if aborted.is_empty() {
+        return;
+    }
+    for slice in std::mem::take(&mut served.records) {
+        for batch in batches(&slice) {
+            let is_data = batch.is_transactional() && !batch.is_marker();
+            let sequence =
+                batch.sequence().filter(|_| is_data && abort_of(batch, &aborted).is_some());
+            let Some(Sequence { producer, epoch, .. }) = sequence else {
+                served.records.push(slice.slice_ref(batch.bytes()));
+                continue;
+            };
+            let tag = MarkerTag::new(Default::default(), Decision::Abort);
+            let marker =
+                Batch::marker(ProducerEpoch { producer, epoch }, tag, batch.max_timestamp());
+            let mut marker = marker.bytes().to_vec();
+            stamp(&mut marker, Offset(batch.end_offset().0 - 1), batch.leader_epoch());
+            served.records.push(marker.into());
+        }
+    }
+}
+
+/// The key of the abort that the batch is a part of, among aborts that go by their producer and marker.
+fn abort_of(
+    batch: BatchView,
+    among: &BTreeMap<(ProducerId, Offset), Aborted>,
+) -> Option<(ProducerId, Offset)> {
+    let producer = batch.sequence()?.producer;
+    let (&key, it) = among.range((producer, batch.base_offset())..).next()?;
+    (it.producer == producer && it.first < batch.end_offset()).then_some(key)
+}
+
 /// What the response says of a part, in the order in which a reader meets each one's first batch or marker.
 ///
 /// KafkaJS takes only one entry off the list for each record, so in any other order it would learn of some too
@@ -117,14 +156,7 @@ pub(super) fn aborted_among(served: &Served) -> Vec<Aborted> {
     let mut unmet = BTreeMap::from_iter(touching.map(|&it| ((it.producer, it.marker), it)));
     let mut in_order = Vec::with_capacity(unmet.len());
     for batch in served.batches() {
-        let Some(Sequence { producer, .. }) = batch.sequence() else { continue };
-        let next_to_end = unmet.range((producer, batch.base_offset())..).next();
-        if let Some((&key, it)) = next_to_end
-            && it.producer == producer
-            && it.first < batch.end_offset()
-        {
-            in_order.extend(unmet.remove(&key));
-        }
+        in_order.extend(abort_of(batch, &unmet).and_then(|key| unmet.remove(&key)));
     }
     in_order.extend(unmet.into_values());
     in_order

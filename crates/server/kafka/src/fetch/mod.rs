@@ -45,6 +45,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let profile = call.client.profile.get();
     let stays_at_the_leader =
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
+    let withholds_aborted = profile.may_show_aborted_records(call.version(), request.session_epoch);
     let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
     let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
     let fills_until = began + patience(call.client.fetcher.answered.get(), began, max_wait);
@@ -111,6 +112,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     locating::locate_again(call, judged_on, &mut parts);
     if !profile.starts_again_at_an_empty_batch(call.version()) {
         parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+    }
+    if withholds_aborted {
+        parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(committed::withhold_aborted);
     }
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());

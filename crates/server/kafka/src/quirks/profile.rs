@@ -77,6 +77,11 @@ impl ClientProfile {
         self.is_librdkafka() || self.fetches_like_kafkajs(fetch_version, session_epoch)
     }
 
+    /// KafkaJS takes any record whose key is four zero bytes for the end of an aborted transaction.
+    pub fn may_show_aborted_records(self, fetch_version: i16, session_epoch: i32) -> bool {
+        self.fetches_like_kafkajs(fetch_version, session_epoch)
+    }
+
     /// kafka-go does, if a response has no other batch. It can leave a hole only with a record.
     pub fn starts_again_at_an_empty_batch(self, fetch_version: i16) -> bool {
         self.0 == Library::GreetsInV0 && fetch_version == 10
