@@ -233,7 +233,6 @@ def test_one_wrong_clock_purges_nothing(clocks, start_cluster, shift):  # noqa: 
     assert offsets(operator) == {"scans": 70}
 
 
-@pytest.mark.xfail(strict=False, reason="small topics share objects, and nothing rewrites one")
 def test_a_purged_topic_among_a_hundred_that_never_expire_leaves_the_bucket(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"seal.interval": "10s", "backup.window": "1s"})
     values = {f"t{number}": os.urandom(2000) for number in range(100)} | {"personal": os.urandom(100)}

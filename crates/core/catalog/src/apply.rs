@@ -193,6 +193,7 @@ impl Catalog {
             Command::Fold(fold) => self.record_fold(fold),
             Command::Access(change) => self.change_access(change, version),
             Command::AlterQuotas { entity, changes } => self.alter_quotas(entity, &changes),
+            Command::Erase(step) => self.record_erasure(step),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {
                 self.orphan_search = position;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use weir_access::Acl;
-use weir_index::{Fold, Seal, Swept};
+use weir_index::{ErasureStep, Fold, Seal, Swept};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
     ShardId, Timestamp, TopicId,
@@ -107,6 +107,8 @@ pub enum Command {
     Fold(Fold),
     /// From maintenance: what a sweep found has been deleted, and may be forgotten.
     Swept(Swept),
+    /// Since cluster version 6.
+    Erase(ErasureStep),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),
     /// Has the planner take everything off a broker, and then retire it.

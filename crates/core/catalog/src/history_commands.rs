@@ -1,12 +1,12 @@
 //! The commands that change the history: a seal adds to it, a fold moves its oldest roots into the
-//! bucket, and a sweep takes out what has been deleted.
+//! bucket, a sweep takes out what has been deleted, and a step of erasure replaces a root.
 //!
 //! The history itself checks that nothing is skipped or repeated. What is checked here is that new
 //! objects are of the present generation, and a seal's of its shard's present incarnation.
 
 use std::sync::Arc;
 
-use weir_index::{Fold, Seal, Swept};
+use weir_index::{ErasureStep, Fold, Seal, Swept};
 use weir_types::{Generation, format};
 
 use crate::backlog::Reveals;
@@ -48,8 +48,19 @@ impl Catalog {
     }
 
     pub(crate) fn record_sweep(&mut self, swept: &Swept) -> Accepted {
-        Arc::make_mut(&mut self.history).forget(swept);
+        let history = Arc::make_mut(&mut self.history);
+        history.forget(swept);
+        // It was made before the upgrade.
+        if swept.left.is_none() && self.cluster_version.has_erasure() {
+            history.plan_erasure_everywhere(swept.shard);
+        }
         Accepted::DONE
+    }
+
+    pub(crate) fn record_erasure(&mut self, step: ErasureStep) -> Result<Accepted, Rejection> {
+        self.check_generation(step.generation)?;
+        Arc::make_mut(&mut self.history).erase(step)?;
+        Ok(Accepted::DONE)
     }
 
     fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {

@@ -346,6 +346,7 @@ fn is_repeated(command: &Command) -> bool {
         | Seal(_)
         | Fold(_)
         | Swept(_)
+        | Erase(_)
         | ChooseVoters(_)
         | Retire(_)
         | Arrived { .. }

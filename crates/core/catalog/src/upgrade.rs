@@ -43,6 +43,12 @@ impl Catalog {
         if to.tells_growth_from_restore() && !self.cluster_version.tells_growth_from_restore() {
             Arc::make_mut(&mut self.roles).began_by_growing = self.roles.grown_at.is_some();
         }
+        if to.has_erasure() && !self.cluster_version.has_erasure() {
+            let history = Arc::make_mut(&mut self.history);
+            for shard in Vec::from_iter(history.shards()) {
+                history.plan_erasure_everywhere(shard);
+            }
+        }
         self.cluster_version = to;
         self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)

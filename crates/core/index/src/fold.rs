@@ -41,22 +41,10 @@ pub fn fold_roots(
 ) -> (Fold, Closed) {
     let (first, last) = (inputs[0].name, inputs[inputs.len() - 1].name);
     let range = RangeName { generation, from: first.range.from, ..last.range };
-    let key = ObjectKey { range, attempt, kind: Kind::Index(first.level + 1) };
+    let key = ObjectKey::new(range, attempt, Kind::Index(first.level + 1));
 
-    let below = merge(history, inputs);
-    let extents: Vec<Extent> = below.extents().collect();
-    let mut draft = Draft::new(key);
-    let mut pointers = Vec::new();
-    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
-        let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
-        pointers.push(point_at(page, key, place));
-    }
-    let pages = pointers.iter().map(|pointer| pointer.place).collect();
-    let contents = IndexContents { children: live_children(history, &below), pages };
-    let closed = draft.close(Parts::Index(contents));
-
-    let table =
-        Table::new(vec![closed.object], pointers).expect("each pointer is into this object");
+    let (closed, pointers) = write_index(history, Draft::new(key), &merge(history, inputs));
+    let table = Table::of_objects(vec![(closed.object, pointers)]);
     let fold = Fold {
         inputs: inputs.iter().map(|root| root.name).collect(),
         root: Root { name: key.into(), table: Arc::new(table) },
@@ -64,13 +52,28 @@ pub fn fold_roots(
     (fold, closed)
 }
 
+/// An index object with a page for each partition of `below`, and the pointers to those.
+pub(crate) fn write_index(
+    history: &History,
+    mut draft: Draft,
+    below: &Table,
+) -> (Closed, Vec<Extent>) {
+    let extents: Vec<Extent> = below.extents().collect();
+    let mut pointers = Vec::new();
+    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
+        let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
+        pointers.push(point_at(page, draft.key, place));
+    }
+    let pages = pointers.iter().map(|pointer| pointer.place).collect();
+    let contents = IndexContents { children: live_children(history, below), pages };
+    (draft.close(Parts::Index(contents)), pointers)
+}
+
 /// The roots that an index object with this table was made from, without what was swept by then.
 pub fn unfold(below: &Table) -> Vec<Root> {
     let name = |(object, _): &(ObjectRef, _)| RootName::from(object.key);
     let root = |part: &[(ObjectRef, Vec<Extent>)]| {
-        let objects = part.iter().map(|&(object, _)| object).collect();
-        let extents = part.iter().flat_map(|(_, extents)| extents).copied().collect();
-        let table = Table::new(objects, extents).expect("each extent came with its object");
+        let table = Table::of_objects(part.to_vec());
         Root { name: name(&part[0]), table: Arc::new(table) }
     };
     below.by_object().chunk_by(|a, b| name(a) == name(b)).map(root).collect()

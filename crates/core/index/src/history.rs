@@ -15,7 +15,7 @@ use std::sync::Arc;
 use weir_types::{Generation, LogDigest, LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
-use crate::{Attempt, Extent, ObjectKey, ObjectRef, RangeName, Seal};
+use crate::{Attempt, Erasure, Extent, ObjectKey, ObjectRef, RangeName, Seal, Spans};
 
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
@@ -42,6 +42,7 @@ pub(crate) struct ShardHistory {
     /// Earlier checkpoints that no sweep has deleted yet, oldest first.
     pub superseded: VecDeque<ObjectKey>,
     pub roots: Vec<Root>,
+    pub erasure: Erasure,
 }
 
 /// One range and its extents (level 0), or one index object and a pointer for each partition.
@@ -108,6 +109,8 @@ pub struct Swept {
     pub roots: Vec<RootName>,
     /// The superseded checkpoints up to this cut are gone.
     pub checkpoints_through: LogIndex,
+    /// Where it left released extents, in objects that have live ones too. `None` before cluster version 6.
+    pub left: Option<Spans>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,7 +119,7 @@ pub enum HistoryRejection {
     NotAtEnd { end: LogIndex },
     #[error("partition {partition} must continue at offset {expected}, not {found}")]
     NotDense { partition: PartitionId, expected: Offset, found: Offset },
-    #[error("the fold's inputs have been folded or swept since it was made")]
+    #[error("the roots that it was made from have changed since")]
     InputsChanged,
     #[error("the range is empty, or names objects of another range")]
     Malformed,
@@ -286,6 +289,7 @@ impl History {
         let Some(shard) = self.shards.get_mut(&swept.shard).map(Arc::make_mut) else { return };
         shard.roots.retain(|root| !swept.roots.contains(&root.name));
         shard.superseded.retain(|key| key.range.to > swept.checkpoints_through);
+        swept.left.iter().for_each(|left| shard.erasure.plan(left));
 
         let holdings = Arc::make_mut(&mut self.holdings);
         for &(partition, reached) in &swept.reached {

@@ -63,15 +63,41 @@ impl Kind {
     }
 }
 
+/// Tells an object from the copies that erasure makes of it. Later ones sort after earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Revision {
+    /// That of the cluster which made it. The range may be of an earlier one.
+    pub generation: Generation,
+    /// The number of the step that made it, from 1.
+    pub step: u32,
+    /// Random, since a step can be tried many times.
+    pub nonce: u32,
+}
+
+impl Revision {
+    /// The object as its seal or fold wrote it.
+    pub const ORIGINAL: Self = Self { generation: Generation(0), step: 0, nonce: 0 };
+}
+
 /// Displays as the object's key in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectKey {
     pub range: RangeName,
     pub attempt: Attempt,
     pub kind: Kind,
+    pub revision: Revision,
 }
 
 impl ObjectKey {
+    pub const fn new(range: RangeName, attempt: Attempt, kind: Kind) -> Self {
+        Self { range, attempt, kind, revision: Revision::ORIGINAL }
+    }
+
+    /// The key of every revision begins with this one.
+    pub fn original(self) -> Self {
+        Self { revision: Revision::ORIGINAL, ..self }
+    }
+
     /// `None` for anything that Weir would not have written exactly so.
     pub fn parse(text: &str) -> Option<Self> {
         let mut fields = text.strip_prefix(OBJECTS)?.split(['/', '-', '.']).skip(1);
@@ -91,7 +117,15 @@ impl ObjectKey {
             "checkpoint" => Kind::Checkpoint,
             _ => return None,
         };
-        Some(Self { range, attempt, kind }).filter(|key| key.to_string() == text)
+        let revision = match field("g") {
+            None => Revision::ORIGINAL,
+            Some(generation) => Revision {
+                generation: Generation(generation.parse().ok()?),
+                step: field("r")?.parse().ok()?,
+                nonce: u32::from_str_radix(field("")?, 16).ok()?,
+            },
+        };
+        Some(Self { range, attempt, kind, revision }).filter(|key| key.to_string() == text)
     }
 
     /// How the key of every object of the same upload begins.
@@ -110,6 +144,10 @@ impl fmt::Display for ObjectKey {
             Kind::Data(number) => write!(f, "data-{number}"),
             Kind::Checkpoint => write!(f, "checkpoint"),
             Kind::Index(level) => write!(f, "index-{level}"),
+        }?;
+        match self.revision {
+            Revision::ORIGINAL => Ok(()),
+            Revision { generation, step, nonce } => write!(f, ".g{generation}-r{step}-{nonce:08x}"),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Decides which of a range's runs share an object.
 //!
-//! Nothing is ever rewritten, so an object stays for as long as any record in it does. Runs should
+//! If only some of an object's records are released, erasure must copy the others. Runs should
 //! therefore share one only if they will be released together. But each object costs a PUT, and
 //! only neighbours can be replayed with one GET, so the small ones share all the same.
 //!
@@ -349,28 +349,5 @@ mod tests {
         let interval = Duration::from_millis(500);
         let layout = lay_out(512, Filling { age: interval, interval }, |_| Some(WEEK));
         assert_eq!(layout.objects.len(), 512);
-    }
-
-    /// An object stays for as long as any topic in it keeps its records.
-    fn assert_all_apart(topics: u32, age: Duration) {
-        let filling = Filling { age, interval: Duration::from_secs(60) };
-        for extents in lay_out(topics, filling, |_| Some(WEEK)).objects {
-            let topic = extents[0].partition.topic;
-            let is_alone = extents.iter().all(|it| it.partition.topic == topic);
-            assert!(is_alone, "a lengthened neighbour would keep the records of {topic:?}");
-        }
-    }
-
-    /// A known issue, like the next.
-    #[test]
-    #[should_panic(expected = "a lengthened neighbour would keep")]
-    fn six_hundred_topics_that_expire_lie_apart() {
-        assert_all_apart(600, Duration::from_secs(60));
-    }
-
-    #[test]
-    #[should_panic(expected = "a lengthened neighbour would keep")]
-    fn a_hundred_topics_that_expire_lie_apart_in_a_range_that_filled_in_a_second() {
-        assert_all_apart(100, Duration::from_secs(1));
     }
 }

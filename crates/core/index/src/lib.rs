@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what is in the bucket | `key`, `place`, `object`, `extent`, `packed_extent`, `format` |
 //! | writing a range | `layout`, `seal` |
-//! | the index | `table`, `history`, `fold`, `page` |
+//! | the index | `table`, `history`, `fold`, `page`, `erasure` |
 //! | what can go wrong | `error` |
 //!
 //! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod aborts;
+mod erasure;
 mod error;
 mod extent;
 mod fold;
@@ -31,12 +32,13 @@ mod place;
 mod seal;
 mod table;
 
+pub use erasure::{Erasure, ErasureStep, Spans, revise_data, revise_index};
 pub use error::{BucketError, ReadFailure};
 pub use extent::{Aborts, Extent};
 pub use fold::{FANOUT, fold_roots, next_fold, unfold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
-pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, SPREAD};
+pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, Revision, SPREAD};
 pub use layout::{Chunk, ExtentDraft, Filling, FinishedRun, Layout, RetentionClass};
 pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
 pub use page::{Page, live_children, open_index, open_page};

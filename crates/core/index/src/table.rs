@@ -108,6 +108,12 @@ impl Table {
         Self::try_from((objects, rows)).ok()
     }
 
+    /// The inverse of [`by_object`](Self::by_object).
+    pub fn of_objects(entries: Vec<(ObjectRef, Vec<Extent>)>) -> Self {
+        let (objects, extents): (_, Vec<_>) = entries.into_iter().unzip();
+        Self::new(objects, extents.concat()).expect("each extent came with its object")
+    }
+
     pub fn objects(&self) -> &[ObjectRef] {
         &self.objects
     }

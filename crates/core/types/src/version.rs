@@ -128,6 +128,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether released records are erased from the objects that they share with live ones.
+    pub fn has_erasure(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether a revival leaves trimmed batches out of those that it moves past its hole.
     pub fn trims_salvaged_records(self) -> bool {
         self >= Self::SIXTH

@@ -18,6 +18,7 @@ use weir_index::{Attempt, Extent, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
+use crate::late_revisions::replace_missing_revisions;
 use crate::lost_markers::replace_lost_aborts;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
@@ -81,6 +82,8 @@ impl Times {
 struct Stretch {
     /// Its objects are older than the copy, and are not looked for.
     since: Catalog,
+    /// Likewise for its revisions. Only seals date a snapshot, and erasure goes on without any.
+    oldest: Catalog,
     newest: Catalog,
     /// From that to `since`. The first segment stands for the founding.
     snapshots: Vec<ArchiveSegmentNumber>,
@@ -220,6 +223,16 @@ impl Stretch {
         let Some((newest, since)) = newest.zip(since) else {
             return Err(damage.expect("some snapshot was tried"));
         };
+        let mut oldest = since.clone();
+        for &number in listed.iter().take_while(|it| !snapshots.contains(it)) {
+            match read_start(archive, number).await {
+                Err(error) if is_absence(&error) || matches!(error, ArchiveError::TooOld(_)) => {}
+                catalog => {
+                    oldest = catalog?;
+                    break;
+                }
+            }
+        }
 
         let first = since.archive_end().next_segment;
         let listed = archive.segments(first).await?;
@@ -234,7 +247,7 @@ impl Stretch {
             stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
         archive.check_no_strays(&since, found.iter().flatten()).await?;
         let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
-        Ok(Self { since, newest, snapshots, segments, end })
+        Ok(Self { since, oldest, newest, snapshots, segments, end })
     }
 
     /// Replays from `start` up to the first segment that is missing.
@@ -271,6 +284,7 @@ impl Stretch {
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
         catalog.release_as(latest);
+        replace_missing_revisions(bucket, recent, &self.oldest, latest, &mut catalog).await?;
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
         let donors =
             find_donors(bucket, [&self.since, start], recent.seals(), &catalog, &late.unfit)

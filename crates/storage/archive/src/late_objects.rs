@@ -57,6 +57,7 @@ impl<'a> Recent<'a> {
                     inputs.insert(fold.root().name, fold.inputs().to_vec());
                     known.insert(fold.root().name, fold.root().clone());
                 }
+                Command::Erase(step) => known.extend(step.replaces.map(|(_, it)| (it.name, it))),
                 _ => {}
             }
         }
@@ -74,6 +75,22 @@ impl<'a> Recent<'a> {
         &self.seals
     }
 
+    /// Whether it had been folded by the time of that snapshot. Erasure may have renamed it since.
+    pub fn is_older(&self, RootName { range, level, .. }: RootName) -> bool {
+        let covers = |it: RangeName| {
+            it.shard == range.shard
+                && it.generation >= range.generation
+                && (it.from <= range.from && range.to <= it.to)
+        };
+        level > 0 && self.older.iter().any(|it| it.level >= level && covers(it.range))
+    }
+
+    /// Whether erasure made it after that snapshot.
+    pub fn has_revised(&self, ObjectKey { range, revision, .. }: ObjectKey) -> bool {
+        let then = (self.since.generation(), self.since.history().erasure(range.shard).steps);
+        (revision.generation, revision.step) > then
+    }
+
     /// Fails if an index object is missing, and so is a segment that says what was under it.
     pub async fn take_out_missing(
         &self,
@@ -83,7 +100,7 @@ impl<'a> Recent<'a> {
         let (mut late, mut kept, mut lost) = (LateObjects::default(), BTreeMap::new(), Vec::new());
         for shard in Vec::from_iter(catalog.history().shards()) {
             let (roots, lost_index) = self.unfold(bucket, catalog, shard).await?;
-            let recent = roots.iter().filter(|root| !self.older.contains(&root.name));
+            let recent = roots.iter().filter(|root| !self.is_older(root.name));
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
             let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
@@ -123,7 +140,7 @@ impl<'a> Recent<'a> {
         let (mut unfolded, mut lost_index) = (Vec::new(), None);
         let mut stack = Vec::from_iter(catalog.history().roots(shard).iter().rev().cloned());
         while let Some(root) = stack.pop() {
-            if root.name.level == 0 || self.older.contains(&root.name) {
+            if root.name.level == 0 || self.is_older(root.name) {
                 unfolded.push(root);
                 continue;
             }
@@ -144,7 +161,7 @@ impl<'a> Recent<'a> {
         Ok((unfolded, lost_index))
     }
 
-    fn inputs_of(&self, index: RootName) -> Option<Vec<Root>> {
+    pub fn inputs_of(&self, index: RootName) -> Option<Vec<Root>> {
         self.inputs.get(&index)?.iter().map(|name| self.roots.get(name).cloned()).collect()
     }
 
@@ -177,7 +194,7 @@ fn without(root: &Root, missing: &BTreeSet<ObjectKey>) -> Option<Root> {
     (!table.objects().is_empty()).then(|| Root { name: root.name, table: Arc::new(table) })
 }
 
-fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
+pub(crate) fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
     catalog.start(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
@@ -190,7 +207,7 @@ async fn missing(
     found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
-async fn exists(bucket: &dyn Bucket, key: ObjectKey) -> Result<bool, ArchiveError> {
+pub(crate) async fn exists(bucket: &dyn Bucket, key: ObjectKey) -> Result<bool, ArchiveError> {
     let key = key.to_string();
     match retry(|| bucket.get(&key, Some(0..1))).await {
         Err(BucketError::NotFound) => Ok(false),

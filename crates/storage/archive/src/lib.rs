@@ -18,6 +18,7 @@ mod heartbeat;
 mod home;
 mod incomplete;
 mod late_objects;
+mod late_revisions;
 mod lost_markers;
 mod maintenance;
 mod ownership;

@@ -7,7 +7,10 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
-use weir_bucket::{Audit, Bucket, Checked, Counts, Findings, Judge, Listing, ObjectStatus, Scope};
+use weir_bucket::{
+    Audit, Bucket, Checked, Counts, Findings, Judge, Listing, ObjectStatus, Problem, Scope,
+    is_needed,
+};
 use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog};
 use weir_index::{ObjectKey, ReadFailure};
 use weir_types::{ClusterId, Generation};
@@ -153,7 +156,7 @@ impl Verification {
             work(round.clone()).await;
             let findings = round.finish(bucket).await;
             lock(&self.plan).checked = round.audit.saved();
-            // Retention has overtaken it. A newer catalog will not ask for what is gone.
+            // Retention or erasure has overtaken it. A newer catalog will not ask for what is gone.
             if findings.is_cut_short && findings.problems.is_empty() {
                 continue;
             }
@@ -284,8 +287,30 @@ impl Round {
             let starts = |partition| later.start(partition);
             let past_holes = |partition, offset| later.past_holes(partition, offset);
             findings.excuse_deletions(later.history(), &starts, &past_holes);
+            if self.is_overtaken_by_erasure(bucket, &later, &findings).await {
+                (findings.problems, findings.is_cut_short) = (Vec::new(), true);
+            }
         }
         findings
+    }
+
+    /// Whether a missing object has been replaced, so that its records must be looked for in another.
+    async fn is_overtaken_by_erasure(
+        &self,
+        bucket: &dyn Bucket,
+        later: &Catalog,
+        findings: &Findings,
+    ) -> bool {
+        let starts = |partition| later.start(partition);
+        for problem in &findings.problems {
+            let Problem::Unreadable(ReadFailure::Missing(key)) = problem else { continue };
+            let [then, now] = [&self.catalog, later]
+                .map(|it| it.history().erasure(key.range.shard).last_replacing);
+            if then != now && is_needed(bucket, later.history(), &starts, key).await != Ok(true) {
+                return true;
+            }
+        }
+        false
     }
 }
 

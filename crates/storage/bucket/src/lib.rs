@@ -7,7 +7,7 @@
 //! | the way there | `client` |
 //! | writing | `upload`, `landings`, `fold`, `store` |
 //! | reading | `lookup`, `pages`, `read` |
-//! | letting go | `front`, `sweep`, `listing`, `orphan` |
+//! | letting go | `front`, `sweep`, `erasure`, `listing`, `orphan` |
 //! | checking it all | `audit` |
 //!
 //! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
@@ -17,6 +17,7 @@
 
 mod audit;
 mod client;
+mod erasure;
 mod fold;
 mod front;
 mod landings;
@@ -37,6 +38,7 @@ pub use client::{
     LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
     SMALL_GET_BYTES, UploadWindow, probe, retry,
 };
+pub use erasure::{Erased, ErasureLimits, erase};
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;

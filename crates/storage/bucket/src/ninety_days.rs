@@ -43,7 +43,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
         to,
     };
     let place = Place { position: 30_000_000, length: 335_000, checksum: u32::MAX };
-    let key = |kind| ObjectKey { range, attempt: Attempt(u64::MAX - from.0), kind };
+    let key = |kind| ObjectKey::new(range, Attempt(u64::MAX - from.0), kind);
     let object = |kind| ObjectRef { key: key(kind), contents: place };
     let records = ranges * RECORDS_PER_RANGE / 2;
     let extents = (0..partitions * 2).map(|row| {

@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use weir_index::{Child, History, ObjectKey, ObjectRef, Parts, ReadFailure, live_children};
+use weir_index::{
+    Child, History, ObjectKey, ObjectRef, Parts, ReadFailure, Revision, live_children,
+};
 use weir_types::{ClusterId, Generation, Incarnation};
 
 use crate::Bucket;
@@ -65,6 +67,10 @@ impl<'a> Judge<'a> {
 
     fn may_be_recorded(&self, key: &ObjectKey, incarnation: Incarnation) -> bool {
         let (range, level) = (key.range, key.kind.level());
+        if key.revision != Revision::ORIGINAL {
+            let recorded = (self.generation, self.history.erasure(range.shard).steps);
+            return (key.revision.generation, key.revision.step) > recorded;
+        }
         if range.generation != self.generation {
             return range.generation > self.generation;
         }

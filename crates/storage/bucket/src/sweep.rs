@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_index::{Extent, History, ObjectKey, ReadFailure, Root, RootName, Swept, Table};
+use weir_index::{Extent, History, ObjectKey, ReadFailure, Root, RootName, Spans, Swept, Table};
 use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::Bucket;
@@ -86,6 +86,7 @@ pub async fn sweep(
         due: due(history, shard, starts),
         reached: BTreeMap::new(),
         doomed: BTreeMap::from([(0, checkpoints)]),
+        left: Spans::default(),
     };
     let mut roots = Vec::new();
     let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
@@ -95,7 +96,8 @@ pub async fn sweep(
     let reached: Vec<_> = walk.reached.into_iter().collect();
     let doomed = lowest_level_first(walk.doomed);
     let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
-    let swept = Swept { shard, reached, deleted, roots, checkpoints_through };
+    let swept =
+        Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(walk.left) };
     Ok((!is_idle).then_some(Sweep { doomed, swept, more }))
 }
 
@@ -135,6 +137,8 @@ struct Walk<'a> {
     reached: BTreeMap<PartitionId, Offset>,
     /// By level.
     doomed: BTreeMap<u8, Vec<ObjectKey>>,
+    /// For erasure.
+    left: Spans,
 }
 
 #[derive(PartialEq)]
@@ -194,8 +198,11 @@ impl Walk<'_> {
                 }
             }
             self.reached.extend(reaches);
+            let is_left = |it: &Extent| self.reach(it).is_some() && is_released(self.starts, it);
             if released {
                 self.doom(object.key);
+            } else if level == 0 && extents.iter().any(is_left) {
+                self.left.add(object.key.range.from, object.key.range.to);
             }
         }
         Ok(Visit::Finished)

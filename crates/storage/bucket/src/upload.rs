@@ -192,6 +192,6 @@ impl Run<'_> {
     }
 
     fn key(&self, kind: Kind) -> ObjectKey {
-        ObjectKey { range: self.upload.range, attempt: self.upload.attempt, kind }
+        ObjectKey::new(self.upload.range, self.upload.attempt, kind)
     }
 }

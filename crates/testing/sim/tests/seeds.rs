@@ -25,6 +25,7 @@ fn every_promise_holds_through_hundreds_of_storms() {
     assert!(trouble.iter().all(|&done| done > SEEDS / 10), "little went wrong: {counts:?}");
     assert!(counts.follower_reads > SEEDS * 2, "followers served little: {counts:?}");
     assert!(counts.partitions_granted > SEEDS, "consumer groups did little: {counts:?}");
+    assert!(counts.extents_moved_by_erasure > SEEDS, "little was erased: {counts:?}");
     assert!(counts.upgrades > SEEDS / 10, "few clusters were upgraded: {counts:?}");
 }
 

@@ -14,6 +14,16 @@ use crate::Catalog;
 use crate::numbering::Hole;
 
 impl Catalog {
+    /// Gives these shards roots that have the same live records in other revisions of their objects.
+    pub fn take_other_revisions(&mut self, mended: BTreeMap<ShardId, Vec<Root>>) {
+        for (shard, roots) in mended {
+            let history = Arc::make_mut(&mut self.history);
+            history.replace_roots(shard, roots, |_| None);
+            // An earlier revision has what was erased since.
+            history.plan_erasure_everywhere(shard);
+        }
+    }
+
     /// Gives these shards other roots, which have all their live extents but the `lost` ones.
     /// The checkpoints of those extents' shards, and of their partitions', then need stand-ins.
     pub fn lose_extents(&mut self, kept: BTreeMap<ShardId, Vec<Root>>, mut lost: Vec<Extent>) {

@@ -22,6 +22,7 @@ impl Format for Command {
         let kind = match self {
             Self::Seal(seal) => Kind::Seal(seal.to_proto()),
             Self::Fold(fold) => Kind::Fold(fold.to_proto()),
+            Self::Erase(step) => Kind::Erase(step.to_proto()),
             Self::Swept(swept) => Kind::Swept(swept.to_proto()),
             Self::Archived { segment, through } => Kind::Archived(Archived {
                 segment: segment.to_proto(),
@@ -201,6 +202,7 @@ impl Format for Command {
         Ok(match proto.kind.ok_or(Malformed)? {
             Kind::Seal(it) => Self::Seal(live(it)?),
             Kind::Fold(it) => Self::Fold(live(it)?),
+            Kind::Erase(it) => Self::Erase(live(it)?),
             Kind::Swept(it) => Self::Swept(live(it)?),
             Kind::Archived(it) => {
                 Self::Archived { segment: live(it.segment)?, through: live(it.through_version)? }

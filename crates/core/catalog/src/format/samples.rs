@@ -47,7 +47,7 @@ const RANGE: RangeName = RangeName {
 };
 
 fn object(range: RangeName, kind: Kind) -> tier::ObjectRef {
-    let key = Some(ObjectKey { range, attempt: Attempt(77), kind }.to_proto());
+    let key = Some(ObjectKey::new(range, Attempt(77), kind).to_proto());
     tier::ObjectRef { key, contents: Some(tier::Place { position: 700, length: 80, crc32c: 9 }) }
 }
 
@@ -233,6 +233,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         crate::Retention { age: Some(std::time::Duration::from_secs(9)), bytes: Some(7) };
     let setting = || ("retention.ms".to_owned(), "-1".to_owned());
     let changes = vec![(setting().0, Some(String::new())), ("retention.bytes".into(), None)];
+    let erased = tier::ErasureStep { skipped: Some(Default::default()), ..Default::default() };
     let root_name = tier::RootName { range: Some(RANGE.to_proto()), level: 1, attempt: 77 };
     let root = Some(tier::Root { name: Some(root_name), table: empty_table() });
     let none = || Some(tier::Partitions::default());
@@ -251,6 +252,7 @@ fn commands() -> Vec<(&'static str, Command)> {
     vec![
         ("seal", Seal(seal(1))),
         ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
+        ("erase", Erase(live(erased).unwrap())),
         ("swept", Swept(live(swept).unwrap())),
         ("archived", Archived { segment: ArchiveSegmentNumber(12), through }),
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use weir_proto::records::Unit;
 use weir_proto::tier as proto;
-use weir_types::Offset;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, encode, live, required};
+use weir_types::{LogIndex, Offset};
 
 use super::columns::{pack_partitions, pack_rows, rows_in, unpack_partitions, unpack_rows};
 use crate::history::{Holding, Root, RootName, ShardHistory};
 use crate::table::Table;
-use crate::{Fold, History, HistoryRejection, Seal, Swept};
+use crate::{Erasure, ErasureStep, Fold, History, HistoryRejection, Seal, Spans, Swept};
 
 impl Format for History {
     type Proto = proto::History;
@@ -56,8 +56,16 @@ impl Format for ShardHistory {
     type Proto = proto::ShardHistory;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { checkpoint, bases, retries_after, last_term, log_digest, superseded, roots } =
-            self;
+        let Self {
+            checkpoint,
+            bases,
+            retries_after,
+            last_term,
+            log_digest,
+            superseded,
+            roots,
+            erasure,
+        } = self;
         proto::ShardHistory {
             checkpoint: checkpoint.to_proto(),
             last_term: last_term.to_proto(),
@@ -66,6 +74,7 @@ impl Format for ShardHistory {
             retries_after_index: retries_after.to_proto(),
             superseded_checkpoints: superseded.to_proto(),
             roots: roots.iter().map(encode).collect(),
+            erasure: (*erasure != Erasure::default()).then(|| erasure.to_proto()),
         }
     }
 
@@ -78,6 +87,7 @@ impl Format for ShardHistory {
             retries_after: live(proto.retries_after_index)?,
             superseded: live(proto.superseded_checkpoints)?,
             roots: proto.roots.into_iter().map(|root| decode(&root)).collect::<Decoded<_>>()?,
+            erasure: live(proto.erasure.unwrap_or_default())?,
         })
     }
 }
@@ -172,7 +182,7 @@ impl Format for Swept {
     type Proto = proto::Swept;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { shard, reached, deleted, roots, checkpoints_through } = self;
+        let Self { shard, reached, deleted, roots, checkpoints_through, left } = self;
         proto::Swept {
             shard: shard.to_proto(),
             partitions: Some(pack_partitions(reached.iter().map(|&(partition, _)| partition))),
@@ -180,6 +190,7 @@ impl Format for Swept {
             deleted_partitions: Some(pack_partitions(deleted.iter().copied())),
             roots: roots.to_proto(),
             checkpoints_through: checkpoints_through.to_proto(),
+            left: left.to_proto(),
         }
     }
 
@@ -193,6 +204,75 @@ impl Format for Swept {
             deleted: deleted.is_sorted().then_some(deleted).ok_or(Malformed)?,
             roots: live(proto.roots)?,
             checkpoints_through: live(proto.checkpoints_through)?,
+            left: live(proto.left)?,
+        })
+    }
+}
+
+impl Format for Spans {
+    type Proto = proto::Spans;
+
+    fn to_proto(&self) -> Self::Proto {
+        proto::Spans { bounds: self.0.iter().flat_map(|(from, to)| [from.0, to.0]).collect() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (spans, []) = proto.bounds.as_chunks() else { return Err(Malformed) };
+        let spans = spans.iter().map(|&[from, to]| (LogIndex(from), LogIndex(to))).collect();
+        proto.bounds.is_sorted().then_some(Self(spans)).ok_or(Malformed)
+    }
+}
+
+impl Format for Erasure {
+    type Proto = proto::Erasure;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { steps, last_replacing, pass, next_pass } = self;
+        proto::Erasure {
+            steps: *steps,
+            last_replacing_step: *last_replacing,
+            pass: Some(pass.to_proto()),
+            next_pass: Some(next_pass.to_proto()),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            steps: proto.steps,
+            last_replacing: proto.last_replacing_step,
+            pass: live(proto.pass.unwrap_or_default())?,
+            next_pass: live(proto.next_pass.unwrap_or_default())?,
+        })
+    }
+}
+
+impl Format for ErasureStep {
+    type Proto = proto::ErasureStep;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { shard, generation, number, through, skipped, replaces } = self;
+        proto::ErasureStep {
+            shard: shard.to_proto(),
+            generation: generation.to_proto(),
+            number: *number,
+            through_index: through.to_proto(),
+            skipped: Some(skipped.to_proto()),
+            old_root: replaces.as_ref().map(|(old, _)| old.to_proto()),
+            new_root: replaces.as_ref().map(|(_, new)| new.to_proto()),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            shard: live(proto.shard)?,
+            generation: live(proto.generation)?,
+            number: proto.number,
+            through: live(proto.through_index)?,
+            skipped: required(proto.skipped)?,
+            replaces: match (proto.old_root, proto.new_root) {
+                (None, None) => None,
+                (old, new) => Some((required(old)?, required(new)?)),
+            },
         })
     }
 }

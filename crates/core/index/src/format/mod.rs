@@ -24,7 +24,7 @@ use crate::aborts::AbortList;
 use crate::object::{Child, Contents, IndexContents, Parts};
 use crate::page::StoredPage;
 use crate::table::Row;
-use crate::{Attempt, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName};
+use crate::{Attempt, Extent, Kind, ObjectKey, ObjectRef, Place, RangeName, Revision};
 
 format_as_inner!(Attempt(u64));
 
@@ -60,14 +60,15 @@ impl Format for ObjectKey {
 
     fn to_proto(&self) -> Self::Proto {
         use proto::object_key::Kind as Stored;
-        let Self { range, attempt, kind } = self;
+        let Self { range, attempt, kind, revision } = self;
         let kind = match *kind {
             Kind::Data(number) => Stored::DataNumber(number),
             Kind::Checkpoint => Stored::Checkpoint(Unit {}),
             Kind::Index(level) => Stored::IndexLevel(level.into()),
         };
         let range = Some(range.to_proto());
-        proto::ObjectKey { range, attempt: attempt.to_proto(), kind: Some(kind) }
+        let revision = (*revision != Revision::ORIGINAL).then(|| revision.to_proto());
+        proto::ObjectKey { range, attempt: attempt.to_proto(), kind: Some(kind), revision }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
@@ -78,7 +79,21 @@ impl Format for ObjectKey {
             Stored::IndexLevel(0) => return Err(Malformed),
             Stored::IndexLevel(level) => Kind::Index(live(level)?),
         };
-        Ok(Self { range: required(proto.range)?, attempt: live(proto.attempt)?, kind })
+        let revision = proto.revision.map_or(Ok(Revision::ORIGINAL), live)?;
+        Ok(Self { range: required(proto.range)?, attempt: live(proto.attempt)?, kind, revision })
+    }
+}
+
+impl Format for Revision {
+    type Proto = proto::Revision;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { generation, step, nonce } = *self;
+        proto::Revision { generation: generation.to_proto(), step, nonce }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { generation: live(proto.generation)?, step: proto.step, nonce: proto.nonce })
     }
 }
 

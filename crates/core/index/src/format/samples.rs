@@ -11,6 +11,7 @@ use crate::object::{Child, Contents, Draft, IndexContents, Parts};
 use crate::page::StoredPage;
 use crate::table::Table;
 use crate::*;
+use crate::{Erasure, ErasureStep, Revision, Spans};
 
 const RANGE: RangeName = RangeName {
     cluster: ClusterId(0xfeed_face_cafe_f00d),
@@ -24,7 +25,7 @@ const DIGEST: LogDigest = LogDigest(0x0123_4567_89ab_cdef);
 const PLACE: Place = Place { position: 700, length: 80, checksum: 0xdead_beef };
 
 fn object(kind: Kind) -> ObjectRef {
-    ObjectRef { key: ObjectKey { range: RANGE, attempt: Attempt(77), kind }, contents: PLACE }
+    ObjectRef { key: ObjectKey::new(RANGE, Attempt(77), kind), contents: PLACE }
 }
 
 fn partition(topic: u32, index: u32) -> PartitionId {
@@ -68,6 +69,7 @@ fn history() -> History {
         retries_after: None,
         superseded: [object(Kind::Checkpoint).key].into(),
         roots: vec![root(INDEX), root(DATA)],
+        erasure: Erasure::default(),
     };
     let holding = |topic| Holding {
         partition: extent(topic, DATA[0]).partition,
@@ -105,8 +107,10 @@ fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
         deleted: vec![partition(2, 7)],
         roots: inputs,
         checkpoints_through: LogIndex(5_000),
+        left: None,
     };
     check_sample("tier/swept", &swept);
+    check_erasure(swept);
 
     let (partition, expected, found) = (partition(1, 8), Offset(5), Offset(7));
     for (name, rejection) in [
@@ -117,6 +121,24 @@ fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
     ] {
         check_sample(&format!("tier/rejection-{name}"), &rejection);
     }
+}
+
+fn check_erasure(swept: Swept) {
+    let spans = |from| Spans(vec![(LogIndex(from), RANGE.from), (RANGE.to, LogIndex(7_000))]);
+    check_sample("tier/swept-leaving", &Swept { left: Some(spans(1)), ..swept });
+    let erasure = Erasure { steps: 9, last_replacing: 8, pass: spans(2), next_pass: spans(3) };
+    check_sample("tier/erasure", &erasure);
+    let revision = Revision { generation: Generation(3), step: 10, nonce: 0xfeed_f00d };
+    check_sample("tier/revised-key", &ObjectKey { revision, ..object(DATA[0]).key });
+    let step = ErasureStep {
+        shard: RANGE.shard,
+        generation: revision.generation,
+        number: revision.step,
+        through: RANGE.to,
+        skipped: spans(4),
+        replaces: Some((RootName { attempt: Attempt(76), ..root(DATA).name }, root(DATA))),
+    };
+    check_sample("tier/erasure-step", &step);
 }
 
 #[test]

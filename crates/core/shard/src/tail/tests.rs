@@ -164,7 +164,7 @@ fn seal_of(range: &Range) -> Seal {
     let (cluster, generation, shard, incarnation) = Default::default();
     let (from, to) = (range.from, range.to.index);
     let range = RangeName { cluster, generation, shard, incarnation, from, to };
-    let key = ObjectKey { range, attempt: Attempt(1), kind: Kind::Checkpoint };
+    let key = ObjectKey::new(range, Attempt(1), Kind::Checkpoint);
     let checkpoint = ObjectRef { key, contents: Place { position: 0, length: 0, checksum: 0 } };
     let table = Table::new(Vec::new(), Vec::new()).unwrap().into();
     Seal {

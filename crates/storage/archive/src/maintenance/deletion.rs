@@ -102,7 +102,8 @@ async fn step(
     let starts = |partition| horizon::start(horizon, archived, partition);
     let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
-    let Some(found) = found.await? else { return Ok(Step::Finished) };
+    let Some(mut found) = found.await? else { return Ok(Step::Finished) };
+    found.swept.left.take_if(|_| !archived.cluster_version().has_erasure());
     maintenance.delete(archived, &found.doomed).await?;
     Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
         Some(Ok(_)) if found.more => Step::More,

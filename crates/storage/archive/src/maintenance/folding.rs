@@ -50,7 +50,7 @@ impl Folder<'_> {
     async fn find(&self, catalog: &Catalog, name: RootName) -> Result<(), Trouble> {
         let (bucket, RootName { range, level, attempt }) = (self.maintenance.bucket, name);
         check_holds_archive(bucket, catalog).await?;
-        let key = ObjectKey { range, attempt, kind: Kind::Index(level) }.to_string();
+        let key = ObjectKey::new(range, attempt, Kind::Index(level)).to_string();
         retry(|| bucket.get(&key, Some(0..1))).await?;
         Ok(())
     }
@@ -58,6 +58,7 @@ impl Folder<'_> {
     async fn fold_shard(&mut self, shard: ShardId) -> Result<(), Trouble> {
         let Maintenance { bucket, broker, config, .. } = self.maintenance;
         loop {
+            let _turn = self.maintenance.replacing_roots.lock().await;
             let (catalog, attempt) = (broker.catalog(), Attempt(self.attempts.next_u64()));
             let (history, generation) = (catalog.history(), catalog.generation());
             let due = fold(*bucket, history, shard, config.fanout, generation, attempt).await?;

@@ -10,6 +10,7 @@
 mod absence;
 mod archiving;
 mod deletion;
+mod erasure;
 mod folding;
 mod horizon;
 mod local_broker;
@@ -51,7 +52,7 @@ pub struct MaintenanceConfig {
     pub fanout: usize,
     /// The bucket's name and prefix, by which a restore knows a copy.
     pub home: Option<String>,
-    /// Names the objects that folds write. Draw it at random for each call of [`maintain`].
+    /// Names the objects that folds and erasure write. Draw it at random for each call of [`maintain`].
     pub seed: u64,
 }
 
@@ -77,8 +78,15 @@ pub async fn maintain(
     broker: Arc<dyn LocalBroker>,
     config: MaintenanceConfig,
 ) {
-    let (deleting, horizon) = Default::default();
-    let maintenance = Maintenance { bucket: &*bucket, broker: &*broker, config, deleting, horizon };
+    let (deleting, replacing_roots, horizon) = Default::default();
+    let maintenance = Maintenance {
+        bucket: &*bucket,
+        broker: &*broker,
+        config,
+        deleting,
+        replacing_roots,
+        horizon,
+    };
     let by = tokio::select! {
         biased;
         by = maintenance.fenced() => by,
@@ -97,6 +105,8 @@ struct Maintenance<'a> {
     config: MaintenanceConfig,
     /// The search for orphans reads index objects that deletion removes, so the two take turns.
     deleting: Mutex<()>,
+    /// A fold holds this from its start, or steps of erasure could keep changing its inputs.
+    replacing_roots: Mutex<()>,
     horizon: std::sync::Mutex<Option<Arc<Catalog>>>,
 }
 
@@ -126,6 +136,7 @@ impl Maintenance<'_> {
             snapshots::run(self),
             retention::run(self),
             deletion::run(self),
+            erasure::run(self),
             orphans::run(self),
         );
     }

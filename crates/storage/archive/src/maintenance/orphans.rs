@@ -1,4 +1,4 @@
-//! Deletes the objects that were uploaded and can never be recorded.
+//! Deletes the objects that were uploaded and can never be recorded, and those that erasure has replaced.
 //!
 //! A listing only suggests where to look: each key is judged against an archived catalog (I8), and
 //! one that cannot be judged is left alone. The listing repeats for ever, because a PUT can land
@@ -10,8 +10,8 @@ use std::time::Duration;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
-use weir_catalog::Command;
-use weir_index::{Kind, ObjectKey, RangeName};
+use weir_catalog::{Catalog, Command};
+use weir_index::{Kind, ObjectKey, RangeName, ReadFailure};
 
 use super::{Maintenance, Trouble};
 
@@ -62,14 +62,17 @@ async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
 async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), Trouble> {
     let _turn = maintenance.deleting.lock().await;
     let archived = maintenance.archived_catalog().await;
-    let mut judge = Judge::new(
-        maintenance.bucket,
-        archived.history(),
-        archived.cluster(),
-        archived.generation(),
-    );
-    // The history remembers only so many superseded checkpoints, and the others look like orphans.
     let horizon = maintenance.horizon(&archived);
+    let mut judge = judge_by(maintenance, &archived);
+    let mut earlier_judge = horizon.as_ref().map(|it| judge_by(maintenance, it));
+    // A replaced object looks like any other orphan, and a copy of the bucket may still need it.
+    let may_be_replaced = |key: &ObjectKey| {
+        let steps_then =
+            horizon.as_ref().map_or(0, |it| it.history().erasure(key.range.shard).steps);
+        key.kind != Kind::Checkpoint
+            && archived.history().erasure(key.range.shard).last_replacing > steps_then
+    };
+    // The history remembers only so many superseded checkpoints, and the others look like orphans.
     let is_kept = |key: &ObjectKey| {
         let RangeName { shard, to, .. } = key.range;
         let was_needed = horizon.as_ref().map(|it| it.history()).is_none_or(|then| {
@@ -85,6 +88,7 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
             let incarnation = archived.shard_incarnation(key.range.shard);
             if !is_kept(&key)
                 && matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan)
+                && (!may_be_replaced(&key) || was_orphan(earlier_judge.as_mut(), &key).await?)
             {
                 orphans.push(key);
             }
@@ -93,4 +97,18 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
         yield_now().await;
     }
     maintenance.delete(&archived, &[orphans]).await
+}
+
+fn judge_by<'a>(maintenance: &Maintenance<'a>, catalog: &'a Catalog) -> Judge<'a> {
+    Judge::new(maintenance.bucket, catalog.history(), catalog.cluster(), catalog.generation())
+}
+
+/// Whether the horizon proves that neither it nor any catalog since has needed the object.
+async fn was_orphan(horizon: Option<&mut Judge<'_>>, key: &ObjectKey) -> Result<bool, ReadFailure> {
+    let Some(horizon) = horizon else { return Ok(false) };
+    match horizon.status(key, key.range.incarnation).await {
+        // A sweep has deleted an index object that the horizon names. A later horizon will not name it.
+        Err(ReadFailure::Missing(_)) => Ok(false),
+        status => Ok(status? == ObjectStatus::Orphan),
+    }
 }

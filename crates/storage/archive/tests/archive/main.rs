@@ -7,6 +7,7 @@ mod deletion;
 mod disaster;
 mod early_deletions;
 mod eras;
+mod erasure;
 mod formats;
 mod incomplete;
 mod late_claims;

@@ -300,7 +300,7 @@ async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_
     for number in 0..OBJECTS {
         let (from, kind) = (LogIndex(number / 40), Kind::Data((number % 40) as u32));
         let range = RangeName { shard: ShardId(1), from, to: from.next(), ..orphan.range };
-        plant(ObjectKey { range, attempt: Attempt(from.0), kind });
+        plant(ObjectKey::new(range, Attempt(from.0), kind));
     }
     let foreign = RangeName { cluster: ClusterId(2), ..orphan.range };
     plant(ObjectKey { range: foreign, ..orphan });

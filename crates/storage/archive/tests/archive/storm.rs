@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, RunningMaintenance, founding, settle};
 
 const SHARDS: u16 = 2;
 
-fn faults() -> Faults {
+pub(crate) fn faults() -> Faults {
     Faults {
         latency_p50: Duration::from_millis(50),
         latency_p99: Duration::from_secs(2),

@@ -23,6 +23,7 @@ pub struct Counts {
     pub disasters: u64,
     pub upgrades: u64,
     pub backups: u64,
+    pub extents_moved_by_erasure: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
     pub vouches: u64,
@@ -115,6 +116,7 @@ impl AddAssign for Counts {
         self.undeleted_offsets += more.undeleted_offsets;
         self.disasters += more.disasters;
         self.backups += more.backups;
+        self.extents_moved_by_erasure += more.extents_moved_by_erasure;
         self.upgrades += more.upgrades;
         self.revivals += more.revivals;
         self.vouches += more.vouches;

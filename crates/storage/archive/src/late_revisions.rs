@@ -1,0 +1,186 @@
+//! Gives a restored catalog another revision of each object whose own a copy of the bucket lacks.
+//!
+//! Erasure moves old records into new objects, which may reach a copy after the segment that names them.
+//! What they replace stays for a backup window, so the copy has that instead.
+//!
+//! Invariant (P2): a revision is taken only if it has every record that is still wanted. If none has, the
+//! object's range is left unfolded, where `late_objects` finds that it is missing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use weir_bucket::{Bucket, read_index, retry};
+use weir_catalog::{ArchiveError, Catalog};
+use weir_index::{
+    BucketError, Extent, ObjectKey, ObjectRef, Parts, ReadFailure, Revision, Root, Table,
+    open_index, unfold,
+};
+
+use crate::late_objects::{Recent, exists, is_released};
+use crate::stand_ins::archive_error;
+
+const DATA_READS: usize = 32;
+/// On each level.
+const INDEX_READS: usize = 4;
+
+/// The objects of `oldest` are older than the copy. `latest` is as near to the lost cluster's last catalog as can be told.
+pub(crate) async fn replace_missing_revisions(
+    bucket: &dyn Bucket,
+    recent: &Recent<'_>,
+    oldest: &Catalog,
+    latest: &Catalog,
+    catalog: &mut Catalog,
+) -> Result<(), ArchiveError> {
+    let oldest = Recent::new(oldest, oldest, [].into_iter());
+    let search = Search { bucket, recent, oldest, catalog, reads: Semaphore::new(DATA_READS) };
+    let mut mended = BTreeMap::new();
+    for shard in catalog.history().shards().filter(|_| catalog.cluster_version().has_erasure()) {
+        if [latest, catalog].iter().any(|it| it.history().erasure(shard).last_replacing > 0) {
+            let roots = search.mend_all(catalog.history().roots(shard), Doubt::Each).await?;
+            mended.extend(roots.map(|roots| (shard, roots)));
+        }
+    }
+    catalog.take_other_revisions(mended);
+    Ok(())
+}
+
+/// Which objects are looked for, besides the recent ones.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    None,
+    Each,
+    /// Likewise, and all that was made with this revision, whose step may never have been recorded.
+    Under(Revision),
+}
+
+struct Search<'a> {
+    bucket: &'a dyn Bucket,
+    recent: &'a Recent<'a>,
+    oldest: Recent<'a>,
+    catalog: &'a Catalog,
+    reads: Semaphore,
+}
+
+/// The roots to have instead, or `None` if nothing is missing.
+type Mended = Result<Option<Vec<Root>>, ArchiveError>;
+
+impl Search<'_> {
+    fn mend_all<'a>(&'a self, roots: &'a [Root], doubt: Doubt) -> BoxFuture<'a, Mended> {
+        let are_ranges = roots.iter().all(|root| root.name.level == 0);
+        let mend = |root: &'a Root| match root.name.level {
+            0 => self.mend_range(root, doubt).boxed(),
+            _ => self.mend_index(root, doubt).boxed(),
+        };
+        let mended = stream::iter(Vec::from_iter(roots.iter().map(mend)));
+        let mended = mended.buffered(if are_ranges { DATA_READS } else { INDEX_READS });
+        let join = move |mended: Vec<Option<Vec<Root>>>| {
+            let is_changed = mended.iter().any(Option::is_some);
+            let all = mended.into_iter().zip(roots);
+            is_changed
+                .then(|| all.flat_map(|(new, old)| new.unwrap_or(vec![old.clone()])).collect())
+        };
+        mended.try_collect().map(move |mended| mended.map(join)).boxed()
+    }
+
+    async fn mend_range(&self, root: &Root, doubt: Doubt) -> Mended {
+        let mut entries = root.table.by_object();
+        let looks = entries.iter_mut().map(|(object, all)| self.mend_data(object, all, doubt));
+        let was_missing = try_join_all(Vec::from_iter(looks)).await?.contains(&true);
+        Ok(was_missing
+            .then(|| vec![Root { name: root.name, table: Arc::new(Table::of_objects(entries)) }]))
+    }
+
+    /// Returns whether the object is missing.
+    async fn mend_data(
+        &self,
+        object: &mut ObjectRef,
+        extents: &mut Vec<Extent>,
+        doubt: Doubt,
+    ) -> Result<bool, ArchiveError> {
+        let wanted = self.wanted(extents.iter().copied());
+        let is_in_doubt = doubt != Doubt::None || self.oldest.has_revised(object.key);
+        let _turn = self.reads.acquire().await;
+        if wanted.is_empty() || !is_in_doubt || exists(self.bucket, object.key).await? {
+            return Ok(false);
+        }
+        let open = |other, parts, _: &Bytes| {
+            let Parts::Data(has) = parts else { return None };
+            let has = BTreeMap::from_iter(has.into_iter().map(|it| ((it.partition, it.base), it)));
+            let found = wanted.iter().map(|it| has.get(&(it.partition, it.base)).copied());
+            Some((other, found.collect::<Option<_>>()?))
+        };
+        if let Some(other) = self.other_revision(object.key, open).await? {
+            (*object, *extents) = other;
+        }
+        Ok(true)
+    }
+
+    async fn mend_index(&self, root: &Root, doubt: Doubt) -> Mended {
+        let (index, wanted) = (root.table.objects().first(), self.wanted(root.table.extents()));
+        let Some(index) = index.filter(|_| !wanted.is_empty()) else { return Ok(None) };
+        let (key, is_original) = (index.key, index.key.revision == Revision::ORIGINAL);
+        let is_recent = !self.oldest.is_older(root.name) || self.oldest.has_revised(key);
+        if !is_recent && doubt == Doubt::None {
+            return Ok(None);
+        }
+        let failure = match read_index(self.bucket, index).await {
+            Ok(below) if !is_original && doubt == Doubt::Under(key.revision) => {
+                return self.mend_all(&unfold(&below), doubt).await;
+            }
+            Ok(below) if is_recent => return self.mend_all(&unfold(&below), Doubt::None).await,
+            Ok(_) => return Ok(None),
+            Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => failure,
+            Err(failure) => return Err(archive_error(failure)),
+        };
+        // Revisions differ only in how many of each partition's first extents they leave out.
+        let open = |other: ObjectRef, parts, bytes: &Bytes| {
+            let below = open_index(other.key, parts, bytes).ok()?;
+            let has_all = wanted.iter().all(|it| {
+                let from = it.base.max(self.catalog.start(it.partition).unwrap_or_default());
+                below.extents_of(it.partition).next().is_some_and(|first| first.base <= from)
+            });
+            has_all.then(|| (unfold(&below), Doubt::Under(other.key.revision)))
+        };
+        let other = self.other_revision(key, open).await?;
+        match other.or_else(|| Some((self.recent.inputs_of(key.into())?, Doubt::Each))) {
+            Some((inputs, doubt)) => Ok(self.mend_all(&inputs, doubt).await?.or(Some(inputs))),
+            None if !self.recent.is_older(root.name) => Err(archive_error(failure)),
+            None => Ok(None),
+        }
+    }
+
+    fn wanted(&self, extents: impl Iterator<Item = Extent>) -> Vec<Extent> {
+        extents.filter(|it| !is_released(it, self.catalog)).collect()
+    }
+
+    /// The first that `open` takes, of the earlier ones from the newest back, and then of the later ones.
+    async fn other_revision<T>(
+        &self,
+        key: ObjectKey,
+        open: impl Fn(ObjectRef, Parts, &Bytes) -> Option<T>,
+    ) -> Result<Option<T>, ArchiveError> {
+        let (original, prefix) = (key.original(), format!("{}.", key.original()));
+        let listed = retry(|| self.bucket.list(&prefix, None)).await?;
+        let revised = listed.iter().filter_map(|it| ObjectKey::parse(&it.key));
+        let mut others = Vec::from_iter(revised.chain([original]).filter(|&it| it != key));
+        others.sort_by_key(|&it| (it < key, it));
+        while let Some(other) = others.pop() {
+            let name = other.to_string();
+            let bytes = match retry(|| self.bucket.get(&name, None)).await {
+                Err(BucketError::NotFound) => continue,
+                bytes => bytes?,
+            };
+            if let Some(object) = ObjectRef::from_trailer(other, &bytes)
+                && let Ok(parts) = object.contents_in(&bytes)
+                && let Some(found) = open(object, parts, &bytes)
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+}

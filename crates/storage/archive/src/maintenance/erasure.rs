@@ -1,0 +1,114 @@
+//! Erases the records that a sweep had to leave, because they share an object with live ones.
+//!
+//! Invariant: a step is made from an archived catalog. So no revival takes back the work that called for
+//! it, some step of its number is recorded in the end, and the objects of the others become orphans.
+
+use std::sync::Mutex;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use weir_bucket::{ErasureLimits, erase, retry};
+use weir_catalog::Command;
+use weir_index::ObjectKey;
+use weir_types::ShardId;
+
+use super::{Maintenance, Trouble};
+use crate::check_holds_archive;
+
+const TASK: &str = "erasure";
+/// Each holds a path down its index in memory.
+const SHARDS_AT_ONCE: usize = 4;
+const LOOKS_AT_ONCE: usize = 32;
+
+pub(super) async fn run(maintenance: &Maintenance<'_>) {
+    let Maintenance { broker, config, .. } = maintenance;
+    let seed = !config.seed ^ broker.wall().unwrap_or_default().0 as u64;
+    let (limits, random) = (ErasureLimits::default(), StdRng::seed_from_u64(seed).into());
+    let eraser = Eraser { maintenance, limits, random };
+    loop {
+        let result = eraser.erase_all().await;
+        let wait = if result.is_ok() { config.chore_interval } else { config.orphan_interval };
+        maintenance.rest(TASK, result, wait).await;
+    }
+}
+
+struct Eraser<'a> {
+    maintenance: &'a Maintenance<'a>,
+    limits: ErasureLimits,
+    random: Mutex<StdRng>,
+}
+
+impl Eraser<'_> {
+    /// Goes round the shards a step at a time, for as long as one is in the middle of a pass.
+    async fn erase_all(&self) -> Result<(), Trouble> {
+        loop {
+            let catalog = self.maintenance.broker.catalog();
+            let has_work = |&shard: &ShardId| !catalog.history().erasure(shard).pass.is_empty();
+            let shards = Vec::from_iter(catalog.history().shards().filter(has_work));
+            drop(catalog);
+            let steps = stream::iter(shards).map(|shard| self.step(shard));
+            let steps: Vec<_> = steps.buffer_unordered(SHARDS_AT_ONCE).collect().await;
+            let has_more = steps.iter().any(|step| matches!(step, Ok(true)));
+            let result = steps.into_iter().try_for_each(|step| step.map(drop));
+            if !has_more {
+                return result;
+            }
+            // A pass can take hours, and the alarm must neither wait nor last for that long.
+            let trouble = self.maintenance.explain(result).await.err();
+            self.maintenance.broker.alarm(TASK, trouble.map(|it| it.to_string()));
+        }
+    }
+
+    /// Returns whether it was recorded, and its pass goes on.
+    async fn step(&self, shard: ShardId) -> Result<bool, Trouble> {
+        let Maintenance { bucket, broker, replacing_roots, .. } = self.maintenance;
+        let archived = self.maintenance.archived_catalog().await;
+        let (history, generation) = (archived.history(), archived.generation());
+        if history.erasure(shard).pass.is_empty() {
+            return Ok(false);
+        }
+        // A leader that is cut off sees the same step due for ever, and would upload it every turn.
+        self.maintenance.check_standing().await?;
+        let starts = |partition| archived.start(partition);
+        let random = self.random.lock().expect("no holder panics").next_u64();
+        let erased =
+            erase(*bucket, &self.limits, history, shard, &starts, generation, random).await?;
+        if !self.find(erased.uploaded).await? {
+            return Ok(false);
+        }
+
+        let goes_on = erased.step.through < history.recorded_end(shard);
+        let turn = replacing_roots.lock().await;
+        let answer = broker.propose(Command::Erase(erased.step)).await;
+        drop(turn);
+        match erased.damage {
+            Some(damage) => Err(damage.into()),
+            None => Ok(goes_on && matches!(answer, Some(Ok(_)))),
+        }
+    }
+
+    /// The endpoint may have led to another store for a moment. Even a whole copy lacks the next
+    /// segment. So if it still leads there, that is missing, and if it no longer does, an object is.
+    async fn find(&self, uploaded: Vec<ObjectKey>) -> Result<bool, Trouble> {
+        if uploaded.is_empty() {
+            return Ok(true);
+        }
+        // It changes nothing, but is archived.
+        let position = self.maintenance.broker.catalog().orphan_search().cloned();
+        let answer =
+            self.maintenance.broker.propose(Command::SearchedForOrphans { position }).await;
+        if !matches!(answer, Some(Ok(_))) {
+            return Ok(false);
+        }
+        self.maintenance.archived_catalog().await;
+        check_holds_archive(self.maintenance.bucket, &self.maintenance.broker.catalog()).await?;
+        let look = |key: ObjectKey| async move {
+            let key = key.to_string();
+            retry(|| self.maintenance.bucket.get(&key, Some(0..1))).await.map(drop)
+        };
+        let looks = stream::iter(uploaded).map(look).buffer_unordered(LOOKS_AT_ONCE);
+        looks.try_collect::<()>().await?;
+        Ok(true)
+    }
+}

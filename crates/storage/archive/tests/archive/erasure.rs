@@ -1,0 +1,311 @@
+//! Released records leave the objects that they share with live ones, and no live record is harmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_archive::{Arrived, Plan, Round, Verification, restore_what_has_arrived, verify};
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding};
+use weir_index::{Extent, ObjectKey, ObjectRef, Parts};
+use weir_types::{BootId, BrokerId, ClusterVersion, Offset, PartitionId};
+
+use crate::cluster::{Cluster, SHARD, founding, settle};
+
+/// More than get objects of their own, so the last ones share.
+const TOPICS: usize = 68;
+const FOR_EVER: (&str, &str) = ("retention.ms", "-1");
+const WINDOW: Duration = Duration::from_secs(600);
+/// Only in the keys of revisions.
+const REVISED: &str = "-r";
+
+type Records = Vec<BTreeMap<Offset, Vec<u8>>>;
+
+/// Creates the topics, and returns the partitions of the four that share an object: t64 to t67.
+fn crowd(cluster: &Cluster) -> Vec<PartitionId> {
+    let create = |number| PartitionId::new(cluster.topic(&format!("t{number}"), 1, &[FOR_EVER]), 0);
+    Vec::from_iter((0..TOPICS).map(create)).split_off(TOPICS - 4)
+}
+
+fn purge(cluster: &Cluster, name: &str) {
+    cluster.apply(Command::DeleteTopic { name: name.into() }).unwrap();
+}
+
+async fn read(cluster: &Cluster, partitions: &[PartitionId]) -> Records {
+    futures::future::join_all(partitions.iter().map(|&it| cluster.read(it))).await
+}
+
+/// The released extents that are in the bucket, by the objects' own contents.
+fn leaked(cluster: &Cluster) -> Vec<Extent> {
+    let extents = |name: String| {
+        let (key, bytes) = (ObjectKey::parse(&name).unwrap(), cluster.bucket.peek(&name).unwrap());
+        let object = ObjectRef::from_trailer(key, &bytes).unwrap();
+        let Ok(Parts::Data(extents)) = object.contents_in(&bytes) else { panic!("{name}") };
+        assert_eq!(extents.iter().map(|it| it.place.length).sum::<u32>(), object.contents.position);
+        extents
+    };
+    let catalog = cluster.now();
+    let is_released = |it: &Extent| catalog.start(it.partition).is_none_or(|start| it.end <= start);
+    cluster.keys(".data-").into_iter().flat_map(extents).filter(is_released).collect()
+}
+
+async fn assert_tidy(cluster: &Cluster) {
+    assert_eq!(leaked(cluster).first(), None);
+    let report = verify(&cluster.bucket).await;
+    assert!(report.is_sound(), "{report:?}");
+    let strays = report.strays.unwrap();
+    assert_eq!((strays.orphan_keys, strays.pending, cluster.bucket.overwrites()), (vec![], 0, 0));
+}
+
+/// The cluster as it is, with a bucket of its own that has only these keys.
+fn copy(cluster: &Cluster, keys: impl IntoIterator<Item = String>) -> Cluster {
+    let mut copy = cluster.clone();
+    copy.bucket = MemoryBucket::new(0);
+    keys.into_iter().for_each(|key| copy.bucket.replace(&key, cluster.bucket.peek(&key)));
+    copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_topic_leaves_every_level_of_the_index_but_a_deleted_one_stays() {
+    let cluster = Cluster::found(1);
+    let (sharing, _maintenance) = (crowd(&cluster), cluster.maintenance());
+    cluster.seal(SHARD, 27 + 9 + 3 + 1).await;
+    let before = read(&cluster, &sharing[..3]).await;
+    cluster.apply_only(Command::DeleteTopic { name: "t66".into() }).unwrap();
+    purge(&cluster, "t67");
+    assert_eq!(leaked(&cluster).len(), 40);
+    settle().await;
+
+    assert_tidy(&cluster).await;
+    assert!(read(&cluster, &sharing[..3]).await == before);
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+    let version = cluster.now().version();
+    settle().await;
+    assert_eq!(cluster.now().version(), version, "erasure never ends");
+}
+
+#[tokio::test(start_paused = true)]
+async fn six_hundred_topics_expire_beside_one_whose_retention_was_lengthened() {
+    let cluster = Cluster::found(1);
+    let create = |number| cluster.topic(&format!("t{number}"), 1, &[("retention.ms", "60000")]);
+    let kept = [PartitionId::new(Vec::from_iter((0..600).map(create))[599], 0)];
+    let _maintenance = cluster.maintenance();
+    cluster.seal(SHARD, 4).await;
+    let before = read(&cluster, &kept).await;
+    let (name, changes) = ("t599".into(), vec![(FOR_EVER.0.into(), Some(FOR_EVER.1.into()))]);
+    cluster
+        .apply(Command::AlterTopic { name, changes, replace: false, validate_only: false })
+        .unwrap();
+    settle().await;
+
+    assert_tidy(&cluster).await;
+    assert_eq!(cluster.keys(".data-").len(), 4);
+    assert!(read(&cluster, &kept).await == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_purged_at_version_5_is_erased_after_the_upgrade_and_not_before() {
+    let founding = Founding { version: ClusterVersion::FIFTH, ..founding(1, 3, 1) };
+    let cluster = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    let (sharing, _maintenance) = (crowd(&cluster), cluster.maintenance());
+    cluster.seal(SHARD, 5).await;
+    purge(&cluster, "t67");
+    settle().await;
+    // These folds leave no trace of the topic in the index.
+    cluster.seal(SHARD, 5).await;
+    settle().await;
+    assert_eq!((leaked(&cluster).len(), cluster.keys(REVISED)), (5, vec![]));
+    assert_eq!(*cluster.now().history().erasure(SHARD), Default::default());
+
+    let before = read(&cluster, &sharing[..3]).await;
+    for broker in (0..3).map(BrokerId) {
+        let info = BrokerInfo { knows: ClusterVersion::SIXTH, ..BrokerInfo::default() };
+        cluster.apply(Command::Register { broker, info }).unwrap();
+    }
+    cluster.apply(Command::Upgrade { to: ClusterVersion::SIXTH }).unwrap();
+    settle().await;
+    assert_tidy(&cluster).await;
+    assert!(read(&cluster, &sharing[..3]).await == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_keeps_its_progress_in_a_slow_bucket_though_no_leader_lasts() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.fanout = 16;
+    let topic = cluster.topic("scans", 2, &[FOR_EVER]);
+    let maintenance = cluster.maintenance();
+    cluster.seal(SHARD, 600).await;
+    settle().await;
+    drop(maintenance);
+    cluster.apply(Command::RaiseStart(vec![(PartitionId::new(topic, 1), Offset(600))])).unwrap();
+
+    let slow = Duration::from_secs(2);
+    cluster.bucket.set_faults(Faults { latency_p50: slow, latency_p99: slow, ..Faults::default() });
+    let mut steps = BTreeSet::new();
+    for _leader in 0..12 {
+        let _maintenance = cluster.maintenance();
+        sleep(Duration::from_secs(150)).await;
+        steps.insert(cluster.now().history().erasure(SHARD).steps);
+    }
+    assert!(steps.len() > 2, "one leader did it all: {steps:?}");
+    assert!(cluster.now().history().erasure(SHARD).pass.is_empty(), "{steps:?}");
+    let _maintenance = cluster.maintenance();
+    sleep(Duration::from_secs(1800)).await;
+    assert_tidy(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_object_is_named_and_not_copied_and_holds_up_no_other() {
+    let cluster = Cluster::found(1);
+    let (_, _maintenance) = (crowd(&cluster), cluster.maintenance());
+    cluster.seal(SHARD, 10).await;
+    purge(&cluster, "t67");
+    let first = leaked(&cluster).into_iter().min().unwrap();
+    let key = first.object.to_string();
+    let sound = cluster.bucket.peek(&key).unwrap();
+    let mut damaged = sound.to_vec();
+    damaged[100] ^= 1;
+    cluster.bucket.replace(&key, Some(damaged.into()));
+    settle().await;
+    assert_eq!(leaked(&cluster), [first]);
+    assert!(cluster.trouble("erasure").contains(&key));
+
+    cluster.bucket.replace(&key, Some(sound));
+    settle().await;
+    assert_tidy(&cluster).await;
+    assert_eq!(cluster.trouble("erasure"), "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verification_that_erasure_overtakes_finds_every_record() {
+    let cluster = Cluster::found(1);
+    let (_, _maintenance) = (crowd(&cluster), cluster.maintenance());
+    cluster.seal(SHARD, 10).await;
+    settle().await;
+    let work = |round: Arc<Round>| {
+        let cluster = &cluster;
+        async move {
+            let _ = cluster.apply(Command::DeleteTopic { name: "t67".into() });
+            settle().await;
+            round.work(&cluster.bucket).await;
+        }
+    };
+    let report = Verification::new(Plan::default(), 4).run(&cluster.bucket, work).await;
+    assert_eq!((report.problems, report.counts.records), (vec![], 10 * (TOPICS as u64 - 1)));
+}
+
+/// Has sealed 14 ranges, each an object of three partitions. The first partition is never trimmed.
+async fn backed_up() -> (Cluster, [PartitionId; 3]) {
+    let mut cluster = Cluster::found(1);
+    cluster.config.backup_window = WINDOW;
+    let topic = cluster.topic("scans", 3, &[FOR_EVER]);
+    let _maintenance = cluster.maintenance();
+    cluster.seal(SHARD, 14).await;
+    settle().await;
+    (cluster, [0, 1, 2].map(|index| PartitionId::new(topic, index)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_takes_a_window_is_whole_though_objects_are_revised_again_and_again() {
+    let (cluster, [_, trimmed @ ..]) = backed_up().await;
+    let _maintenance = cluster.maintenance();
+    let mut listings = Vec::new();
+    for tenth in 0..35 {
+        if let Some(&partition) = trimmed.get(tenth / 3) {
+            cluster.apply(Command::RaiseStart(vec![(partition, Offset(14))])).unwrap();
+        }
+        listings.push(cluster.bucket.keys());
+        sleep(WINDOW / 10).await;
+        if listings.len() == 10 {
+            assert_eq!(verify(&copy(&cluster, listings.remove(0)).bucket).await.problems, [""; 0]);
+        }
+    }
+    assert_tidy(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_loses_nothing_whichever_revisions_have_not_reached_the_copy() {
+    for later_ranges in [0, 30] {
+        let (old, [kept, trimmed @ ..]) = backed_up().await;
+        let maintenance = old.maintenance();
+        // With these, the first ranges are older than any snapshot that the restore reads.
+        old.seal(SHARD, later_ranges).await;
+        for partition in trimmed {
+            old.apply(Command::RaiseStart(vec![(partition, Offset(14))])).unwrap();
+            sleep(WINDOW / 4).await;
+        }
+        sleep(WINDOW).await;
+        old.seal(SHARD, later_ranges).await;
+        sleep(Duration::from_secs(30)).await;
+        drop(maintenance);
+        let before = old.read(kept).await;
+        assert!(old.keys(REVISED).len() >= 2 * 14);
+
+        for in_four in [0, 1, 2, 3].repeat(5) {
+            // This kit's checkpoints cannot be decoded.
+            let has_arrived = |key: &String| {
+                !key.contains(".checkpoint") && (!key.contains(REVISED) || old.draw() % 4 < in_four)
+            };
+            let copy = copy(&old, old.bucket.keys().into_iter().filter(has_arrived));
+            let arrived = Arrived::find(&copy.bucket, WINDOW).await.unwrap();
+            assert_eq!(arrived.missing, BTreeSet::new());
+            let (era, by) = (Era(1), BootId(old.draw()));
+            let restored = restore_what_has_arrived(&copy.bucket, &arrived, era, 3, by).await;
+            let new = copy.succeeded_by(restored.unwrap());
+            assert!(new.read(kept).await == before);
+
+            let _maintenance = new.maintenance();
+            new.apply(Command::Resume).unwrap();
+            settle().await;
+            assert_tidy(&new).await;
+            assert!(new.read(kept).await == before);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rival_and_deposed_leaders_erase_all_that_is_released_and_nothing_else() {
+    for seed in 0..20 {
+        let catalog = Catalog::found(founding(1, 3, 1));
+        let mut cluster = Cluster::start(MemoryBucket::new(seed), catalog, seed);
+        let topic = cluster.topic("scans", 4, &[FOR_EVER]);
+        let partitions = [0, 1, 2, 3].map(|index| PartitionId::new(topic, index));
+        let mut tasks = Vec::new();
+        for _generation in 0..2 {
+            cluster.doubt = 0.1;
+            cluster.config.backup_window = Duration::from_secs(seed % 2 * 30);
+            cluster.config.orphan_interval = Duration::from_secs(5);
+            cluster.bucket.set_faults(crate::storm::faults());
+            tasks.push(cluster.maintenance());
+            while !cluster.now().is_writable() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            for _ in 0..60 {
+                cluster.seal(SHARD, 1).await;
+                let trimmed = partitions[1 + cluster.draw() as usize % 3];
+                let end = cluster.now().history().sealed_end(trimmed);
+                let start = Offset(end.0.saturating_sub(cluster.draw() % 30));
+                cluster.apply(Command::RaiseStart(vec![(trimmed, start)])).unwrap();
+                let mut leader = cluster.clone();
+                match cluster.draw() % 16 {
+                    0 => *tasks.last_mut().unwrap() = leader.maintenance(),
+                    1 => tasks.push(leader.maintenance()),
+                    2 => {
+                        leader.stale_view = Some(cluster.now());
+                        tasks.insert(0, leader.maintenance());
+                    }
+                    _ => sleep(Duration::from_millis(cluster.draw() % 8000)).await,
+                }
+            }
+            cluster.bucket.set_faults(Faults::default());
+            cluster = cluster.restored().await;
+            cluster.apply(Command::Resume).unwrap();
+        }
+        tasks.push(cluster.maintenance());
+        settle().await;
+        settle().await;
+        assert_tidy(&cluster).await;
+        assert!(cluster.keys(REVISED).len() > 60, "seed {seed}");
+    }
+}

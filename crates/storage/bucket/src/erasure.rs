@@ -1,0 +1,208 @@
+//! Makes one step of a shard's erasure: finds the objects that hold swept extents beside live ones, and
+//! uploads revisions without them.
+//!
+//! A fold leaves swept extents out of the index. So such an object is known by its size, which is more than
+//! its live extents account for.
+//!
+//! Invariant: a step deletes nothing. What it replaces is an orphan once the catalog has recorded it.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::sleep;
+use weir_index::{
+    Attempt, Closed, ErasureStep, Extent, History, ObjectKey, ObjectRef, ReadFailure, Revision,
+    Root, RootName, Spans, Table, revise_data, revise_index,
+};
+use weir_types::{Generation, LogIndex, ShardId};
+
+use crate::read::read_patiently;
+use crate::store::store;
+use crate::sweep::is_released;
+use crate::{Bucket, Starts, read_index, retry};
+
+/// Work is counted in MiB, and a smaller object counts as one. This much is copied in a second at most, and
+/// is in memory at once, for all shards together.
+const MIB_AT_ONCE: u32 = 32;
+/// What a change of leader can undo.
+const MIB_PER_STEP: u32 = 128;
+/// Index objects are read one after the other, so each counts for this much more of a step.
+const MIB_PER_INDEX_OBJECT: u32 = 3;
+
+/// The rate and the memory that all the shards' steps share.
+pub struct ErasureLimits {
+    memory: Semaphore,
+    pace: Mutex<()>,
+}
+
+impl Default for ErasureLimits {
+    fn default() -> Self {
+        Self { memory: Semaphore::new(MIB_AT_ONCE as usize), pace: Mutex::default() }
+    }
+}
+
+impl ErasureLimits {
+    async fn wait_for(&self, mib: u32) {
+        let _turn = self.pace.lock().await;
+        sleep(Duration::from_secs(mib.into()) / MIB_AT_ONCE).await;
+    }
+}
+
+/// A step whose objects are in the bucket.
+pub struct Erased {
+    pub step: ErasureStep,
+    pub uploaded: Vec<ObjectKey>,
+    /// Why it skipped an object, if it did.
+    pub damage: Option<ReadFailure>,
+}
+
+/// The shard's next step, which replaces at most one root. `random` tells it from a rival's.
+pub async fn erase(
+    bucket: &dyn Bucket,
+    limits: &ErasureLimits,
+    history: &History,
+    shard: ShardId,
+    starts: Starts<'_>,
+    generation: Generation,
+    random: u64,
+) -> Result<Erased, ReadFailure> {
+    let erasure = history.erasure(shard);
+    let number = erasure.steps.saturating_add(1);
+    let (through, skipped) = (LogIndex(u64::MAX), Spans::default());
+    let step = ErasureStep { shard, generation, number, through, skipped, replaces: None };
+    let mut walk = Walk {
+        bucket,
+        limits,
+        history,
+        starts,
+        pass: &erasure.pass,
+        revision: Revision { generation, step: number, nonce: random as u32 },
+        spent_mib: 0,
+        erased: Erased { step, uploaded: Vec::new(), damage: None },
+    };
+    for root in history.roots(shard).iter().filter(|it| erasure.pass.overlaps(it.name.range)) {
+        if walk.erased.step.replaces.is_some() || walk.is_spent() {
+            walk.stop_at(root.name.range.from);
+            break;
+        }
+        if let Some(table) = walk.revise_table(&root.table).await? {
+            let name = RootName { attempt: Attempt(random), ..root.name };
+            walk.erased.step.replaces = Some((root.name, Root { name, table: Arc::new(table) }));
+        }
+    }
+    Ok(walk.erased)
+}
+
+/// An object, and its extents that have not been swept.
+type Entry = (ObjectRef, Vec<Extent>);
+
+struct Walk<'a> {
+    bucket: &'a dyn Bucket,
+    limits: &'a ErasureLimits,
+    history: &'a History,
+    starts: Starts<'a>,
+    pass: &'a Spans,
+    revision: Revision,
+    spent_mib: u32,
+    erased: Erased,
+}
+
+impl Walk<'_> {
+    /// `None` if nothing in or under the table was revised.
+    async fn revise_table(&mut self, table: &Table) -> Result<Option<Table>, ReadFailure> {
+        let mut entries = table.by_object();
+        for (_, extents) in &mut entries {
+            extents.retain(|extent| !self.history.is_swept(extent));
+        }
+        let (mut outcomes, mut to_copy) = (Vec::new(), Vec::new());
+        for (at, (object, live)) in entries.iter().enumerate() {
+            if !self.is_due(object, live) {
+                continue;
+            }
+            if self.spend_on(object).is_break() {
+                break;
+            }
+            match object.key.kind.level() {
+                0 => to_copy.push(at),
+                _ => outcomes.push((at, Box::pin(self.revise_index(object)).await)),
+            }
+        }
+        let copies = join_all(to_copy.iter().map(|&at| self.revise_data(&entries[at]))).await;
+        outcomes.extend(to_copy.into_iter().zip(copies.into_iter().map(|it| it.map(Some))));
+
+        let mut is_revised = false;
+        for (at, outcome) in outcomes {
+            match outcome {
+                Ok(None) => {}
+                Ok(Some(entry)) => {
+                    self.erased.uploaded.push(entry.0.key);
+                    (entries[at], is_revised) = (entry, true);
+                }
+                Err(outage @ ReadFailure::Bucket(..)) => return Err(outage),
+                // One damaged object must not keep all the later ones from being erased.
+                Err(damage) => {
+                    let range = entries[at].0.key.range;
+                    self.erased.step.skipped.add(range.from, range.to);
+                    self.erased.damage = Some(damage);
+                }
+            }
+        }
+        Ok(is_revised.then(|| Table::of_objects(entries)))
+    }
+
+    fn is_due(&self, object: &ObjectRef, live: &[Extent]) -> bool {
+        let places = live.iter().flat_map(|it| [Some(it.place), it.aborts.map(|it| it.place)]);
+        let live_bytes: u64 = places.flatten().map(|place| u64::from(place.length)).sum();
+        let may_hold_more =
+            object.key.kind.level() > 0 || live_bytes < object.contents.position.into();
+        // A sweep will delete it sooner than a revision could take its place.
+        let goes_anyway = live.iter().all(|extent| is_released(self.starts, extent));
+        self.pass.overlaps(object.key.range) && may_hold_more && !goes_anyway
+    }
+
+    fn spend_on(&mut self, object: &ObjectRef) -> ControlFlow<()> {
+        if self.is_spent() {
+            self.stop_at(object.key.range.from);
+            return ControlFlow::Break(());
+        }
+        self.spent_mib += mib(object);
+        ControlFlow::Continue(())
+    }
+
+    fn is_spent(&self) -> bool {
+        self.spent_mib >= MIB_PER_STEP
+    }
+
+    fn stop_at(&mut self, through: LogIndex) {
+        self.erased.step.through = self.erased.step.through.min(through);
+    }
+
+    async fn revise_index(&mut self, object: &ObjectRef) -> Result<Option<Entry>, ReadFailure> {
+        self.spent_mib += MIB_PER_INDEX_OBJECT;
+        self.limits.wait_for(mib(object)).await;
+        let below = read_index(self.bucket, object).await?;
+        let Some(below) = self.revise_table(&below).await? else { return Ok(None) };
+        self.upload(revise_index(self.history, object.key, &below, self.revision)).await.map(Some)
+    }
+
+    async fn revise_data(&self, (object, live): &Entry) -> Result<Entry, ReadFailure> {
+        let _memory = self.limits.memory.acquire_many(mib(object).min(MIB_AT_ONCE)).await;
+        self.limits.wait_for(mib(object)).await;
+        let revise = |bytes: Bytes| revise_data(object.key, &bytes, live, self.revision);
+        self.upload(read_patiently(self.bucket, object.key, None, revise).await?).await
+    }
+
+    async fn upload(&self, (closed, extents): (Closed, Vec<Extent>)) -> Result<Entry, ReadFailure> {
+        let stored = retry(|| store(self.bucket, &closed)).await;
+        stored.map_err(|error| ReadFailure::Bucket(closed.object.key, error))?;
+        Ok((closed.object, extents))
+    }
+}
+
+fn mib(object: &ObjectRef) -> u32 {
+    object.size().div_ceil(1 << 20) as u32
+}

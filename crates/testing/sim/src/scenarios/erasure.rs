@@ -1,0 +1,46 @@
+//! Whatever has been released leaves the bucket, even if it shared an object with live records.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_catalog::Catalog;
+use weir_index::{Extent, ObjectKey, ObjectRef, Parts, Revision};
+
+use crate::world::World;
+
+pub async fn check_released_records_are_erased(world: &World) {
+    let catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
+    if !catalog.cluster_version().has_erasure() {
+        return;
+    }
+    let is_released = |it: Extent| catalog.start(it.partition).is_none_or(|start| it.end <= start);
+    let count = || stored_extents(world, &catalog).filter(|&it| is_released(it)).count();
+    // Erasure keeps to a rate, so thousands of ranges take minutes. It must never stand still.
+    let mut left = count();
+    while left > 0 {
+        let are_fewer = async || {
+            // Each count reads the whole bucket.
+            sleep(Duration::from_secs((left as u64 / 50).clamp(1, 15))).await;
+            Some(count()).filter(|&now| now < left)
+        };
+        left = world.eventually("another released extent leaves the bucket", are_fewer).await;
+    }
+    let moved =
+        stored_extents(world, &catalog).filter(|it| it.object.revision != Revision::ORIGINAL);
+    world.counts.borrow_mut().extents_moved_by_erasure += moved.count() as u64;
+}
+
+/// By the objects' own contents, whether the index names them or not. Uploads that may yet be recorded are left out.
+fn stored_extents(world: &World, catalog: &Catalog) -> impl Iterator<Item = Extent> {
+    let store = &world.bucket.store;
+    let extents = move |name: String| {
+        let (key, bytes) = (ObjectKey::parse(&name)?, store.peek(&name)?);
+        let is_settled = key.range.cluster == catalog.cluster()
+            && key.range.to <= catalog.recorded_end(key.range.shard);
+        match ObjectRef::from_trailer(key, &bytes)?.contents_in(&bytes) {
+            Ok(Parts::Data(extents)) if is_settled => Some(extents),
+            _ => None,
+        }
+    };
+    store.keys().into_iter().filter_map(extents).flatten()
+}
