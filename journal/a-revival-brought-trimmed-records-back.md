@@ -8,6 +8,9 @@ The independent tester of the operator's tools found it. Records that had been t
 No retry is taken for such a batch, because the trimmed offsets may have held other records.
 
 **What failed.** Moving the log start past the hole would also cure a batch that was trimmed in part. But a consumer at the old start would then be out of range, and could skip records.
-So a batch that was trimmed in part still comes back whole.
+So at first a batch that was trimmed in part still came back whole.
 
-**Tests.** `test_a_revival_brings_no_trimmed_record_back` and `a_revivals_hole_takes_in_the_trimmed_records_that_its_survivor_left_out`.
+**The rest.** The survivor now builds a new batch of that one's remaining records, with the same compression and producer.
+It costs one batch for each partition, on a thread that is not the shard's.
+
+**Tests.** `test_a_revival_brings_no_trimmed_record_back`, `a_trimmed_batch_is_the_one_that_its_last_records_would_have_made` and `a_revivals_hole_takes_in_the_trimmed_records_that_its_survivor_left_out`.

@@ -39,10 +39,7 @@ def test_a_restored_cluster_neither_expires_nor_purges_a_group_before_it_is_resu
     wait_until(lambda: any_request.committed(broker.kafka, "idle", "scans", 0) != 1, "the group to expire")
 
 
-WITHIN_A_BATCH = pytest.mark.xfail(strict=False, reason="a revival leaves out only whole batches")
-
-
-@pytest.mark.parametrize("before", [2, pytest.param(1, marks=WITHIN_A_BATCH)])
+@pytest.mark.parametrize("before", [2, 1])
 def test_a_revival_brings_no_trimmed_record_back(start_cluster, before):
     """The survivor crashes before it has written down that the records are committed."""
     cluster = start_cluster(shards=1, settings=SMALL_LOG | {"seal.interval": "1h"})
@@ -61,4 +58,4 @@ def test_a_revival_brings_no_trimmed_record_back(start_cluster, before):
     survivor.restart()
     wait_until(cluster.statuses, "every admin port")
     follow_the_advice(survivor)
-    assert not set(values[:before]) & set(weir("consume", "scans", f"--bootstrap={cluster.bootstrap}").split())
+    assert weir("consume", "scans", f"--bootstrap={cluster.bootstrap}").split() == values[before:]

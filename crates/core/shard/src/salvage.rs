@@ -6,15 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use weir_catalog::UnarchivedTopics;
 use weir_index::{FinishedRun, RetentionClass};
 use weir_log::Entry;
 use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
-    Aborted, CatalogVersion, LogDigest, LogIndex, Offset, PartitionId, Position, Term, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    Aborted, BatchView, CatalogVersion, LeaderEpoch, LogDigest, LogIndex, Offset, PartitionId,
+    Position, Stripped, Term, TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::ledger::Ledger;
@@ -29,7 +29,7 @@ pub struct Salvage {
     /// It ends here, or if it is committed, at any earlier cut.
     pub through: LogIndex,
     pub certainty: Certainty,
-    /// A batch that lies wholly below its partition's start here is left out. Past the hole it would be read again.
+    /// The records below a partition's start here are left out. Past the hole they would be read again.
     pub starts: BTreeMap<PartitionId, Offset>,
 }
 
@@ -93,16 +93,23 @@ impl Salvage {
             for entry in entries.iter().filter(|entry| entry.position.index <= self.through) {
                 last = entry.position;
                 let applied = shard.apply(entry, |partition, batch, outcome| {
-                    if let AppendOutcome::Appended(at, _) = outcome {
-                        firsts.entry(partition).or_insert(at.base);
-                        let end = at.base + batch.header.record_count.into();
-                        if self.starts.get(&partition).is_some_and(|&start| end <= start) {
-                            trimmed.insert(partition, end);
-                            return;
-                        }
-                    }
+                    let AppendOutcome::Appended(at, shift) = outcome else { return };
+                    firsts.entry(partition).or_insert(at.base);
+                    let end = at.base + batch.header.record_count.into();
+                    let start = self.starts.get(&partition).copied().unwrap_or_default();
+                    let base = start.clamp(at.base, end);
+                    let outcome = AppendOutcome::Appended(Appended { base, ..at }, shift);
                     let (outcome, term) = self.certainty.place(outcome, last.term);
-                    contents.keep(partition, batch, outcome, term);
+                    if base == at.base {
+                        return contents.keep(partition, batch, outcome, term);
+                    }
+                    trimmed.insert(partition, base);
+                    if base < end {
+                        let rest = without_first(batch, (base.0 - at.base.0) as u32);
+                        let mut rest = BatchView::first_of(&rest).expect("it is a batch").strip();
+                        rest.header.arrival = batch.header.arrival;
+                        contents.keep(partition, &rest, outcome, term);
+                    }
                 })?;
                 if matches!(applied, Applied::Cut(_)) && self.certainty == Certainty::Committed {
                     break 'range RangeEnd::Cut;
@@ -138,6 +145,13 @@ impl Salvage {
             (shard.adopted(), shard.log_digest(), contents.finish());
         Ok(Salvaged { to: last, log_digest, end, contents, aborted, after, unarchived, adopted })
     }
+}
+
+fn without_first(batch: &Stripped, count: u32) -> Vec<u8> {
+    let mut whole = BytesMut::new();
+    batch.write(&mut whole, Offset(0), LeaderEpoch(0));
+    let rest = BatchView::first_of(&whole).and_then(|whole| whole.without_first(count));
+    rest.expect("every batch in a log has been validated")
 }
 
 impl Certainty {

@@ -1,9 +1,9 @@
-//! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
+//! The records inside a batch. Weir opens a batch only to validate it, to search it by time, and to trim it in a revival.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
-use crate::batch::{at, attribute};
+use crate::batch::{at, attribute, put, put_framing, renew_checksum};
 use crate::reading::Reading;
 use crate::{
     ArrivalTime, BadBatch, BatchView, Compression, Effort, Fingerprint, LeaderEpoch, Offset,
@@ -97,6 +97,41 @@ impl<'a> BatchView<'a> {
     pub fn fingerprint(self) -> Option<Fingerprint> {
         let records = self.walk(Effort::FULL, Reading::Lenient, |_, _, _| {}).ok()?;
         Some(Fingerprint::of(undated(&records)))
+    }
+
+    /// A batch of all but the first `count` records, which must leave some. `None` if they are malformed.
+    pub fn without_first(self, count: u32) -> Option<Vec<u8>> {
+        let mut times = Vec::new();
+        let records =
+            self.walk(Effort::FULL, Reading::Lenient, |_, time, _| times.push(time)).ok()?;
+        let times = times.get(count as usize..)?;
+        let (first, newest) = (*times.first()?, *times.iter().max()?);
+        let mut plain = Vec::new();
+        for ((delta, time), mut rest) in
+            (0..).zip(times).zip(undated(&records).skip(count as usize))
+        {
+            let _old_delta = varint::take_signed(&mut rest)?;
+            let mut record = vec![0];
+            varint::put_signed(&mut record, time.0.wrapping_sub(first.0));
+            varint::put_signed(&mut record, delta);
+            varint::put_signed(&mut plain, (record.len() + rest.len()) as i64);
+            plain.extend(record.iter().chain(rest));
+        }
+        let compression = Compression::ALL[usize::from(self.attributes() & attribute::COMPRESSION)];
+        let mut batch = [&self.bytes()[..at::RECORDS], &compression.deflate(&plain).ok()?].concat();
+        let (size, left) = (batch.len(), times.len() as u32);
+        put_framing(&mut batch, size);
+        put(&mut batch, at::BASE_OFFSET, (self.base_offset() + count.into()).0.to_be_bytes());
+        put(&mut batch, at::LAST_OFFSET_DELTA, (left - 1).to_be_bytes());
+        put(&mut batch, at::BASE_TIMESTAMP, first.0.to_be_bytes());
+        put(&mut batch, at::MAX_TIMESTAMP, self.time_of_record(newest).0.to_be_bytes());
+        put(&mut batch, at::RECORD_COUNT, left.to_be_bytes());
+        if let Some(sequence) = self.sequence() {
+            let first = sequence.first.wrapping_add_unsigned(count) & i32::MAX;
+            put(&mut batch, at::BASE_SEQUENCE, first.to_be_bytes());
+        }
+        renew_checksum(&mut batch);
+        Some(batch)
     }
 
     /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.
@@ -194,5 +229,28 @@ impl<'a> Fields<'a> {
         let before = self.0.len();
         let value = varint::take_signed(&mut self.0)?;
         value.try_into().ok().filter(|_| before - self.0.len() <= 5)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BatchBuilder, ProducerId, Sequence};
+
+    #[test]
+    fn a_trimmed_batch_is_the_one_that_its_last_records_would_have_made() {
+        for compression in Compression::ALL {
+            let batch = |first, times: &[i64]| {
+                let sequence = Sequence { producer: ProducerId(7), epoch: 1, first };
+                let empty = BatchBuilder::default().compression(compression).sequence(sequence);
+                let add =
+                    |it: BatchBuilder, &time: &i64| it.record(Timestamp(time), &time.to_be_bytes());
+                times.iter().fold(empty.transactional(), add).build()
+            };
+            let trimmed =
+                batch(i32::MAX, &[900, 9000, 500, 700, 600]).view().without_first(2).unwrap();
+            assert_eq!(trimmed[at::LENGTH..], batch(1, &[500, 700, 600]).bytes()[at::LENGTH..]);
+            assert_eq!(BatchView::first_of(&trimmed).unwrap().base_offset(), Offset(2));
+        }
     }
 }
