@@ -199,18 +199,23 @@ def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path,
         assert first_acknowledgement([broker], topic.name, 0, b"next", seconds=60) is not None
 
 
-@pytest.mark.xfail(strict=False, reason="a read needs a leader, and a cluster that was restored from cannot be revived")
 def test_one_old_disk_of_three_can_be_read_out_after_a_restore(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "1h"})
     topic = Topic(cluster, partitions=1)
     topic.write(5)
+    written = [json.loads(line) for line in weir("consume", topic.name, "--json", f"--bootstrap={cluster.bootstrap}").splitlines()]
     found = cluster.leader()
     kill_at_once(*cluster.brokers)
     restore(cluster, tmp_path / "new", "--accept-data-loss")
     found.restart()
     wait_until(lambda: "was restored from" in troubles_of(found), "the old broker to notice")
-    read = subprocess.run([WEIR, "consume", topic.name, "--from=0", "--timeout=20s", f"--bootstrap={found.kafka}"], capture_output=True)
-    assert len(read.stdout) >= 5 * topic.record_size, read.stderr
+    assert "weir read-out" in troubles_of(found)
+    read_out = ["read-out", topic.name, f"--config={cluster.dir}/broker-{found.id}.toml"]
+    weir(*read_out, succeeds=False)
+    found.kill()
+    records = [json.loads(line) for line in weir(*read_out).splitlines()]
+    assert records == written and len(records) == 5
+    assert [json.loads(line) for line in weir(*read_out, "--partition=0", "--from=3").splitlines()] == written[3:]
 
 
 @pytest.mark.parametrize("stop", ["kill", "pause"])

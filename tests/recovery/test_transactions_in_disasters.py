@@ -32,6 +32,23 @@ def read(cluster, *flags):
     return sorted(weir("consume", "payments", f"--bootstrap={cluster.bootstrap}", *flags).split())
 
 
+def test_a_disk_is_read_out_without_aborted_or_open_transactions_unless_they_are_asked_for(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    wire.create_topic(cluster.bootstrap, "payments")
+    begin(cluster, "billing", "aborted").abort_transaction(120)
+    begin(cluster, "billing", "committed").commit_transaction(120)
+    wait_until(lambda: read(cluster) == ["committed"], "the markers")
+    begin(cluster, "billing", "open", **{"transaction.timeout.ms": 900_000})
+    weir("produce", "payments", f"--bootstrap={cluster.bootstrap}", input="plain")
+    cluster.brokers[0].kill()
+
+    def read_out(*flags):
+        return [json.loads(line)["value"] for line in weir("read-out", f"--config={cluster.dir}/broker-0.toml", *flags).splitlines()]
+
+    assert read_out() == ["committed", "plain"]
+    assert read_out("--uncommitted") == ["aborted", "committed", "open", "plain"]
+
+
 def test_a_revival_names_a_transaction_that_only_its_survivor_knows(start_cluster):
     cluster = start_cluster(shards=1, settings=NO_SEAL)
     cluster.wait_in_sync()

@@ -23,7 +23,8 @@ pub enum Rejection {
     #[error(
         "generation {by} was restored from this cluster's bucket, so this one can never seal or \
          take writes again; it has the only copy of the records that it had not sealed, and \
-         serves them if most of its brokers run on their own disks: read them out, then stop those"
+         serves them if most of its brokers run on their own disks: read them out, then stop those. \
+         With fewer disks, use `weir read-out`"
     )]
     Fenced { by: Generation },
     #[error(

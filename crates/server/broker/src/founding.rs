@@ -19,6 +19,7 @@ use weir_bucket::S3Bucket;
 use weir_catalog::{
     ArchiveError, Catalog, Founding, REPLICAS, check_broker_count, check_shard_count,
 };
+use weir_jobs::DiskReader;
 use weir_jobs::GrowthError;
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
@@ -221,6 +222,16 @@ pub fn holds_log(settings: &Settings) -> Result<bool> {
     }
     let (_, recovered) = open_log(settings, BootId(rand::random()))?;
     Ok(!recovered.is_empty())
+}
+
+/// The reader works for as long as the log is kept.
+pub fn open_to_read_out(settings: &Settings) -> Result<(Log, DiskReader)> {
+    let is_empty = "data_dir holds no cluster; give the old broker's own settings";
+    ensure!(settings.data_dir.exists(), is_empty);
+    let (log, logs) = open_log(settings, BootId(rand::random()))?;
+    ensure!(!logs.is_empty(), is_empty);
+    let reader = log.reader();
+    Ok((log, DiskReader { reader, logs }))
 }
 
 pub(crate) fn open_log(

@@ -73,10 +73,12 @@ pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;
 pub use broker::run;
 pub use founding::{
-    Founded, IfRunning, found, grow, holds_log, note_as_founded, restore, restore_arrived,
+    Founded, IfRunning, found, grow, holds_log, note_as_founded, open_to_read_out, restore,
+    restore_arrived,
 };
 pub use observe::{Busiest, Slowdown, Top, TopicUse, Use};
 pub use security::read_secret;
 pub use settings::{Overrides, Settings, settings_reference};
 pub use status::{BrokerStatus, CopyStatus, LogStatus, MoveStatus, ShardStatus, Status, Survivors};
+pub use weir_jobs::BatchFate;
 pub use weir_jobs::GrowthError;

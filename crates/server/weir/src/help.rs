@@ -14,7 +14,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ),
     ("Run a cluster", &["found", "broker", "status", "top", "settings", "upgrade"]),
     ("Change its shape", &["grow", "drain", "add-shards", "move"]),
-    ("Check and recover", &["verify", "vouch", "revive", "restore", "resume"]),
+    ("Check and recover", &["verify", "vouch", "revive", "restore", "read-out", "resume"]),
     ("Test and measure", &["bench", "null-broker", "bucket", "bucket-gateway"]),
 ];
 

@@ -2,7 +2,7 @@
 //!
 //! | subcommands | where they live |
 //! |---|---|
-//! | `dev`, `grow`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
+//! | `dev`, `grow`, `read-out`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
 //! | `topic`, `group`, `transaction`, `user`, `acl`, `produce`, `consume` | `kafka` |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
@@ -24,6 +24,7 @@ mod help;
 mod kafka;
 mod logging;
 mod progress;
+mod read_out;
 mod recover;
 mod repeats;
 mod reshape;
@@ -133,6 +134,11 @@ enum Command {
         after_help = "Example:\n  weir restore --config broker.toml --original --brokers 9\n  weir restore --config copy.toml --era 1 --skip-missing --dry-run"
     )]
     Restore(begin::RestoreArgs),
+    /// Print the records on a stopped broker's disk as lines of JSON, when too few disks are left to serve them
+    #[command(
+        after_help = "Example:\n  weir read-out scans --config broker.toml --partition 7 --from 1200"
+    )]
+    ReadOut(read_out::Args),
     /// Let a restored cluster take writes, past a hole in every partition
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
     Resume(admin_client::AdminArgs),
@@ -201,6 +207,7 @@ fn run(command: Command) -> Result<()> {
         Command::BucketGateway(args) => weir_local_s3::run_gateway(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Top(args) => block_on(top::run(args)),
+        Command::ReadOut(args) => read_out::run(args),
         Command::Grow(args) => block_on(grow::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),
         Command::AddShards(args) => block_on(reshape::add_shards(args)),

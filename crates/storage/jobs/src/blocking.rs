@@ -68,7 +68,7 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
 }
 
 /// No entries if the first is damaged. A read of several may fail for the sake of a later one.
-fn read_up_to_damage(
+pub(crate) fn read_up_to_damage(
     reader: &LogReader,
     log: LogId,
     from: LogIndex,

@@ -10,8 +10,10 @@ mod bucket;
 mod bucket_check;
 mod clean_stop;
 mod growth;
+mod read_out;
 
 pub use blocking::run_blocking;
 pub use bucket::{AdmittedJob, BucketJobs};
 pub use clean_stop::publish_proof;
 pub use growth::{GrowthError, grow};
+pub use read_out::{BatchFate, DiskReader};

@@ -49,7 +49,7 @@ pub use offsets::{Offsets, Position, Span};
 pub use partition::Partition;
 pub use producer::{Producer, partition_of_key};
 pub use quotas::{QuotaEntity, Quotas};
-pub use record::Record;
+pub use record::{Record, records_in};
 pub use tls::trusting;
 pub use topics::Setting;
 pub use transactions::{Transaction, TransactionListing};

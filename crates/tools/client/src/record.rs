@@ -101,6 +101,11 @@ pub(crate) fn decode(fetched: &[u8]) -> Option<Vec<Batch>> {
     whole.map(|(base, body)| decode_batch(base, Input(body))).collect()
 }
 
+/// The records of these batches, with their offsets. `None` if a batch is damaged.
+pub fn records_in(batches: &[u8]) -> Option<Vec<(i64, Record)>> {
+    Some(decode(batches)?.into_iter().flat_map(|batch| batch.records).collect())
+}
+
 fn decode_batch(base: i64, mut input: Input) -> Option<Batch> {
     let (_epoch, magic, crc) = (input.i32()?, input.bytes(1)?, input.i32()? as u32);
     (magic == [MAGIC] && crc == crc_fast::crc32_iscsi(input.0)).then_some(())?;

@@ -4,7 +4,7 @@ pub mod acl;
 mod connecting;
 pub mod consume;
 pub mod group;
-mod json_record;
+pub mod json_record;
 pub mod produce;
 pub mod quota;
 pub mod topic;
