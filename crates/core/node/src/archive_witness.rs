@@ -195,8 +195,37 @@ fn has(catalog: &Catalog, segment: &ArchiveSegment) -> bool {
         Body::Revival { .. } | Body::Claim { .. } | Body::Growth { .. } => {
             segment.after <= catalog.version()
         }
+        // `weir grow` archives a single broker's backlog, and its log does not hear of that.
+        Body::Commands(_) if segment.number > next => {
+            catalog.is_single() && catalog.would_write_later(segment)
+        }
         Body::Founding | Body::Commands(_) | Body::CarriedOver { .. } => {
             segment.number == next && catalog.would_write(segment)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_catalog::Founding;
+    use weir_types::ClusterVersion;
+
+    use super::*;
+
+    #[test]
+    fn a_single_broker_has_all_that_an_interrupted_growth_archived_for_it() {
+        let (cluster, version) = (ClusterId(1), ClusterVersion::NEWEST);
+        let mut own =
+            Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 1, version });
+        own.replay(own.first_segment()).unwrap();
+        let mut archived = own.clone();
+        own.apply(Command::Register { broker: BrokerId(0), info: Default::default() }).unwrap();
+        archived.replay(own.segment_to_write().unwrap()).unwrap();
+        let old = own.clone();
+        own.apply(Command::ReserveProducerIds).unwrap();
+
+        let rest = archived.next_segment(own.unarchived_beyond(archived.archive_end()).unwrap());
+        assert!(has(&own, &rest));
+        assert!(!has(&old, &rest));
     }
 }

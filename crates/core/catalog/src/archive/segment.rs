@@ -124,6 +124,13 @@ impl Catalog {
         is_own && segment.after == self.archive.through
     }
 
+    /// Whether a segment holds only commands that wait in this catalog, further on than its next would.
+    pub fn would_write_later(&self, segment: &ArchiveSegment) -> bool {
+        let Body::Commands(commands) = &segment.body else { return false };
+        let mut waiting = self.backlog.iter().skip_while(|it| it.version != segment.after);
+        waiting.next().is_some() && commands.iter().eq(waiting.take(commands.len()))
+    }
+
     pub fn first_segment(&self) -> ArchiveSegment {
         Self::found(self.first_founding).next_segment(Body::Founding)
     }
