@@ -16,6 +16,7 @@ The independent tester of this change found three things that it left.
 
 - **A whole copy deceived the catalog's leader.** Only another broker can tell it. From cluster version 6 the leader announces each segment that it has written, and waits until another voter has read it in its own bucket.
   It looks for the objects after the PUT too, since the endpoint may return between a look and the PUT. If the leader and another voter have the copy at once, or no other has the bucket in reach, nobody can tell.
+  A fold's object is looked for only after one more such segment (`no_fold_is_recorded_whose_object_went_to_a_copy_of_the_bucket`).
 - **A range could not be uploaded again once a topic's settings had changed,** because those decide which records share an object. It is now laid out by the recorded seal.
 - **A seal took four round trips after it was recorded,** where it had taken one. At 400 ms a request that outlasted a move's freeze of 2 s. Letting a second freeze last for 20 s broke a promise, and was undone.
   The looks now run side by side, and the one before the PUT is left out while a partition moves. No move can end within 2 s over a bucket that takes a second, so `balance.pause` lets the operator choose a longer pause.

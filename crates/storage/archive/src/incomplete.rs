@@ -84,6 +84,8 @@ struct Stretch {
     since: Catalog,
     /// Likewise for its revisions. Only seals date a snapshot, and erasure goes on without any.
     oldest: Catalog,
+    /// It takes the place of `since` in the search for objects, if the era is younger than the copy.
+    earlier: Option<Catalog>,
     newest: Catalog,
     /// From that to `since`. The first segment stands for the founding.
     snapshots: Vec<ArchiveSegmentNumber>,
@@ -96,7 +98,11 @@ impl Arrived {
     pub async fn find(bucket: &dyn Bucket, window: Duration) -> Result<Self, ArchiveError> {
         let archive = Archive::find(bucket).await?;
         let stretch = Stretch::read(archive, window).await?;
-        let recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
+        let mut recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
+        if let Some(earlier) = &stretch.earlier {
+            let segments = read_between(archive, earlier, &stretch.since).await?;
+            recent.reach_back_to(earlier, &segments);
+        }
         let (latest, mut first_error) = (stretch.latest(), None);
         for &snapshot in &stretch.snapshots {
             let start = read_start(archive, snapshot).await?;
@@ -188,6 +194,52 @@ async fn read_start(
     }
 }
 
+/// Leaves out those that are missing or damaged.
+async fn read_segments(
+    archive: Archive<'_>,
+    numbers: Vec<ArchiveSegmentNumber>,
+) -> Result<Vec<ArchiveSegment>, ArchiveError> {
+    let read = |number| async move {
+        match archive.segment(number).await {
+            Err(ArchiveError::Corrupt { .. }) => Ok(None),
+            segment => segment,
+        }
+    };
+    let found = stream::iter(numbers).map(read).buffered(PARALLEL_READS);
+    found.try_filter_map(async |it| Ok(it)).try_collect().await
+}
+
+async fn read_between(
+    archive: Archive<'_>,
+    from: &Catalog,
+    to: &Catalog,
+) -> Result<Vec<ArchiveSegment>, ArchiveError> {
+    let mut listed = archive.segments(from.archive_end().next_segment).await?;
+    listed.retain(|&it| it < to.archive_end().next_segment);
+    read_segments(archive, listed).await
+}
+
+/// Of the snapshots before `era`, the newest that is older than the copy, or else the oldest.
+async fn read_earlier_era(
+    archive: Archive<'_>,
+    mut snapshots: Vec<ArchiveSegmentNumber>,
+    era: Era,
+    copy_began: Timestamp,
+) -> Result<Option<Catalog>, ArchiveError> {
+    if snapshots.first().is_none_or(|&it| it.0 <= YOUNG_ERA || Era::of_segment(it) > Era(0)) {
+        snapshots.insert(0, ArchiveSegmentNumber::FIRST);
+    }
+    let mut found = None;
+    for &number in snapshots.iter().rev().filter(|&&it| Era::of_segment(it) < era) {
+        match read_start(archive, number).await {
+            Err(error) if is_absence(&error) || matches!(error, ArchiveError::TooOld(_)) => {}
+            Ok(catalog) if last_seal(&catalog) <= Some(copy_began) => return Ok(Some(catalog)),
+            catalog => found = Some(catalog?),
+        }
+    }
+    Ok(found)
+}
+
 fn last_seal(catalog: &Catalog) -> Option<Timestamp> {
     catalog.recorded_until().filter_map(|(_, until)| until).max()
 }
@@ -196,6 +248,7 @@ impl Stretch {
     async fn read(archive: Archive<'_>, window: Duration) -> Result<Self, ArchiveError> {
         let mut listed = archive.snapshots().await?;
         let last = listed.last().copied().unwrap_or_default();
+        let all = listed.clone();
         if listed.len() < 2 || listed[0].0 <= YOUNG_ERA {
             listed.insert(0, ArchiveSegmentNumber::FIRST);
         }
@@ -234,20 +287,19 @@ impl Stretch {
             }
         }
 
+        let began = last_seal(&newest).map(|it| it - window);
+        let earlier = match began.filter(|&it| last_seal(&since) > Some(it)) {
+            Some(began) => read_earlier_era(archive, all, Era::of_segment(last), began).await?,
+            None => None,
+        };
+
         let first = since.archive_end().next_segment;
         let listed = archive.segments(first).await?;
         let end = listed.last().map_or(first, |it| it.next()).max(last);
-        let read = |number| async move {
-            match archive.segment(number).await {
-                Err(ArchiveError::Corrupt { .. }) => Ok(None),
-                segment => segment,
-            }
-        };
-        let found: Vec<_> =
-            stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
-        archive.check_no_strays(&since, found.iter().flatten()).await?;
-        let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
-        Ok(Self { since, oldest, newest, snapshots, segments, end })
+        let found = read_segments(archive, listed).await?;
+        archive.check_no_strays(&since, found.iter()).await?;
+        let segments = found.into_iter().map(|it| (it.number, it)).collect();
+        Ok(Self { since, earlier, oldest, newest, snapshots, segments, end })
     }
 
     /// Replays from `start` up to the first segment that is missing.

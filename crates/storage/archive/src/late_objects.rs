@@ -24,6 +24,8 @@ const PARALLEL_READS: usize = 32;
 /// What has been sealed and folded since a snapshot whose folded objects are not looked for.
 pub(crate) struct Recent<'a> {
     since: &'a Catalog,
+    /// A snapshot of an earlier era from which it looks instead, and the seals after that one.
+    earlier: Option<(&'a Catalog, Vec<Seal>)>,
     older: BTreeSet<RootName>,
     seals: Vec<Seal>,
     roots: BTreeMap<RootName, Root>,
@@ -68,7 +70,16 @@ impl<'a> Recent<'a> {
         // A snapshot's come last, since an earlier restore may have taken extents out of those.
         known.extend(roots(since).chain(roots(newest)).map(|root| (root.name, root.clone())));
         let older = roots(since).map(|root| root.name).filter(|name| name.level > 0).collect();
-        Self { since, older, seals, roots: known, inputs }
+        Self { since, earlier: None, older, seals, roots: known, inputs }
+    }
+
+    /// That era may have gone on beyond what was restored of it, so its seals name no checkpoint.
+    pub fn reach_back_to(&mut self, earlier: &'a Catalog, segments: &[ArchiveSegment]) {
+        let mut then = Recent::new(earlier, self.since, segments.iter());
+        then.roots.append(&mut self.roots);
+        self.inputs.append(&mut then.inputs);
+        (self.earlier, self.older, self.roots) =
+            (Some((earlier, then.seals)), then.older, then.roots);
     }
 
     pub fn seals(&self) -> &[Seal] {
@@ -87,7 +98,8 @@ impl<'a> Recent<'a> {
 
     /// Whether erasure made it after that snapshot.
     pub fn has_revised(&self, ObjectKey { range, revision, .. }: ObjectKey) -> bool {
-        let then = (self.since.generation(), self.since.history().erasure(range.shard).steps);
+        let since = self.earlier.as_ref().map_or(self.since, |(earlier, _)| earlier);
+        let then = (since.generation(), since.history().erasure(range.shard).steps);
         (revision.generation, revision.step) > then
     }
 
@@ -178,6 +190,8 @@ impl<'a> Recent<'a> {
         let oldest =
             oldest.filter(|_| self.since.history().recorded_end(range.shard) <= range.from);
         let until = seals().find_map(|it| it.cut_at).or(oldest.and_then(|(_, until)| until));
+        let earlier = self.earlier.iter().flat_map(|(_, seals)| seals.iter().rev());
+        let until = until.or(earlier.filter(|it| is_before(it.range)).find_map(|it| it.cut_at));
         (checkpoint.map(|it| it.key), until)
     }
 }

@@ -5,21 +5,18 @@
 
 use std::sync::Mutex;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use weir_bucket::{ErasureLimits, erase, retry};
+use weir_bucket::{ErasureLimits, erase};
 use weir_catalog::Command;
-use weir_index::ObjectKey;
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
-use crate::check_holds_archive;
 
 const TASK: &str = "erasure";
 /// Each holds a path down its index in memory.
 const SHARDS_AT_ONCE: usize = 4;
-const LOOKS_AT_ONCE: usize = 32;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     let Maintenance { broker, config, .. } = maintenance;
@@ -74,7 +71,7 @@ impl Eraser<'_> {
         let random = self.random.lock().expect("no holder panics").next_u64();
         let erased =
             erase(*bucket, &self.limits, history, shard, &starts, generation, random).await?;
-        if !self.find(erased.uploaded).await? {
+        if !self.maintenance.find(erased.uploaded).await? {
             return Ok(false);
         }
 
@@ -86,29 +83,5 @@ impl Eraser<'_> {
             Some(damage) => Err(damage.into()),
             None => Ok(goes_on && matches!(answer, Some(Ok(_)))),
         }
-    }
-
-    /// The endpoint may have led to another store for a moment. Even a whole copy lacks the next
-    /// segment. So if it still leads there, that is missing, and if it no longer does, an object is.
-    async fn find(&self, uploaded: Vec<ObjectKey>) -> Result<bool, Trouble> {
-        if uploaded.is_empty() {
-            return Ok(true);
-        }
-        // It changes nothing, but is archived.
-        let position = self.maintenance.broker.catalog().orphan_search().cloned();
-        let answer =
-            self.maintenance.broker.propose(Command::SearchedForOrphans { position }).await;
-        if !matches!(answer, Some(Ok(_))) {
-            return Ok(false);
-        }
-        self.maintenance.archived_catalog().await;
-        check_holds_archive(self.maintenance.bucket, &self.maintenance.broker.catalog()).await?;
-        let look = |key: ObjectKey| async move {
-            let key = key.to_string();
-            retry(|| self.maintenance.bucket.get(&key, Some(0..1))).await.map(drop)
-        };
-        let looks = stream::iter(uploaded).map(look).buffer_unordered(LOOKS_AT_ONCE);
-        looks.try_collect::<()>().await?;
-        Ok(true)
     }
 }

@@ -4,13 +4,12 @@
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use weir_bucket::{fold, retry};
-use weir_catalog::{Catalog, Command};
+use weir_bucket::fold;
+use weir_catalog::Command;
 use weir_index::{Attempt, Kind, ObjectKey, RootName};
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
-use crate::check_holds_archive;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // The clock is mixed in so that even a seed that is used twice names different objects.
@@ -37,37 +36,40 @@ impl Folder<'_> {
             self.maintenance.check_standing().await?;
             self.was_refused = false;
         }
-        let shards: Vec<_> = self.maintenance.broker.catalog().history().shards().collect();
+        let mut shards: Vec<_> = self.maintenance.broker.catalog().history().shards().collect();
         let mut result = Ok(());
-        for shard in shards {
-            result = result.and(self.fold_shard(shard).await);
+        while !shards.is_empty() {
+            result = result.and(self.fold_each_once(&mut shards).await);
         }
         result
     }
 
-    /// The endpoint may have led to an empty store for a moment. If it still does, the archive is
-    /// missing, and if it no longer does, the object is.
-    async fn find(&self, catalog: &Catalog, name: RootName) -> Result<(), Trouble> {
-        let (bucket, RootName { range, level, attempt }) = (self.maintenance.bucket, name);
-        check_holds_archive(bucket, catalog).await?;
-        let key = ObjectKey::new(range, attempt, Kind::Index(level)).to_string();
-        retry(|| bucket.get(&key, Some(0..1))).await?;
-        Ok(())
-    }
-
-    async fn fold_shard(&mut self, shard: ShardId) -> Result<(), Trouble> {
+    /// Keeps the shards that may have more to fold. They share one wait for the archive.
+    async fn fold_each_once(&mut self, shards: &mut Vec<ShardId>) -> Result<(), Trouble> {
         let Maintenance { bucket, broker, config, .. } = self.maintenance;
-        loop {
-            let _turn = self.maintenance.replacing_roots.lock().await;
+        let _turn = self.maintenance.replacing_roots.lock().await;
+        let (mut folds, mut result) = (Vec::new(), Ok(()));
+        for shard in std::mem::take(shards) {
             let (catalog, attempt) = (broker.catalog(), Attempt(self.attempts.next_u64()));
             let (history, generation) = (catalog.history(), catalog.generation());
-            let due = fold(*bucket, history, shard, config.fanout, generation, attempt).await?;
-            let Some(due) = due else { return Ok(()) };
-            self.find(&catalog, due.root().name).await?;
-            if !matches!(broker.propose(Command::Fold(due)).await, Some(Ok(_))) {
-                self.was_refused = true;
-                return Ok(());
+            match fold(*bucket, history, shard, config.fanout, generation, attempt).await {
+                Ok(due) => folds.extend(due),
+                Err(error) => result = result.and(Err(error.into())),
             }
         }
+        let uploaded = folds.iter().map(|it| it.root().name);
+        let key = |it: RootName| ObjectKey::new(it.range, it.attempt, Kind::Index(it.level));
+        if !self.maintenance.find(uploaded.map(key).collect()).await? {
+            self.was_refused = true;
+            return result;
+        }
+        for due in folds {
+            let shard = due.root().name.range.shard;
+            match broker.propose(Command::Fold(due)).await {
+                Some(Ok(_)) => shards.push(shard),
+                _ => self.was_refused = true,
+            }
+        }
+        result
     }
 }

@@ -11,6 +11,7 @@ mod absence;
 mod archiving;
 mod deletion;
 mod erasure;
+mod finding;
 mod folding;
 mod horizon;
 mod local_broker;

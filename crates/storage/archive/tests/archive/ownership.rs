@@ -411,3 +411,25 @@ async fn a_running_leader_archives_no_seal_in_a_store_that_lacks_its_objects_or_
         assert_eq!(cluster.now().unarchived_seals().count(), 0);
     }
 }
+
+/// The index object goes to a whole copy, and the endpoint returns before the next segment is written.
+#[tokio::test(start_paused = true)]
+async fn no_fold_is_recorded_whose_object_went_to_a_copy_of_the_bucket() {
+    let cluster = Cluster::found(1);
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 3).await;
+    let latency = Duration::from_millis(100);
+    cluster.bucket.set_faults(Faults { latency_p50: latency, ..Faults::default() });
+    let _maintenance = cluster.maintenance();
+    while cluster.keys(".index").is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let (index, uploaded_at) = (cluster.keys(".index").remove(0), cluster.now().version());
+    while cluster.now().newest_unarchived() <= Some(uploaded_at) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.bucket.replace(&index, None);
+    settle().await;
+    assert_eq!(cluster.keys(".index").len(), 1);
+    assert_eq!(weir_archive::verify(&cluster.bucket).await.problems, [""; 0]);
+}
