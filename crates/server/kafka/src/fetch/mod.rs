@@ -97,6 +97,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts, limits)).await;
     }
+    locating::locate_again(call, judged_on, &mut parts);
     continuity::withhold_mismatches(call, &mut parts);
     let (taken, took) = (record_bytes(&parts), began.elapsed());
     let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
@@ -109,7 +110,6 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
-    locating::locate_again(call, judged_on, &mut parts);
     if !profile.starts_again_at_an_empty_batch(call.version()) {
         parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     }

@@ -593,3 +593,16 @@ async fn sealed_records_wait_for_the_rest_only_within_their_part_of_cold_memory(
     let response = timeout(SLOW, second.receive()).await.expect("the first has all the room");
     assert_eq!(said(&response), [(0, 0, 90, batch(1))]);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn records_that_are_taken_back_do_not_excuse_an_empty_answer_beside_them() {
+    let fake = Fake::by_hand();
+    fake.create("gone", &[]);
+    let (mut client, mut request) = (Client::of(&fake), fetch(&[(0, 20)]));
+    request.topics.push(fetch(&[(0, 60)]).topics.remove(0).with_topic(name("gone")));
+    client.send(&request, 12).await;
+    let (_, reply) = fake.next().await;
+    fake.apply(Command::DeleteTopic { name: "gone".into() }).unwrap();
+    reply.send(Reply::Fetched(vec![cold(), tail(&[batch_at(60, 100)])])).unwrap();
+    assert_eq!(said(&client.receive().await), [(0, 6, -1, Bytes::new()), (0, 3, -1, Bytes::new())]);
+}
