@@ -134,7 +134,7 @@ def test_added_shards_take_no_room_from_the_groups_that_are_there(start_cluster)
     def commit(group):
         answer = wire.ask(wire.coordinator(address, group), "OffsetCommit", 8, GroupId=group, Topics=offsets)
         codes = {it["ErrorCode"] for it in answer["Topics"][0]["Partitions"]}
-        return codes.isdisjoint(wire.RETRIABLE) and codes
+        return codes not in ({14}, {16}) and codes  # The coordinator is changing.
 
     for number in range(75):
         assert wait_until(lambda group=f"service-{number}": commit(group), "a commit to be answered") == {0}

@@ -44,8 +44,14 @@ def finish_with_the_previous_release(cluster):
 def change_nothing(cluster):
     """One turn of the loop in docs/upgrades.md."""
     command = [PREVIOUS, "topic", "alter", "scans", "--unset", "0" * 4000, f"--dir={cluster.dir}"]
-    # That release's command gives up if a broker hangs up, as one that has stalled does.
-    wait_until(lambda: subprocess.run(command).returncode == 0, "a change of nothing")
+
+    def is_done():
+        ran = subprocess.run(command, capture_output=True, text=True)
+        # That release's command gives up if a broker hangs up, as one that has stalled does.
+        assert ran.returncode == 0 or "the broker hung up" in ran.stderr, ran.stderr
+        return ran.returncode == 0
+
+    wait_until(is_done, "a change of nothing")
 
 
 def snapshot_the_logs(cluster):

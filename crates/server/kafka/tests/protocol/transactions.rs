@@ -231,7 +231,9 @@ async fn a_committed_reader_hears_of_aborts_and_of_a_stable_offset_that_moves_al
         ];
         let asked = fake.answer(fetched(Records::Tail([record(3, 60)].into()), 80, aborts)).await;
         assert!(matches!(asked, Request::Fetch(fetch) if fetch.committed_only));
-        assert_eq!(read(&client.receive().await), (80, vec![60], vec![55, 60]));
+        // At version 11 it is taken for KafkaJS, which gets a marker in that record's place.
+        let listed = if version == 11 { vec![] } else { vec![55, 60] };
+        assert_eq!(read(&client.receive().await), (80, vec![60], listed));
     }
     let mut session = 0;
     for (epoch, stable) in [(0, 58), (1, 60)] {
@@ -256,9 +258,31 @@ async fn aborts_are_listed_in_the_order_in_which_a_reader_meets_them() {
         producer: weir_types::ProducerId(id),
         ..aborted(first, 70 + id)
     });
-    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 11).await;
+    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 12).await;
     fake.answer(fetched(Records::Tail(records.collect()), 80, aborts.into())).await;
     assert_eq!(read(&client.receive().await).2, [43, 61, 42, 41, 40]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn kafkajs_gets_a_marker_in_the_place_of_each_aborted_batch() {
+    let fake = Fake::by_hand();
+    let mut client = client(&fake);
+    let records = [3, 4, 2, 1, 6, 7]
+        .into_iter()
+        .zip(60..)
+        .map(|(id, at)| record_of(weir_types::ProducerId(id), 0, at));
+    let aborts = [(5, 40), (1, 41), (2, 42), (3, 43), (4, 61), (7, 66)].map(|(id, first)| {
+        Aborted { producer: weir_types::ProducerId(id), ..aborted(first, 70 + id) }
+    });
+    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 11).await;
+    fake.answer(fetched(Records::Tail(records.collect()), 80, aborts.into())).await;
+    let response: FetchResponse = client.receive().await;
+    assert_eq!(read(&response), (80, (60..66).collect(), vec![]));
+    let sent = weir_types::batches(response.responses[0].partitions[0].records.as_ref().unwrap());
+    assert_eq!(
+        Vec::from_iter(sent.map(|it| it.is_marker())),
+        [true, true, true, true, false, false]
+    );
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
