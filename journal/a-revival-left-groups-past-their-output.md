@@ -9,6 +9,8 @@ To take every group back would have made applications repeat input that had noth
 
 A running consumer would go on from its position, so every id that commits offsets is fenced. Expelling the group's members would have missed those that assign partitions to themselves.
 
+A disaster may drop a pending offset that was its group's first. That group gets the log start, since the clients' default would skip to the end.
+
 **Test.** `a_revival_takes_a_group_on_another_shard_back_only_if_it_loses_that_groups_output`. The simulator now follows each group's last offset back through all its transactions, after revivals too.
 
 **Cost.** After any revival, every exactly-once application must start again. A transaction that was ending on the lost shard loses its offsets, since nobody can say whether all its records are kept.

@@ -11,5 +11,4 @@ The markers take the gap's first offsets, in an object like any other, so no for
 
 **Cost.** A committed transaction that began after an aborted one, and was open at the gap, is aborted too. If more transactions are open than the gap has offsets, only the oldest get a marker.
 
-The independent tester of this change showed the first cost on real processes, and that a partition whose last object is missing gets no marker at all. Both are known issues.
-The fix stays, since the old bug needed no second transaction, and hidden records can still be read as uncommitted.
+The independent tester of this change showed the first cost on real processes, and that a partition whose last object is missing gets no marker at all. [Both are fixed](markers-that-a-restore-made-up.md).

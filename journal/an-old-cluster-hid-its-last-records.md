@@ -9,4 +9,4 @@ Those markers' offsets lie within the restore's hole. A cluster that was never r
 
 **Test.** `test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_transaction`.
 
-**Cost.** `weir transaction abort` still fails there, since it starts a new producer. The operator waits for the timeout.
+**Cost.** `weir transaction abort` [still failed there](an-abort-that-needed-a-producer-id.md), since it started a new producer.

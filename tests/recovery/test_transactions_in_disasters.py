@@ -5,7 +5,7 @@ import os
 
 import pytest
 from confluent_kafka import Producer
-from test_restore_from_a_copy import restore_without
+from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
 from kits import record_requests as wire
@@ -136,7 +136,6 @@ def abort_in_an_object_of_its_own(cluster, producer, records):
     return set(cluster.bucket.files()) - before
 
 
-@pytest.mark.xfail(strict=False, reason="only a gap gets markers, and the loss of a partition's last object leaves none")
 def test_a_restore_from_a_copy_that_lacks_a_partitions_last_marker_shows_no_aborted_record(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "payments", 2)
@@ -148,7 +147,6 @@ def test_a_restore_from_a_copy_that_lacks_a_partitions_last_marker_shows_no_abor
     assert read(cluster) == ["elsewhere"]
 
 
-@pytest.mark.xfail(strict=False, reason="whatever was open at the gap is aborted, if the lost list reached back that far")
 def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "payments")
@@ -163,3 +161,35 @@ def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abor
     restore_without(cluster, lambda: lost)
     weir("resume", f"--admin={cluster.brokers[0].admin}")
     assert read(cluster) == ["credit", "debit"]
+
+
+def test_a_restore_from_a_copy_names_the_transaction_that_it_aborts_and_every_lost_offset(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    lost = abort_in_an_object_of_its_own(cluster, begin(cluster, "billing", "aborted"), 1)
+    weir("produce", "payments", f"--bootstrap={cluster.bootstrap}", input="plain")
+    wait_until(lambda: cluster.verify()["records"] == 3, "the last seal")
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    cluster.brokers[0].wipe()
+    for path in lost:
+        path.unlink()
+    cluster.bucket.restart()
+    for flags in ["--dry-run"], []:
+        report = json.loads(weir(*RESTORE, *FROM_A_COPY, *flags, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"))
+        assert report["skipped"] == [{"topic": "payments", "partition": 0, "first_offset": 1, "last_offset": 1}]
+        assert report["transactions_in_doubt"]["ids"] == ["billing"]
+
+
+def test_an_operator_aborts_a_transaction_on_a_cluster_that_was_restored_from(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    wire.create_topic(cluster.bootstrap, "payments")
+    begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 900_000})
+    begin(cluster, "billing", "committed").commit_transaction(120)
+    weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
+    cluster.wait_for_trouble("was restored from this cluster's bucket")
+    cluster.brokers[0].kill()
+    cluster.brokers[0].restart()
+    cluster.wait_for_trouble("was restored from this cluster's bucket")
+    weir("transaction", "abort", "stuck", "--yes", f"--bootstrap={cluster.bootstrap}")
+    assert wait_until(lambda: read(cluster), "the transaction to end") == ["committed"]

@@ -133,8 +133,7 @@ impl Shard {
     ) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
         (ledger.writable, ledger.log_digest) = (false, None);
-        let Ledger { transactions, groups, is_at_version_6, .. } = &mut ledger;
-        transactions.start_again(&disaster.ends, disaster.is_a_restore, groups, *is_at_version_6);
+        ledger.start_transactions_again(disaster);
         Ok(format::encode(&ledger))
     }
 

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
-use weir_transaction::{MovedParts, Transactions};
+use weir_transaction::{MovedParts, Part, Transactions};
 use weir_types::format::{self, Undecodable};
-use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId, ProducerEpoch};
+use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
 
 use crate::ledger::Ledger;
 use crate::ledger::partition::Partition;
@@ -34,6 +34,8 @@ struct Known {
     end: Offset,
     /// Of the last batch that was recalled.
     epoch: Option<LeaderEpoch>,
+    /// Where the last hole ends that its transactions were followed across.
+    unbroken_from: Offset,
 }
 
 impl StandIn {
@@ -118,7 +120,7 @@ impl StandIn {
                 let mut parts = donated_parts.depart(id);
                 parts.0.retain(|part| part.first.is_some_and(|first| first < end));
                 ledger.transactions.parts.arrive(id, parts);
-                known.insert(id, Known { end: donated.open.end, epoch: None });
+                known.insert(id, Known { end: donated.open.end, ..Known::default() });
             }
         }
         // Its first leader proposes an assignment, as after any restore.
@@ -137,7 +139,7 @@ impl StandIn {
     /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
     pub fn recall(&mut self, id: PartitionId, batch: BatchView) {
         let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
-        let Ledger { partitions, census, clock, transactions, .. } = &mut self.ledger;
+        let Ledger { partitions, census, clock, .. } = &mut self.ledger;
         let partition = partitions.get_mut(&id).expect("likewise");
         let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
         if base < known.end {
@@ -145,16 +147,10 @@ impl StandIn {
         } else if base > known.end {
             // Otherwise a producer that wrote in between would seem to have skipped a batch.
             partition.records_lost(base, clock.now);
-            // Their markers may lie in between, and an abort would then take back later transactions too.
-            transactions.parts.arrive(id, MovedParts::default());
         } else if epoch != known.epoch {
             partition.leader_changed(base, clock.now);
         }
-        *known = Known { end: batch.end_offset(), epoch };
-        if let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) {
-            let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
-            transactions.parts.recall(id, instance, (!batch.is_marker()).then_some(base));
-        }
+        (known.end, known.epoch) = (batch.end_offset(), epoch);
         let Some(sequence) = batch.sequence().filter(|_| !batch.is_marker()) else { return };
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };
@@ -166,6 +162,40 @@ impl StandIn {
         self.recalled += 1;
         if self.recalled.is_multiple_of(BATCHES_BETWEEN_EVICTIONS) {
             self.ledger.evict_down_to(self.most_rows);
+        }
+    }
+
+    /// Learns which transactions are open. Call before [`Self::recall`] is given the batch.
+    pub fn recall_transaction(
+        &mut self,
+        id: PartitionId,
+        batch: BatchView,
+        past_holes: impl Fn(Offset) -> Offset,
+    ) {
+        let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
+        let (parts, base) = (&mut self.ledger.transactions.parts, batch.base_offset());
+        if base < known.end {
+            return;
+        } else if base > past_holes(known.end) {
+            // Their markers may lie in what was not read, and an abort would then take back later transactions too.
+            parts.arrive(id, MovedParts::default());
+        } else if base > known.end {
+            known.unbroken_from = base;
+        }
+        if let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) {
+            parts.recall(id, sequence, (!batch.is_marker()).then_some(base), known.unbroken_from);
+        }
+    }
+
+    /// The part was open at the partition's restored end, though the donor may have seen its marker.
+    pub fn reopen(&mut self, id: PartitionId, part: &Part) {
+        let (parts, producer) = (&mut self.ledger.transactions.parts, part.key.instance.producer);
+        let mut own = parts.depart(id);
+        if self.known.contains_key(&id)
+            && own.0.iter().all(|it| it.key.instance.producer != producer)
+        {
+            own.0.push(part.clone());
+            parts.arrive(id, own);
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use weir_group::{Charge, Committed, GroupRefusal, Reserved, Rules, Shares};
 use weir_types::{
-    Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, TopicId, TransactionRefusal,
+    Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence, TopicId, TransactionRefusal,
 };
 
 use crate::{Participant, TransactionKey, limits};
@@ -229,15 +229,22 @@ impl Parts {
 
     /// For a restore that lacks the checkpoint: learns from a sealed batch that went to `base`, or without that
     /// from a marker. No coordinator owns a part that is made up so, and it is aborted.
-    pub fn recall(&mut self, id: PartitionId, instance: ProducerEpoch, base: Option<Offset>) {
+    ///
+    /// A part from before `unbroken_from` may have had its marker, so the batch must not get that part's decision.
+    pub fn recall(
+        &mut self,
+        id: PartitionId,
+        of: Sequence,
+        base: Option<Offset>,
+        unbroken_from: Offset,
+    ) {
         let participant = Participant::Partition(id);
-        let Some(base) = base else {
-            self.end(&participant, instance.producer, |_| true);
-            return;
-        };
-        let (unknown, number) = Default::default();
-        self.begin(&participant, &TransactionKey { id: unknown, number, instance });
-        self.wrote(id, instance.producer, base);
+        let part = self.end(&participant, of.producer, |_| true);
+        let first = part.as_ref().and_then(|it| it.first).or(base);
+        if base.is_some() {
+            let part = part.filter(|_| first >= Some(unbroken_from));
+            self.insert(participant, Part { first, ..part.unwrap_or_else(|| Part::made_up(of)) });
+        }
     }
 
     pub fn retain(&mut self, is_here: impl Fn(&Participant) -> bool) {
@@ -272,6 +279,13 @@ impl Parts {
 }
 
 impl Part {
+    /// Of a transaction that is known only from a batch.
+    pub fn made_up(Sequence { producer, epoch, .. }: Sequence) -> Self {
+        let (id, number, first, offsets, user) = Default::default();
+        let key = TransactionKey { id, number, instance: ProducerEpoch { producer, epoch } };
+        Self { key, first, offsets, user }
+    }
+
     /// What its offsets would weigh if they began their group.
     fn as_a_new_group(&self, group: &Participant) -> usize {
         let bare = weir_group::limits::GROUP_OVERHEAD + group.name().len() + self.user.len();

@@ -60,6 +60,7 @@ impl Transactions {
                 if self.ids.outlive(ends) {
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
                     self.fall_back(&torn, groups, true);
+                    self.keep_places(groups, partitions);
                 }
             }
             Change::Settle => self.fallbacks.settle(),
@@ -80,6 +81,13 @@ impl Transactions {
         for key in state.transactions().filter(|it| it.number == *number).map(|it| it.key(id)) {
             state.run_from(&key).into_iter().for_each(|from| self.fallbacks.note_run(&key, from));
         }
+    }
+
+    pub fn id_of(&self, producer: ProducerId) -> Option<&str> {
+        let coordinated = self.ids.after(None).map(|(id, it)| (id, it.instance));
+        let mut all =
+            self.parts.all().map(|(_, it)| (&it.key.id, it.key.instance)).chain(coordinated);
+        all.find(|(id, it)| it.producer == producer && !id.is_empty()).map(|(id, _)| &**id)
     }
 
     pub fn knows_commit(&self, key: &TransactionKey) -> bool {
@@ -202,6 +210,21 @@ impl Transactions {
             false => !it.are_lost(ends),
         });
         self.fall_back(&torn, groups, true);
+    }
+
+    /// After a disaster, which may drop any pending offset. Its group must not be left to `auto.offset.reset`.
+    pub fn keep_places(&self, groups: &mut Groups, partitions: &dyn Partitions) {
+        for (group, part) in self.parts.all() {
+            let is_first = |id: &&PartitionId| {
+                partitions.may_exist(**id) && groups.position(group.name(), **id).is_none()
+            };
+            let firsts = part.offsets.keys().filter(is_first);
+            let starts = Vec::from_iter(firsts.map(|&id| (id, Committed::log_start())));
+            if !starts.is_empty() {
+                groups.publish(group.name(), &part.user, &starts);
+                groups.set_topics_aside_in(group.name(), |topic| partitions.is_deleted(topic));
+            }
+        }
     }
 
     fn fall_back(&mut self, to: &Fallbacks, groups: &mut Groups, with_deleted: bool) {

@@ -162,10 +162,15 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     // The copy's own era is never shown, since it may not be the last.
     let generation =
         if arrived.is_some() { era.map(Era::first_generation) } else { Some(catalog.generation()) };
-    let skipped = Skipped::all(&catalog);
+    // The restore has put markers at some of those offsets.
+    let rehearsed = arrived.as_ref().map(|it| it.rehearse(brokers));
+    let skipped = Skipped::all(rehearsed.as_ref().unwrap_or(&catalog));
     // The restore has been made by now, and must not seem to have failed.
     let donors = arrived.as_ref().map(|it| it.stand_ins.clone()).unwrap_or_default();
-    let doubt = TransactionsInDoubt::find_with(&bucket, &catalog, &donors).await;
+    let mut doubt = TransactionsInDoubt::find_with(&bucket, &catalog, &donors).await;
+    if let (Ok(doubt), Some(arrived)) = (&mut doubt, &arrived) {
+        doubt.ids.extend(arrived.ids_without_markers().iter().cloned());
+    }
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
             let earlier = Vec::from_iter(catalog.earlier_losses(id));

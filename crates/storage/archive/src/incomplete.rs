@@ -14,12 +14,12 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Era};
-use weir_index::{Attempt, Extent, ObjectKey, ObjectRef, Seal};
+use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
 use crate::late_revisions::replace_missing_revisions;
-use crate::lost_markers::replace_lost_aborts;
+use crate::lost_markers::LostMarkers;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, copy_checkpoints, find_donors, is_absence, write_stand_ins};
@@ -38,8 +38,7 @@ pub struct Arrived {
     pub segments_given_up: u64,
     /// The recent data objects that are not there, though some of their records were not released.
     pub missing: BTreeSet<ObjectKey>,
-    /// What those held.
-    lost: Vec<Extent>,
+    lost_markers: LostMarkers,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
     /// Until when those shards have every commit.
@@ -120,6 +119,11 @@ impl Arrived {
         self.segments_given_up == 0 && self.missing.is_empty() && self.stand_ins.is_empty()
     }
 
+    /// The transactional ids whose markers are missing, and whose transactions no checkpoint shows as committed.
+    pub fn ids_without_markers(&self) -> &BTreeSet<String> {
+        &self.lost_markers.ids
+    }
+
     /// Fails if the copy shows that `era` is not new. It cannot show that it is.
     pub fn check_era(&self, era: Era) -> Result<(), ArchiveError> {
         let shown = Era::of_segment(self.end).max(self.catalog.era());
@@ -168,8 +172,15 @@ pub async fn restore_what_has_arrived(
     claim_if_unchanged(archive, &claim).await?;
 
     catalog.begin_era(era, brokers, by);
-    replace_lost_aborts(bucket, &mut catalog, &arrived.lost, Attempt(by.0)).await?;
-    write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(by.0)).await?;
+    arrived.lost_markers.write(bucket, &mut catalog, Attempt(by.0)).await?;
+    write_stand_ins(
+        bucket,
+        &mut catalog,
+        &arrived.stand_ins,
+        &arrived.lost_markers.parts,
+        Attempt(by.0),
+    )
+    .await?;
     copy_checkpoints(bucket, &mut catalog, &arrived.stand_ins, Attempt(!by.0)).await?;
     arrived.set_times_back(&mut catalog);
     // Brokers know their bucket by its last segment. It comes first, so that no snapshot lacks it.
@@ -343,12 +354,17 @@ impl Stretch {
                 .await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
+        let older = [&self.since, start].map(Catalog::history).into_iter();
+        let older = older.flat_map(|it| it.shards().filter_map(|shard| it.checkpoint(shard)));
+        let checkpoints = older.chain(recent.seals().iter().map(|it| it.checkpoint)).collect();
+        let lost_markers =
+            LostMarkers::find(bucket, &catalog, &late.extents, checkpoints, &stand_ins).await?;
         Ok(Arrived {
             catalog,
             end,
             segments_given_up,
             missing: late.keys,
-            lost: late.extents,
+            lost_markers,
             stand_ins,
             donors_times,
         })

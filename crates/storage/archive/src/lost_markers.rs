@@ -1,76 +1,295 @@
-//! Writes abort markers in place of those that a copy of the bucket lacks.
+//! Finds what became of the transactions whose markers a copy of the bucket lacks.
 //!
-//! An abort is listed beside its marker, so it is lost with that object. The records before the gap would
-//! then pass for committed. The index still says how far back the lost list reached, so each transaction
-//! that is open at the gap is aborted from there on. The markers take the gap's first offsets.
+//! An abort is listed beside its marker, so it is lost with that object. The records before it would then
+//! pass for committed. The checkpoints around the loss say which transactions were open there, and which of
+//! those were committed or went on. The index still says how far back the lost lists reached.
+//!
+//! The others are aborted. At a gap, made-up markers take its first offsets. At a partition's end they get
+//! their parts back, which are decided like any others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use weir_bucket::{Backward, Bucket, Uncached, read_extent, upload};
+use futures::{StreamExt, stream};
+use weir_bucket::{Backward, Bucket, Uncached, download_checkpoint, read_extent, upload};
 use weir_catalog::{ArchiveError, Catalog};
-use weir_index::{Attempt, Chunk, Extent, FinishedRun, Layout, ReadFailure};
+use weir_index::{Attempt, Chunk, Extent, FinishedRun, Layout, ObjectRef, RangeName, ReadFailure};
+use weir_shard::Shard;
+use weir_transaction::{Part, Participant, Transactions};
 use weir_types::{
-    Aborted, Batch, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, batches, stamp,
+    Aborted, Batch, Decision, LeaderEpoch, MarkerTag, Offset, PartitionId, ShardId, batches, stamp,
 };
 
 use crate::recall::unless_lost;
-use crate::stand_ins::archive_error;
+use crate::stand_ins::{archive_error, is_absence};
 
-/// `lost` are the extents that were taken out of the catalog. The uploads take the attempts after `attempt`.
-pub(crate) async fn replace_lost_aborts(
-    bucket: &dyn Bucket,
-    catalog: &mut Catalog,
-    lost: &[Extent],
-    mut attempt: Attempt,
-) -> Result<(), ArchiveError> {
-    for (partition, gap) in Vec::from_iter(catalog.skipped_records()) {
-        let within = lost.iter().filter(|it| it.partition == partition && gap.contains(&it.base));
-        let from = within.clone().filter_map(|it| Some(it.aborts?.from)).min();
-        let Some((from, first)) = from.zip(within.min_by_key(|it| it.base)) else { continue };
-        let run = markers(bucket, catalog, partition, from, gap).await.map_err(archive_error)?;
-        if !run.chunks.is_empty() {
-            attempt = Attempt(attempt.0.wrapping_add(1));
-            let layout = Layout::new(vec![run], None);
-            let seal =
-                upload(bucket, first.object.range, attempt, layout, Default::default()).await?;
-            catalog.fill_start_of_gap(&seal);
-        }
-    }
-    Ok(())
+const PARALLEL_READS: usize = 8;
+/// So many checkpoints are looked for on each side of a loss.
+const NEIGHBOURS: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct LostMarkers {
+    /// Each goes into the range that has lost its offsets.
+    aborts: Vec<(RangeName, FinishedRun)>,
+    /// What is open at the ends of the partitions whose donors reach further.
+    pub parts: Vec<(PartitionId, Part)>,
+    /// Of all those transactions, as far as they are known.
+    pub ids: BTreeSet<String>,
 }
 
-/// If the gap is too narrow for all, the oldest transactions get them.
-async fn markers(
+/// What one checkpoint says.
+struct Witness {
+    ends: BTreeMap<PartitionId, Offset>,
+    transactions: Transactions,
+    is_a_donor: bool,
+}
+
+/// The transactions that may be open at some offset of a partition.
+struct Open {
+    /// One that no checkpoint names has no id.
+    parts: Vec<Part>,
+    /// Of the last batch before that offset.
+    last: Option<(LeaderEpoch, Extent)>,
+}
+
+impl LostMarkers {
+    /// Only reads. `lost` are the extents that were taken out of the catalog, and `checkpoints` the recent ones.
+    pub async fn find(
+        bucket: &dyn Bucket,
+        catalog: &Catalog,
+        lost: &[Extent],
+        checkpoints: Vec<ObjectRef>,
+        donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+    ) -> Result<Self, ArchiveError> {
+        let mut found = Self::default();
+        if donors.is_empty() {
+            return Ok(found);
+        }
+        let witnesses = hear_witnesses(bucket, catalog, lost, checkpoints, donors).await?;
+        if witnesses.iter().all(|it| it.transactions.is_empty())
+            && lost.iter().all(|it| it.aborts.is_none())
+        {
+            return Ok(found);
+        }
+        let mut lost_of = BTreeMap::<_, Vec<_>>::new();
+        lost.iter().for_each(|it| lost_of.entry(it.partition).or_default().push(it));
+        let is_committed =
+            |part: &Part| witnesses.iter().any(|it| it.transactions.knows_commit(&part.key));
+
+        for (partition, gap) in catalog.skipped_records() {
+            let within = lost_of.get(&partition).into_iter().flatten();
+            let within = Vec::from_iter(within.filter(|it| gap.contains(&it.base)).copied());
+            let Some(from) = reach_of(&within) else { continue };
+            let is_over = |part: &Part| {
+                part.first < Some(from) || is_committed(part) || found.has_aborted(partition, part)
+            };
+            let Open { mut parts, last } =
+                open_at(bucket, catalog, &witnesses, partition, from..gap.start, is_over).await?;
+            parts.retain(|part| {
+                !witnesses.iter().any(|it| it.has_open_across(partition, &gap, part))
+            });
+            let first = within.iter().min_by_key(|it| it.base).expect("one has a list");
+            if let Some(last) = last.filter(|_| !parts.is_empty()) {
+                found.name(&witnesses, &parts);
+                let run = markers(catalog, partition, gap, parts, last);
+                found.aborts.push((first.object.range, run));
+            }
+        }
+
+        let donated = witnesses.iter().filter(|it| it.is_a_donor).flat_map(|it| &it.ends);
+        for (&partition, &reached) in Vec::from_iter(donated) {
+            let end = catalog.history().sealed_end(partition);
+            if catalog.start(partition).is_none() || reached <= catalog.past_holes(partition, end) {
+                continue;
+            }
+            let beyond = lost_of.get(&partition).into_iter().flatten();
+            let beyond = Vec::from_iter(beyond.filter(|it| it.base >= end).copied());
+            // Unless segments are missing too, the index says where the aborts up to the donor began.
+            let is_indexed = beyond.iter().any(|it| it.end >= reached);
+            let from = reach_of(&beyond).map_or(end, |it| it.min(end));
+            if is_indexed && from == end {
+                continue;
+            }
+            let is_over = |part: &Part| {
+                (is_indexed && part.first < Some(from))
+                    || is_committed(part)
+                    || found.has_aborted(partition, part)
+            };
+            let Open { parts, .. } =
+                open_at(bucket, catalog, &witnesses, partition, from..end, is_over).await?;
+            found.name(&witnesses, &parts);
+            found.parts.extend(parts.into_iter().map(|it| (partition, it)));
+        }
+        Ok(found)
+    }
+
+    /// The uploads take the attempts after `attempt`.
+    pub async fn write(
+        &self,
+        bucket: &dyn Bucket,
+        catalog: &mut Catalog,
+        mut attempt: Attempt,
+    ) -> Result<(), ArchiveError> {
+        for (range, run) in &self.aborts {
+            attempt = Attempt(attempt.0.wrapping_add(1));
+            let layout = Layout::new(vec![run.clone()], None);
+            let seal = upload(bucket, *range, attempt, layout, Default::default()).await?;
+            catalog.fill_start_of_gap(&seal);
+        }
+        Ok(())
+    }
+
+    fn has_aborted(&self, partition: PartitionId, part: &Part) -> bool {
+        let runs = self.aborts.iter().filter(|(_, run)| run.partition == partition);
+        runs.flat_map(|(_, run)| &run.aborted).any(|it| Some(it.first) == part.first)
+    }
+
+    fn name(&mut self, witnesses: &[Witness], parts: &[Part]) {
+        for Part { key, .. } in parts {
+            let id = witnesses.iter().find_map(|it| it.transactions.id_of(key.instance.producer));
+            self.ids.extend(id.map(String::from));
+        }
+    }
+}
+
+impl Witness {
+    fn has_open_across(&self, partition: PartitionId, gap: &Range<Offset>, part: &Part) -> bool {
+        let (place, producer) = (Participant::Partition(partition), part.key.instance.producer);
+        let first = self.transactions.parts.get(&place, producer).and_then(|it| it.first);
+        self.ends.get(&partition) >= Some(&gap.end) && first.is_some() && first <= part.first
+    }
+}
+
+/// The first offset of any transaction whose abort these list.
+fn reach_of(extents: &[&Extent]) -> Option<Offset> {
+    extents.iter().filter_map(|it| Some(it.aborts?.from)).min()
+}
+
+/// Reads every shard's last checkpoint, the donors, and the checkpoints next to what is missing.
+async fn hear_witnesses(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    lost: &[Extent],
+    mut recent: Vec<ObjectRef>,
+    donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+) -> Result<Vec<Witness>, ArchiveError> {
+    let (history, place) = (catalog.history(), |range: RangeName| (range.shard, range.to));
+    let lasts = history.shards().filter_map(|shard| history.checkpoint(shard));
+    let mut wanted = Vec::from_iter(lasts.chain(donors.values().flatten().copied()));
+    recent.sort_by_key(|it| place(it.key.range));
+    let ends = donors.keys().map(|&shard| (shard, catalog.recorded_end(shard)));
+    for loss in BTreeSet::from_iter(lost.iter().map(|it| place(it.object.range)).chain(ends)) {
+        let at = recent.partition_point(|it| place(it.key.range) < loss);
+        let near = &recent[at.saturating_sub(NEIGHBOURS)..recent.len().min(at + NEIGHBOURS)];
+        wanted.extend(near.iter().filter(|it| it.key.range.shard == loss.0));
+    }
+    wanted.sort_by_key(|it| it.key);
+    wanted.dedup();
+
+    let read = |it: ObjectRef| async move { (it, download_checkpoint(bucket, &it).await) };
+    let (mut reads, mut all) =
+        (stream::iter(wanted).map(read).buffered(PARALLEL_READS), Vec::new());
+    while let Some((checkpoint @ ObjectRef { key, .. }, state)) = reads.next().await {
+        let state = match state.map_err(archive_error) {
+            Err(error) if is_absence(&error) => continue,
+            state => state?,
+        };
+        let Ok(shard) = Shard::restore(key.range.to, state) else { continue };
+        let ends =
+            shard.rows_by_partition().filter_map(|(id, _)| Some((id, shard.bounds(id)?.end)));
+        all.push(Witness {
+            ends: ends.collect(),
+            transactions: shard.transactions().clone(),
+            is_a_donor: donors.get(&key.range.shard) == Some(&Some(checkpoint)),
+        });
+    }
+    Ok(all)
+}
+
+/// At the end of `offsets`. It reads on from the last checkpoint before that, or without one from their start.
+/// It leaves out each transaction that `is_over`, in the sense that it needs no abort here.
+async fn open_at(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    witnesses: &[Witness],
+    partition: PartitionId,
+    offsets: Range<Offset>,
+    is_over: impl Fn(&Part) -> bool,
+) -> Result<Open, ArchiveError> {
+    let ends = witnesses.iter().filter_map(|it| Some((*it.ends.get(&partition)?, it)));
+    let before = ends.filter(|(end, _)| *end <= offsets.end).max_by_key(|(end, _)| *end);
+    let known = before.map(|(_, it)| it.transactions.parts.depart(partition).0).unwrap_or_default();
+    let known = known.into_iter().map(|it| (it.key.instance.producer, it));
+    let (mut parts, mut last) = (BTreeMap::from_iter(known), None);
+
+    let mut next = before.map_or(offsets.start, |(end, _)| end);
+    let mut unbroken_from = Offset(0);
+    let from = next.min(Offset(offsets.end.0.saturating_sub(1)));
+    for extent in
+        extents(bucket, catalog, partition, from..offsets.end).await.map_err(archive_error)?
+    {
+        let bytes = unless_lost(read_extent(bucket, &extent).await).map_err(archive_error)?;
+        for batch in batches(&bytes) {
+            let base = batch.base_offset();
+            last = Some((batch.leader_epoch(), extent));
+            if base < next {
+                continue;
+            } else if base > next {
+                unbroken_from = base;
+                parts.retain(|_, it| it.first.is_some());
+            }
+            next = batch.end_offset();
+            let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) else {
+                continue;
+            };
+            let mut part =
+                parts.remove(&sequence.producer).unwrap_or_else(|| Part::made_up(sequence));
+            // Its marker may have been in an earlier gap, so this may be its producer's next transaction.
+            if part.first.is_some_and(|first| first < unbroken_from) {
+                let first = part.first.filter(|_| !is_over(&part));
+                part = Part { first, ..Part::made_up(sequence) };
+            }
+            part.first.get_or_insert(base);
+            parts.extend((!batch.is_marker()).then_some((sequence.producer, part)));
+        }
+    }
+    Ok(Open {
+        parts: parts.into_values().filter(|it| it.first.is_some() && !is_over(it)).collect(),
+        last,
+    })
+}
+
+/// Those with these offsets, oldest first. If a hole has them all, it is the last one before that.
+async fn extents(
     bucket: &dyn Bucket,
     catalog: &Catalog,
     partition: PartitionId,
-    from: Offset,
-    gap: Range<Offset>,
-) -> Result<FinishedRun, ReadFailure> {
+    offsets: Range<Offset>,
+) -> Result<Vec<Extent>, ReadFailure> {
     let start = catalog.start(partition).unwrap_or_default();
-    let (mut walk, mut extents) =
-        (Backward::new(catalog.history(), partition, from.max(start)), Vec::new());
-    while let Some(extent) = unless_lost(walk.next(&Uncached(bucket)).await)? {
-        extents.extend((extent.end <= gap.start).then_some(extent));
+    let (mut walk, mut found) = (Backward::new(catalog.history(), partition, start), Vec::new());
+    while found.last().is_none_or(|it: &Extent| it.base > offsets.start)
+        && let Some(extent) = unless_lost(walk.next(&Uncached(bucket)).await)?
+    {
+        found.extend((extent.end <= offsets.end).then_some(extent));
     }
-    let (mut open, mut last) = (BTreeMap::new(), None);
-    for extent in extents.iter().rev() {
-        let bytes = unless_lost(read_extent(bucket, extent).await)?;
-        for batch in batches(&bytes).filter(|it| it.base_offset() >= from) {
-            last = Some((batch.leader_epoch(), extent.max_timestamp, extent.arrival));
-            match batch.sequence().filter(|_| batch.is_transactional()) {
-                Some(it) if batch.is_marker() => _ = open.remove(&it.producer),
-                Some(it) => _ = open.entry(it.producer).or_insert((batch.base_offset(), it)),
-                None => {}
-            }
-        }
-    }
+    found.reverse();
+    Ok(found)
+}
+
+/// If the gap is too narrow for all, the oldest transactions get them.
+fn markers(
+    catalog: &Catalog,
+    partition: PartitionId,
+    gap: Range<Offset>,
+    parts: Vec<Part>,
+    (leader_epoch, Extent { max_timestamp, arrival, .. }): (LeaderEpoch, Extent),
+) -> FinishedRun {
     let (mut chunks, mut aborted) = (Vec::new(), Vec::new());
-    let offsets = (gap.start.0..gap.end.0).map(Offset);
-    for (base, (first, sequence)) in offsets.zip(BTreeMap::from_iter(open.into_values())) {
-        let (leader_epoch, max_timestamp, arrival) = last.expect("a batch was read");
-        let of = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
+    let oldest_first = parts.into_iter().filter_map(|it| Some((it.first?, it.key.instance)));
+    for (base, (first, of)) in
+        (gap.start.0..gap.end.0).map(Offset).zip(BTreeMap::from_iter(oldest_first))
+    {
         let tag = MarkerTag::new(Default::default(), Decision::Abort);
         let mut bytes = Batch::marker(of, tag, max_timestamp).bytes().to_vec();
         stamp(&mut bytes, base, leader_epoch);
@@ -78,5 +297,5 @@ async fn markers(
         aborted.push(Aborted { marker: base, first, producer: of.producer });
     }
     let retention_class = catalog.retention_class(partition.topic);
-    Ok(FinishedRun { partition, retention_class, chunks, aborted })
+    FinishedRun { partition, retention_class, chunks, aborted }
 }

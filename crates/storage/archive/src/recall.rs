@@ -39,6 +39,8 @@ pub(crate) async fn recall_producers(
             continue;
         }
         for batch in batches(&unless_lost(read)?) {
+            let past_holes = |offset| catalog.past_holes(extent.partition, offset);
+            stand_in.recall_transaction(extent.partition, batch, past_holes);
             stand_in.recall(extent.partition, batch);
         }
     }

@@ -15,8 +15,9 @@ use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD, Seal,
 };
 use weir_shard::{Shard, StandIn};
+use weir_transaction::Part;
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, LogIndex, ShardId};
+use weir_types::{CatalogVersion, LogIndex, PartitionId, ShardId};
 
 use crate::recall::recall_producers;
 use crate::replay::read_catalog;
@@ -99,11 +100,12 @@ pub(crate) async fn write_stand_ins(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,
     donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+    parts: &[(PartitionId, Part)],
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     for shard in Vec::from_iter(catalog.recorded_until().map(|(shard, _)| shard)) {
         if let Some(&donor) = donors.get(&shard) {
-            write_stand_in(bucket, catalog, shard, donor, attempt).await?;
+            write_stand_in(bucket, catalog, shard, donor, parts, attempt).await?;
         } else if !donors.is_empty() && catalog.lacks_group_split(shard) {
             let mut groups = Default::default();
             if let Some(own) = catalog.history().checkpoint(shard) {
@@ -141,6 +143,7 @@ async fn write_stand_in(
     catalog: &mut Catalog,
     shard: ShardId,
     donor: Option<ObjectRef>,
+    parts: &[(PartitionId, Part)],
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     let lost = catalog.history().checkpoint(shard).expect("it was found missing").key;
@@ -155,6 +158,7 @@ async fn write_stand_in(
             .map_err(unreadable(lost))?;
     catalog.split_restored_groups(shard, stand_in.groups_mut());
     recall_producers(bucket, catalog, &mut stand_in).await.map_err(archive_error)?;
+    parts.iter().for_each(|(partition, part)| stand_in.reopen(*partition, part));
     let state = stand_in.encode();
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    DescribeTransactionsRequest, InitProducerIdRequest, ListTransactionsRequest, TransactionalId,
+    DescribeTransactionsRequest, EndTxnRequest, InitProducerIdRequest, ListTransactionsRequest,
+    TransactionalId,
 };
 use kafka_protocol::protocol::Request;
 use serde::Serialize;
@@ -92,15 +93,26 @@ impl Client {
         .await
     }
 
-    /// Fences the producer that was described, and so aborts whatever it has open. It is refused if the
-    /// id has a later epoch by then.
+    /// Aborts whatever the producer that was described has open. It is refused if the id has a later epoch by then.
     pub async fn abort_transaction(&self, described: &Transaction) -> Result<()> {
+        let id = &described.listing.id;
+        let request = EndTxnRequest::default()
+            .with_transactional_id(key(id))
+            .with_producer_id(described.listing.producer.into())
+            .with_producer_epoch(described.epoch);
+        let abort = async |_| Ok(check(self.call_coordinator(id, &request).await?.error_code)?);
+        if self.persist(abort).await.is_ok() {
+            return Ok(());
+        }
+        // An earlier build lets another user abort only so.
         let was =
             Sequence { producer: described.listing.producer, epoch: described.epoch, next: 0 };
-        let (id, timeout_ms) = (&described.listing.id, described.timeout_ms);
-        self.init_transactions(id, timeout_ms, Some(was)).await?;
-        // That looked like the producer's own request (KIP-360), so the producer can have the new epoch too.
-        self.init_transactions(id, timeout_ms, None).await.map(drop)
+        self.init_transactions(id, described.timeout_ms, Some(was)).await.map(drop)
+    }
+
+    /// An abort looks like the producer's own request, so the producer could have the next epoch too.
+    pub async fn fence_producer(&self, described: &Transaction) -> Result<()> {
+        self.init_transactions(&described.listing.id, described.timeout_ms, None).await.map(drop)
     }
 
     pub(crate) async fn init_transactions(

@@ -575,6 +575,24 @@ async fn a_revival_takes_a_group_on_another_shard_back_only_if_it_loses_that_gro
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_group_whose_first_offset_a_disaster_drops_is_left_at_the_log_start() {
+    for is_a_restore in [true, false] {
+        let mut broker = two_shards().await;
+        broker.produce().await.unwrap();
+        let copier = Producer::start(&mut broker, "copier", EpochForEach).await;
+        copier.commit_offset(&mut broker, 1).await;
+        broker.run_and_archive().await;
+        if is_a_restore {
+            broker = restore(&broker).await.0;
+        } else {
+            let other = ShardId(1 - shard_of(&broker, GROUP).0);
+            revive(&mut broker, other).await;
+        }
+        assert_eq!(group_offset(&mut broker).await, (Some(0), false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_that_was_held_through_an_abort_does_not_join_the_next_transaction() {
     let broker = &mut two_shards().await;
     let mut producer = Producer::start(broker, "biller", Classic).await;

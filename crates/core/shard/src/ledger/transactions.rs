@@ -12,7 +12,7 @@ use weir_types::{
 };
 
 use super::Ledger;
-use crate::{AppendOutcome, Appended, MoveStage, Refusal};
+use crate::{AppendOutcome, Appended, Disaster, MoveStage, Refusal};
 
 /// The leader lets no batch through whose part is not on its way, so a retry will find out more.
 const NO_PART: AppendOutcome =
@@ -94,6 +94,16 @@ impl Ledger {
         let outcomes = changes.iter().filter_map(apply).collect();
         (self.transactions, self.groups) = (transactions, groups);
         outcomes
+    }
+
+    pub fn start_transactions_again(&mut self, Disaster { is_a_restore, ends }: &Disaster) {
+        let (mut transactions, mut groups) =
+            (std::mem::take(&mut self.transactions), std::mem::take(&mut self.groups));
+        transactions.start_again(ends, *is_a_restore, &mut groups, self.is_at_version_6);
+        if !ends.is_empty() {
+            transactions.keep_places(&mut groups, self);
+        }
+        (self.transactions, self.groups) = (transactions, groups);
     }
 
     /// The last chunk of a partition that leaves, with its parts behind it.

@@ -119,7 +119,11 @@ pub async fn end<B: Backend>(call: &Call<'_, B>, request: EndTxnRequest) -> EndT
     let EndTxnRequest { transactional_id: id, producer_id, producer_epoch, committed, .. } =
         request;
     let ended = async {
-        let transactor = transactor(call, &id, producer_id.0, producer_epoch)?;
+        let mut transactor = transactor(call, &id, producer_id.0, producer_epoch)?;
+        // Whoever may write with the id may abort another user's transaction, as InitProducerId would.
+        if !committed {
+            transactor.instance.producer = ProducerId(producer_id.0 as u64);
+        }
         let ProducerEpoch { producer, epoch } = transactor.instance;
         let runs_out_of_epochs =
             transactor.protocol == TransactionProtocol::EpochForEach && epoch >= limits::LAST_EPOCH;

@@ -64,6 +64,13 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             confirmation
                 .ask(&format!("Abort the transaction of {name}, and fence its producer?"))?;
             client.abort_transaction(&found).await?;
+            // A cluster that was restored from starts no producer, and takes no write either.
+            if let Err(error) = client.fence_producer(&found).await {
+                eprintln!(
+                    "Its producer was not fenced, and can go on if this cluster takes writes: {error:#}"
+                );
+                return report(json, "The transaction of", &id, "aborted");
+            }
             // Not "aborted": a classic producer may have committed it just before.
             report(json, "The producer of", &id, "fenced")
         }

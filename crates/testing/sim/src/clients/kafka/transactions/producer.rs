@@ -395,8 +395,6 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         }
         // Its transaction has timed out, or a late request of an earlier one has ended it.
         Code::InvalidTxnState => {}
-        // The simulated logs are so small that their groups can be full.
-        Code::GroupMaxSizeReached => {}
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
