@@ -6,7 +6,10 @@ import itertools
 import json
 import re
 import shutil
+import signal
 import subprocess
+import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -374,18 +377,30 @@ def test_a_timeout_beyond_the_limits_is_refused(topic):
 # --- While brokers fail
 
 
+# A fault may time a transaction out. These errors mean that a broker has lost track, in any client's words.
+CAUSED_BY_NO_FAULT = "out.?of.?order.?sequence|unknown.?producer|producer.?id.?mapping|not currently assigned|unknown.?server"
+
+
 def keep_running(start, stop):
-    """As a supervisor would. The programs exit at any error."""
+    """As a supervisor would. The programs exit at any error. Returns the last words of each that did."""
+    deaths = []
     while not stop.is_set():
-        program = start()
-        while program.process.poll() is None and not stop.wait(0.1):
-            pass
+        with tempfile.TemporaryFile("a+", errors="replace") as said:
+            program = start(stderr=said)
+            while program.process.poll() is None and not stop.wait(0.1):
+                pass
+            said.seek(0)
+            print(words := said.read(), file=sys.stderr)
+            if program.process.returncode not in (None, -signal.SIGKILL):
+                deaths.append(words[-2000:])
+    return deaths
 
 
 def keep_writing(topic, stop):
     producer = Producer({"bootstrap.servers": topic.bootstrap, "enable.idempotence": True})
-    while not stop.wait(0.1):
-        for record in topic.new_records(3):
+    # One at a time, so that a copier that keeps up has a transaction for each.
+    while not stop.wait(0.03):
+        for record in topic.new_records(1):
             producer.produce(topic.name, record["value"], record["key"])
     assert producer.flush(120) == 0
 
@@ -416,8 +431,9 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         threads = stack.enter_context(ThreadPoolExecutor())
         stack.callback(lambda: (stop_writing.set(), stop.set()))
         writing = threads.submit(keep_writing, topic, stop_writing)
-        for name in ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]:
-            threads.submit(keep_running, partial(topic.start, client, "copy", id=name, output=output.name, assignor=assignor), stop)
+        names = ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]
+        copy = partial(topic.start, client, "copy", output=output.name, assignor=assignor)
+        copiers = [threads.submit(keep_running, partial(copy, id=name), stop) for name in names]
 
         follower, followed = stack.enter_context(reader_of(output)), []
 
@@ -436,7 +452,8 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
 
         wait_for_progress()
         # Each fault at each broker is sure to hit every coordinator and every partition.
-        for fault, broker in itertools.product([killed, paused, cut_off], cluster.brokers):
+        faults = list(itertools.product([killed, paused, cut_off], cluster.brokers))
+        for fault, broker in faults:
             with fault(broker):
                 time.sleep(2)
             cluster.wait_in_sync()
@@ -448,6 +465,11 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         writing.result()
         wait_for_progress()
         assert sorted(followed) == sorted(topic.given) == keys_in(output)
+        stop.set()
+        deaths = [death for copier in copiers for death in copier.result()]
+        assert [it for it in deaths if re.search(CAUSED_BY_NO_FAULT, it, re.IGNORECASE)] == []
+        # KafkaJS's copier must end whenever it joins its group again.
+        assert client.name == "kafkajs" or len(deaths) <= len(faults) * len(names), deaths
 
 
 def strand(cluster, topic, **settings):
@@ -551,7 +573,7 @@ def copy_then_leave_one_open(cluster, topic, output):
 def check_that_it_goes_on(topic, output, committed):
     committed = committed + transact(topic, topic.start(LIBRDKAFKA, "transactions", id="next"), "commit")
     wait_for_exactly(committed, topic)
-    topic.start(LIBRDKAFKA, "copy", id="copier", output=output.name)
+    topic.start(LIBRDKAFKA, "copy", id="copier", output=output.name, reset="latest")
     # A group that has fallen back copies some records again, and skips none.
     wait_until(lambda: set(keys_in(output)) == set(committed), "the copies")
 

@@ -62,6 +62,22 @@ fn every_transaction_is_read_wholly_or_not_at_all() {
 }
 
 #[test]
+fn no_disaster_tears_what_it_keeps_of_a_transaction_or_leaves_a_group_past_lost_output() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 10);
+    let twists = [Twist::Transactions, Twist::Undelete, Twist::Revivals];
+    let plan = |seed| twists.into_iter().fold(Plan::reshaping(seed), Plan::twisted);
+    run_many(0..seeds, threads, plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let replay = "weir-sim replay --reshaping --wild transactions,undelete,revivals SEED";
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{}", failures.join("\n"));
+    let work = [counts.disasters, counts.undeleted_topics, counts.transactions.committed / 5];
+    assert!(work.iter().all(|&done| done > seeds * 2), "little was tried: {counts:?}");
+}
+
+#[test]
 fn every_backup_is_whole_and_every_promise_holds_in_a_new_era() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let threads = available_parallelism().map_or(1, usize::from);

@@ -49,7 +49,7 @@ def copy():
     timeout_s = 10
     producer = Producer(settings | {"transactional.id": job.id, "transaction.timeout.ms": 1000 * timeout_s})
     producer.init_transactions()
-    group = {"group.id": job.group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
+    group = {"group.id": job.group, "auto.offset.reset": job.reset or "earliest", "enable.auto.commit": False}
     consumer = Consumer(settings | group | {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000})
     records = []
     # A rebalance takes all its partitions, and whoever gets them starts at the committed offsets.

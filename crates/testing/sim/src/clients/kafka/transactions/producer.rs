@@ -395,6 +395,8 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         }
         // Its transaction has timed out, or a late request of an earlier one has ended it.
         Code::InvalidTxnState => {}
+        // That operator leaves so many groups behind that a small log has no room for more.
+        Code::GroupMaxSizeReached if world.plan.undeletes => {}
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
