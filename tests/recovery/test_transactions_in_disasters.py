@@ -181,6 +181,23 @@ def test_a_restore_from_a_copy_names_the_transaction_that_it_aborts_and_every_lo
         assert report["transactions_in_doubt"]["ids"] == ["billing"]
 
 
+def test_a_restore_from_a_copy_makes_up_no_marker_for_a_transaction_that_was_aborted_after_the_gap(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    other, spanning = begin(cluster, "other", "aborted"), begin(cluster, "spanning", "aborted", **{"transaction.timeout.ms": 900_000})
+    lost = abort_in_an_object_of_its_own(cluster, other, 2)
+    before = set(cluster.bucket.files())
+    weir("produce", "payments", f"--bootstrap={cluster.bootstrap}", input="lost")
+    wait_until(lambda: cluster.verify()["records"] == 4, "its seal")
+    lost |= set(cluster.bucket.files()) - before
+    spanning.produce("payments", "aborted", partition=0)
+    assert spanning.flush(120) == 0
+    abort_in_an_object_of_its_own(cluster, spanning, 5)
+    restore_without(cluster, lambda: lost)
+    # Java would take a second made-up marker for the end of the later abort, and read its last record.
+    assert cluster.verify()["records"] == 6 - 2 + 1
+
+
 def test_an_operator_aborts_a_transaction_on_a_cluster_that_was_restored_from(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
     wire.create_topic(cluster.bootstrap, "payments")

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
-use weir_bucket::{Backward, Bucket, Uncached, download_checkpoint, read_extent, upload};
+use weir_bucket::{
+    Backward, Bucket, Uncached, download_checkpoint, find_aborts, read_aborts, read_extent, upload,
+};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{Attempt, Chunk, Extent, FinishedRun, Layout, ObjectRef, RangeName, ReadFailure};
 use weir_shard::Shard;
@@ -88,9 +90,17 @@ impl LostMarkers {
             parts.retain(|part| {
                 !witnesses.iter().any(|it| it.has_open_across(partition, &gap, part))
             });
+            let later =
+                later_aborts(bucket, catalog, partition, &gap).await.map_err(archive_error)?;
+            // A client takes an abort to be over at the first marker that it meets.
+            parts.retain(|part| !later.iter().any(|it| it.producer == part.key.instance.producer));
             let first = within.iter().min_by_key(|it| it.base).expect("one has a list");
             if let Some(last) = last.filter(|_| !parts.is_empty()) {
                 found.name(&witnesses, &parts);
+                // A gap may be too narrow for all. Where a lost list began, one was certainly aborted.
+                let is_certain =
+                    |part: &Part| within.iter().any(|it| reach_of(&[it]) == part.first);
+                parts.sort_by_key(|it| (!is_certain(it), it.first));
                 let run = markers(catalog, partition, gap, parts, last);
                 found.aborts.push((first.object.range, run));
             }
@@ -163,6 +173,22 @@ impl Witness {
 /// The first offset of any transaction whose abort these list.
 fn reach_of(extents: &[&Extent]) -> Option<Offset> {
     extents.iter().filter_map(|it| Some(it.aborts?.from)).min()
+}
+
+/// The aborts of the transactions that began before the gap, and ended after it.
+async fn later_aborts(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    partition: PartitionId,
+    gap: &Range<Offset>,
+) -> Result<Vec<Aborted>, ReadFailure> {
+    let lists = find_aborts(catalog.history(), &Uncached(bucket), partition, gap).await;
+    let mut all = Vec::new();
+    for extent in unless_lost(lists)? {
+        all.extend(unless_lost(read_aborts(bucket, &extent).await)?);
+    }
+    all.retain(|it| it.first < gap.start && it.marker >= gap.end);
+    Ok(all)
 }
 
 /// Reads every shard's last checkpoint, the donors, and the checkpoints next to what is missing.
@@ -277,7 +303,7 @@ async fn extents(
     Ok(found)
 }
 
-/// If the gap is too narrow for all, the oldest transactions get them.
+/// For as many of the first `parts` as the gap has offsets.
 fn markers(
     catalog: &Catalog,
     partition: PartitionId,
@@ -286,10 +312,8 @@ fn markers(
     (leader_epoch, Extent { max_timestamp, arrival, .. }): (LeaderEpoch, Extent),
 ) -> FinishedRun {
     let (mut chunks, mut aborted) = (Vec::new(), Vec::new());
-    let oldest_first = parts.into_iter().filter_map(|it| Some((it.first?, it.key.instance)));
-    for (base, (first, of)) in
-        (gap.start.0..gap.end.0).map(Offset).zip(BTreeMap::from_iter(oldest_first))
-    {
+    let parts = parts.into_iter().filter_map(|it| Some((it.first?, it.key.instance)));
+    for (base, (first, of)) in (gap.start.0..gap.end.0).map(Offset).zip(parts) {
         let tag = MarkerTag::new(Default::default(), Decision::Abort);
         let mut bytes = Batch::marker(of, tag, max_timestamp).bytes().to_vec();
         stamp(&mut bytes, base, leader_epoch);

@@ -48,6 +48,6 @@ pub use lookup::{
 };
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
-pub use read::{download_checkpoint, read_extent, read_once};
+pub use read::{download_checkpoint, read_aborts, read_extent, read_once};
 pub use sweep::{Starts, Sweep, is_needed, sweep};
 pub use upload::{find_upload, run_upload, upload};

@@ -25,6 +25,17 @@ pub async fn read_extent(bucket: &dyn Bucket, extent: &Extent) -> Result<Bytes, 
     read_patiently(bucket, extent.object, Some(extent.range()), open).await
 }
 
+/// Reads the list of aborts that the extent names, if any.
+pub async fn read_aborts(
+    bucket: &dyn Bucket,
+    extent: &Extent,
+) -> Result<Vec<weir_types::Aborted>, ReadFailure> {
+    let Some(aborts) = extent.aborts else { return Ok(Vec::new()) };
+    let range = Extent { place: aborts.place, ..*extent }.range();
+    let open = |fetched: Bytes| extent.aborts_in(&fetched, range.start);
+    read_patiently(bucket, extent.object, Some(range.clone()), open).await
+}
+
 /// Reads back what an upload stored, for a log that starts anew from it. A delta is appended to its bases.
 pub async fn download_checkpoint(
     bucket: &dyn Bucket,

@@ -395,8 +395,9 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         }
         // Its transaction has timed out, or a late request of an earlier one has ended it.
         Code::InvalidTxnState => {}
-        // That operator leaves so many groups behind that a small log has no room for more.
-        Code::GroupMaxSizeReached if world.plan.undeletes => {}
+        // Groups fill only the smallest log, or one in which that operator has left hundreds behind.
+        Code::GroupMaxSizeReached if world.plan.log_capacity <= 1 << 20 || world.plan.undeletes => {
+        }
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
