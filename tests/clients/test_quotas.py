@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from cluster import weir
+from cluster import wait_until, weir
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
-from topic import Topic, check_read_once, tool
+from topic import Topic, check_read_once, records_of, tool
 
 pytestmark = pytest.mark.weir_only
 
@@ -47,6 +47,20 @@ def test_a_client_is_held_to_its_quotas_and_loses_repeats_and_reorders_nothing(t
     began = time.monotonic()
     check_read_once(stored, topic.start(client, "consume"))
     assert time.monotonic() - began > least
+
+
+@pytest.mark.parametrize("client", CLIENTS, ids=lambda it: it.name)
+def test_a_consumer_whose_quota_leaves_its_fetches_empty_skips_nothing(topic, client):
+    """The first response puts it over 15 s in debt, and a fetch is held for only 5 s."""
+    writer = NEW_PROTOCOL_CLIENTS[1]
+    stored = topic.produce(writer, count=1, codec="none")
+    quota(topic, f"set --for-each-client consumer_byte_rate={len(stored[0].value) // 15}")
+    consumer = topic.start(client, "consume")
+    check_read_once(stored, consumer)
+    assert not topic.send(topic.start(writer, "produce", idempotent=True), topic.new_records(1))
+    wait_until(lambda: len(records_of(consumer)) >= 2, "the second record")
+    quota(topic, "delete --for-each-client")
+    check_read_once(topic.check_stored(writer), consumer)
 
 
 def test_kafkas_tool_and_weir_quota_set_list_and_delete_the_same_quotas(topic):

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
@@ -52,10 +51,10 @@ pub struct Call<'a, B> {
     /// With the budget of the thread that will send the response.
     pub account: Account,
     pub frame: Frame,
-    /// How much longer than its timeout it waited for `controller_mutation_rate`. `None` if it was refused.
-    pub turn_to_mutate: OnceCell<Option<Duration>>,
     /// The version of the catalog in which it has taken records or rights away, with its deadline.
     pub has_taken_away: Cell<Option<(CatalogVersion, Instant)>>,
+    /// Whether it may go ahead, once it has waited for `controller_mutation_rate`.
+    pub turn_to_mutate: OnceCell<bool>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
 }
 
@@ -81,7 +80,7 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     pub fn throttle_millis(&self) -> i32 {
-        self.client.account().throttle_millis(self.wire.thread, self.frame.api)
+        self.client.account().throttle_millis(self.wire.thread, self.frame.api, || 0)
     }
 
     pub fn may(&self, operation: Operation, on: Resource) -> Result<(), Code> {

@@ -181,8 +181,6 @@ pub enum Unfit {
     BadAcks,
     /// Its timestamps are too far from a clock that may itself be wrong.
     ClockInDoubt,
-    /// Its quota would hold it until its client had given up.
-    OverQuota,
     NoTransactions,
     TransactionalId(Code),
     Batch(BadBatch),
@@ -195,10 +193,6 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
         Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
-        Unfit::OverQuota => (
-            Code::NotEnoughReplicas,
-            Some("this client is far above its producer_byte_rate".into()),
-        ),
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),

@@ -4,8 +4,7 @@
 //! and with what the other brokers report. So all see about the same debt, and the cluster's rate is the
 //! quota's wherever the leaders are. A request waits until all that was charged before it is paid.
 //!
-//! A produce that has run out of patience goes ahead on credit, and its client is told to wait afterwards
-//! (KIP-219). The credit has a limit, which holds the clients that do not wait.
+//! A produce goes ahead unpaid rather than be given up by its client: see `throttle`.
 //!
 //! Invariant: a request that leaves the line, because it is given up or refused, costs nothing.
 
@@ -19,8 +18,13 @@ use super::Account;
 
 /// What goes unused may be made up for over this long, which covers the delay of the reports.
 const MADE_UP_FOR: Duration = Duration::from_millis(500);
-/// The most that produces may be ahead of the rate.
-pub(super) const MOST_OWED: Duration = Duration::from_secs(30);
+/// What is produced beyond so much debt is not charged. Otherwise a flood would be paid for long after its end.
+const MOST_OWED: Duration = Duration::from_secs(30);
+/// A producer is never slowed below so small a part of an even share among those who wait here, so a light one
+/// does not wait for heavy ones. All who pass that way together get no more than this part of the rate.
+const LEAST_SHARE: f64 = 1.0 / 32.0;
+/// So many always count as waiting, since others wait at other brokers, or where they were told to.
+const FEWEST_WAITING: u32 = 16;
 /// The most that `request_percentage` is in debt, as in Kafka. It holds heartbeats too, and goes by the clock,
 /// so a pause of the broker counts as work.
 const MOST_TIME_OWED: Duration = Duration::from_secs(1);
@@ -28,8 +32,8 @@ const MOST_TIME_OWED: Duration = Duration::from_secs(1);
 const WORTH_REPORTING: f64 = 0.02;
 /// A request that waits looks this often whether its quota has been raised.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// As many milliseconds as a response can name.
-const LONGEST_TOLD: Duration = Duration::from_millis(i32::MAX as u64);
+/// A longer debt is told in parts.
+const LONGEST_TOLD: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct Quota {
@@ -45,12 +49,16 @@ struct Balance {
     paid: f64,
     paid_at: Instant,
     unreported: f64,
+    /// The tickets that have an amount, and how much of `charged` is theirs.
+    waiting: u32,
+    waiting_amount: f64,
 }
 
 /// A request's place in the line.
 pub struct Ticket {
     quota: Arc<Quota>,
     ahead: f64,
+    queued_at: Instant,
     /// What is taken back if the request leaves the line. The other brokers have not been told of it.
     amount: f64,
 }
@@ -61,7 +69,15 @@ pub type Quotas = [Option<Arc<Quota>>; QuotaKind::ALL.len()];
 impl Quota {
     pub(super) fn new(key: QuotaKey, rate: f64) -> Self {
         let paid_at = Instant::now();
-        let balance = Balance { rate, charged: 0.0, paid: 0.0, paid_at, unreported: 0.0 };
+        let balance = Balance {
+            rate,
+            charged: 0.0,
+            paid: 0.0,
+            paid_at,
+            unreported: 0.0,
+            waiting: 0,
+            waiting_amount: 0.0,
+        };
         Self { key, balance: balance.into() }
     }
 
@@ -83,10 +99,12 @@ impl Quota {
     /// Charges for what is about to be used.
     pub fn queue(self: Arc<Self>, amount: f64) -> Ticket {
         let mut balance = self.balance();
-        let ahead = balance.charged;
+        let (ahead, queued_at) = (balance.charged, balance.paid_at);
         balance.charged += amount;
+        balance.waiting += u32::from(amount > 0.0);
+        balance.waiting_amount += amount;
         drop(balance);
-        Ticket { quota: self, ahead, amount }
+        Ticket { quota: self, ahead, queued_at, amount }
     }
 
     /// For what has been used.
@@ -115,6 +133,13 @@ impl Quota {
         balance.time_to_pay(balance.charged)
     }
 
+    /// How long a client should wait after it has produced `amount`.
+    pub fn delay_after(&self, amount: f64) -> Duration {
+        let it = self.balance();
+        let most = it.longest_wait_for(amount).min(MOST_OWED).max(it.time_for(amount));
+        it.time_to_pay(it.charged).min(most)
+    }
+
     fn balance(&self) -> MutexGuard<'_, Balance> {
         let (mut it, now) =
             (self.balance.lock().expect("nothing panics while it is locked"), Instant::now());
@@ -137,52 +162,72 @@ impl Balance {
     }
 
     fn time_to_pay(&self, amount: f64) -> Duration {
-        Duration::from_secs_f64(
-            ((amount - self.paid) / self.rate).clamp(0.0, LONGEST_TOLD.as_secs_f64()),
-        )
+        self.time_for(amount - self.paid)
+    }
+
+    fn longest_wait_for(&self, amount: f64) -> Duration {
+        self.time_for(amount * f64::from(self.waiting.max(FEWEST_WAITING)) / LEAST_SHARE)
+    }
+
+    fn time_for(&self, amount: f64) -> Duration {
+        Duration::from_secs_f64((amount / self.rate).clamp(0.0, LONGEST_TOLD.as_secs_f64()))
+    }
+
+    /// Takes a ticket's `amount` out of the line.
+    fn leave(&mut self, amount: f64, is_charged: bool) {
+        self.waiting -= u32::from(amount > 0.0);
+        self.waiting_amount -= amount;
+        match is_charged {
+            true => self.unreported += amount,
+            false => self.charged -= amount,
+        }
     }
 }
 
 impl Ticket {
-    /// Whether all that came before it is paid.
+    /// Whether all that came before it is paid, or it is a produce that has waited long enough for its size.
     pub fn is_due(&self) -> bool {
-        self.owed().is_zero()
-    }
-
-    pub async fn wait_until_due(&self, holder: &Account) {
-        self.wait_until_owed(holder, Duration::ZERO).await
-    }
-
-    pub async fn wait_for_credit(&self, holder: &Account) {
-        self.wait_until_owed(holder, MOST_OWED).await
+        self.time_left().is_zero()
     }
 
     /// Or until the quota is its holder's no more.
-    async fn wait_until_owed(&self, holder: &Account, most: Duration) {
+    pub async fn wait_until_due(&self, holder: &Account) {
         while holder.quota(self.quota.key.kind).is_some_and(|it| Arc::ptr_eq(&it, &self.quota)) {
-            match self.owed().saturating_sub(most) {
+            match self.time_left() {
                 Duration::ZERO => return,
                 time => sleep(time.min(LOOK_EVERY)).await,
             }
         }
     }
 
-    /// The request goes ahead, so its charge stands.
+    /// The request goes ahead, whether it is due or not.
     pub fn redeem(mut self) {
-        self.quota.balance().unreported += std::mem::take(&mut self.amount);
+        let mut it = self.quota.balance();
+        let is_forgiven =
+            self.is_for_a_produce() && it.time_to_pay(it.charged - it.waiting_amount) > MOST_OWED;
+        it.leave(std::mem::take(&mut self.amount), !is_forgiven);
     }
 
-    fn owed(&self) -> Duration {
+    fn is_for_a_produce(&self) -> bool {
+        self.quota.key.kind == QuotaKind::ProducerByteRate
+    }
+
+    fn time_left(&self) -> Duration {
         let balance = self.quota.balance();
         // Some of those ahead may have left.
-        balance.time_to_pay(self.ahead.min(balance.charged - self.amount))
+        let owed = balance.time_to_pay(self.ahead.min(balance.charged - self.amount));
+        if !self.is_for_a_produce() {
+            return owed;
+        }
+        let waited = balance.paid_at - self.queued_at;
+        owed.min(balance.longest_wait_for(self.amount).saturating_sub(waited))
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         if self.amount > 0.0 {
-            self.quota.balance().charged -= self.amount;
+            self.quota.balance().leave(self.amount, false);
         }
     }
 }

@@ -1,6 +1,10 @@
 //! Holds requests to their account's quotas, and says what to tell their clients.
 //!
-//! Invariant: an account without quotas pays one load for all of this.
+//! No rule can refuse nothing, bound every wait and hold any number of producers to a rate. Where they conflict,
+//! the rate gives way: see journal/a-quota-that-only-delays.md.
+//!
+//! Invariant: a quota refuses no produce or fetch, and holds none until its client gives up. An account without
+//! quotas pays one load for all of this.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,23 +14,17 @@ use futures::future::{LocalBoxFuture, join_all};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Catalog, Command, QuotaKind};
 
-use super::quota::{MOST_OWED, Ticket};
+use super::quota::Ticket;
 use super::{Account, Usage};
 use crate::api::Api;
 
 /// A response to a fetch takes at most this much of a second's quota, so that its client waits little.
 const SHARE_OF_A_FETCH: f64 = 0.1;
 
-/// A produce then goes ahead on credit. If its client gave up on it, that would send it again.
-const PATIENCE_OF_A_PRODUCE: Duration = Duration::from_secs(2);
-/// So many of an idempotent producer's requests may wait one after another, within one timeout.
-const PRODUCES_IN_FLIGHT: u32 = 5;
+/// A fetch is then answered with no records. The least patient of the stock clients wait twice as long.
+const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(5);
 
-/// A produce that gets no credit is refused after this long, or after half of its timeout if that is sooner.
-const LONGEST_HOLD: Duration = Duration::from_secs(15);
-
-/// True once the request may go ahead, and false if its time is up.
-pub type Throttled = LocalBoxFuture<'static, bool>;
+pub type Throttled = LocalBoxFuture<'static, ()>;
 
 impl Api {
     fn quotas(self) -> &'static [QuotaKind] {
@@ -48,26 +46,29 @@ impl Account {
     /// For any request but a produce. It must wait for the result.
     #[inline]
     pub fn throttle(self: &Arc<Self>, thread: usize, api: Api) -> Option<Throttled> {
-        self.has_quotas().then(|| self.queue(thread, api, 0, Duration::MAX, Duration::MAX))?
+        self.has_quotas().then(|| self.queue(thread, api, 0, Duration::MAX))?
     }
 
-    /// Likewise, for a produce that has `waited` already. Its client waits for `timeout`, unless it wants no
-    /// answer. It costs nothing unless it goes ahead.
+    /// Likewise, for a produce. It goes ahead once its turn has come, or its `patience` is over.
     #[inline]
     pub fn throttle_produce(
         self: &Arc<Self>,
         thread: usize,
         bytes: usize,
-        timeout: Option<Duration>,
-        waited: impl FnOnce() -> Duration,
+        patience: impl FnOnce() -> Duration,
     ) -> Option<Throttled> {
-        if !self.has_quotas() {
-            return None;
-        }
-        let share = timeout.map_or(Duration::MAX, |it| it / (PRODUCES_IN_FLIGHT + 1));
-        let patience = share.min(PATIENCE_OF_A_PRODUCE);
-        let left = timeout.map(|it| (it / 2).min(LONGEST_HOLD).saturating_sub(waited()));
-        self.queue(thread, Api::Produce, bytes, patience, left.unwrap_or(Duration::MAX))
+        self.has_quotas().then(|| self.queue(thread, Api::Produce, bytes, patience()))?
+    }
+
+    /// False if the fetch must be answered with no records.
+    pub async fn wait_for_turn_to_fetch(&self, thread: usize) -> bool {
+        let ticket = self.quota(QuotaKind::ConsumerByteRate).map(|it| it.queue(0.0));
+        let Some(ticket) = ticket.filter(|it| !it.is_due()) else { return true };
+        let began = Instant::now();
+        // Boxed, or every fetch would carry room for two timers.
+        let turn = Box::pin(timeout(LONGEST_HOLD_OF_A_FETCH, ticket.wait_until_due(self))).await;
+        self.count_throttled(thread, began.elapsed());
+        turn.is_ok()
     }
 
     fn queue(
@@ -76,33 +77,27 @@ impl Account {
         api: Api,
         bytes: usize,
         patience: Duration,
-        time_left: Duration,
     ) -> Option<Throttled> {
         let account = self.clone();
         let mut tickets = Vec::from_iter(api.quotas().iter().filter_map(|&kind| {
             let amount = match kind {
                 QuotaKind::ProducerByteRate => bytes as f64,
-                QuotaKind::ConsumerByteRate | QuotaKind::RequestPercentage => 0.0,
-                // Each of the request's changes waits by itself.
-                QuotaKind::ControllerMutationRate => return None,
+                QuotaKind::RequestPercentage => 0.0,
+                // The request waits for these by itself, since its answer depends on how the wait ends.
+                QuotaKind::ConsumerByteRate | QuotaKind::ControllerMutationRate => return None,
             };
             Some(account.quota(kind)?.queue(amount))
         }));
-        if tickets.iter().all(Ticket::is_due) {
+        if patience.is_zero() || tickets.iter().all(Ticket::is_due) {
             tickets.drain(..).for_each(Ticket::redeem);
         }
         (!tickets.is_empty()).then(|| {
             let began = Instant::now();
             async move {
-                let credit = join_all(tickets.iter().map(|it| it.wait_for_credit(&account)));
-                let may_go = timeout(time_left, credit).await.is_ok();
-                if may_go {
-                    let turn = join_all(tickets.iter().map(|it| it.wait_until_due(&account)));
-                    let _ = timeout(patience.saturating_sub(began.elapsed()), turn).await;
-                    tickets.into_iter().for_each(Ticket::redeem);
-                }
+                let turn = join_all(tickets.iter().map(|it| it.wait_until_due(&account)));
+                let _ = timeout(patience, turn).await;
+                tickets.into_iter().for_each(Ticket::redeem);
                 account.count_throttled(thread, began.elapsed());
-                may_go
             }
             .boxed_local()
         })
@@ -115,17 +110,18 @@ impl Account {
         (count > 0).then(|| quota.queue(count.into()))
     }
 
-    /// For `throttle_time_ms`: how long the client should wait before its next such request.
+    /// For `throttle_time_ms`: how long the client should wait before its next such request. It has just
+    /// `produced` so many bytes.
     #[inline]
-    pub fn throttle_millis(&self, thread: usize, api: Api) -> i32 {
+    pub fn throttle_millis(&self, thread: usize, api: Api, produced: impl Fn() -> usize) -> i32 {
         if !self.has_quotas() {
             return 0;
         }
         let delays = api.quotas().iter().filter_map(|&kind| {
-            let owed = self.quota(kind)?.delay();
-            // No longer than it would be held, or a client that obeys would pay for the others' credit.
-            let on_credit = owed.saturating_sub(MOST_OWED).max(PATIENCE_OF_A_PRODUCE);
-            Some(if kind == QuotaKind::ProducerByteRate { owed.min(on_credit) } else { owed })
+            self.quota(kind).map(|quota| match kind {
+                QuotaKind::ProducerByteRate => quota.delay_after(produced() as f64),
+                _ => quota.delay(),
+            })
         });
         let delay = delays.max().unwrap_or_default();
         self.count(

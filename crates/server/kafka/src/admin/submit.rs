@@ -31,7 +31,7 @@ const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 /// this broker's view still holds.
 pub(crate) async fn submit<B: Backend>(
     call: &Call<'_, B>,
-    mut deadline: Instant,
+    deadline: Instant,
     decide: impl Fn() -> Result<Command, Failure>,
 ) -> Result<Outcome, Failure> {
     let account = call.client.account().clone();
@@ -40,9 +40,10 @@ pub(crate) async fn submit<B: Backend>(
         false => None,
     };
     if let Some(ticket) = &ticket {
-        let turn = call.turn_to_mutate.get_or_init(|| wait_for_turn(call, ticket, deadline)).await;
-        let message = "this client is above its controller_mutation_rate; ask again later";
-        deadline += turn.ok_or_else(|| Failure::new(Code::ThrottlingQuotaExceeded, message))?;
+        if !*call.turn_to_mutate.get_or_init(|| wait_for_turn(call, ticket, deadline)).await {
+            let message = "this client is above its controller_mutation_rate; ask again later";
+            return Err(Failure::new(Code::ThrottlingQuotaExceeded, message));
+        }
     }
     let result = offer(call, deadline, decide).await;
     if result.as_ref().err().is_none_or(|it| it.is_fate_unknown) {
@@ -51,21 +52,15 @@ pub(crate) async fn submit<B: Backend>(
     result
 }
 
-/// A request waits once, for the ticket of its first change. Returns by how much its deadline moves.
-async fn wait_for_turn<B: Backend>(
-    call: &Call<'_, B>,
-    ticket: &Ticket,
-    deadline: Instant,
-) -> Option<Duration> {
+/// A request waits once, for the ticket of its first change. False if it is refused.
+async fn wait_for_turn<B: Backend>(call: &Call<'_, B>, ticket: &Ticket, deadline: Instant) -> bool {
     let (account, until) = (call.client.account().clone(), deadline - TIME_TO_APPLY);
-    let turn = ticket.wait_until_due(&account);
-    match (call.frame.api, call.version()) {
-        // Clients from before KIP-599 take a refusal for final. A deletion is refused all the same: its
-        // client may give up without hanging up, and go on using the topic.
-        (Api::CreateTopics, ..6) | (Api::CreatePartitions, ..3) => turn.await,
-        _ => timeout_at(until, turn).await.ok()?,
-    }
-    Some(until.elapsed())
+    // Clients from before KIP-599 take a refusal for final, so their creations go ahead unpaid, as in Kafka.
+    timeout_at(until, ticket.wait_until_due(&account)).await.is_ok()
+        || matches!(
+            (call.frame.api, call.version()),
+            (Api::CreateTopics, ..6) | (Api::CreatePartitions, ..3)
+        )
 }
 
 async fn offer<B: Backend>(

@@ -11,15 +11,38 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A quota holds produces for so long at most, or for half of their timeout if that is less.
+const LONGEST_HOLD: Duration = Duration::from_secs(15);
+/// A stock client has at most four requests of a megabyte behind the one that is held. librdkafka has as much as
+/// the sockets take, but waits for four such holds.
+const MOST_IN_FLIGHT: usize = 4_250_000;
 
 pub struct Backlog {
     since: Instant,
+    /// A quota takes the requests that are unread to have been sent then.
+    held_since: Instant,
+    /// Of the produces that have been read since that hold ran out.
+    overdue_bytes: usize,
     next_look: Option<Pin<Box<Sleep>>>,
 }
 
 impl Backlog {
     pub fn begin() -> Self {
-        Self { since: Instant::now(), next_look: None }
+        let since = Instant::now();
+        Self { since, held_since: since, overdue_bytes: 0, next_look: None }
+    }
+
+    /// How long a quota may hold the produce that has just been read. Requests that are in flight together share
+    /// one hold. A client that never lets the socket run empty is then held anew.
+    pub fn patience(&mut self, bytes: usize, timeout: Duration) -> Duration {
+        if self.overdue_bytes > 0 && self.overdue_bytes + bytes > MOST_IN_FLIGHT {
+            (self.held_since, self.overdue_bytes) = (Instant::now(), 0);
+        }
+        let left = (timeout / 2).min(LONGEST_HOLD).saturating_sub(self.held_since.elapsed());
+        if left.is_zero() {
+            self.overdue_bytes += bytes;
+        }
+        left
     }
 
     pub fn age(&self) -> Duration {

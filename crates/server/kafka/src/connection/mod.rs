@@ -40,7 +40,6 @@ use crate::api::Api;
 use crate::budget::{Share, Tables};
 use crate::call::Call;
 use crate::client::Client;
-use crate::codes::Unfit;
 use crate::dating::Surroundings;
 use crate::dispatch::Running;
 use crate::frame::Frame;
@@ -307,10 +306,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        if let Some(Poll::Ready(may_go)) = self.throttled.as_mut().map(|it| it.poll_unpin(cx)) {
-            self.throttled = None;
-            self.checking.iter_mut().filter(|_| !may_go).for_each(|it| it.refuse(Unfit::OverQuota));
-        }
+        self.throttled.take_if(|it| it.poll_unpin(cx).is_ready());
         if self.throttled.is_none()
             && !self.machine.waits_for_a_flow()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
@@ -351,9 +347,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let checking =
                 Checking::decode(frame, &view, &self.wire.spare_lists).map_err(malformed)?;
             self.wants_acks = checking.wants_acks();
-            let (thread, timeout) = (self.wire.thread, checking.timeout());
-            let waited = || self.backlog.as_ref().map_or(Duration::ZERO, Backlog::age);
-            self.throttled = self.client.account().throttle_produce(thread, bytes, timeout, waited);
+            let patience = || {
+                self.backlog
+                    .as_mut()
+                    .unwrap_or(&mut Backlog::begin())
+                    .patience(bytes, checking.timeout())
+            };
+            self.throttled =
+                self.client.account().throttle_produce(self.wire.thread, bytes, patience);
             self.check(checking, turn_is_over)?;
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());

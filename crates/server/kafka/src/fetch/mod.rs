@@ -35,6 +35,8 @@ const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
 const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let account = call.client.account().clone();
+    let has_turn = account.wait_for_turn_to_fetch(call.wire.thread).await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
@@ -65,6 +67,13 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Ok(continues) => continues,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
+    if !has_turn {
+        // As in Kafka, a fetch that gets no turn opens no session.
+        let session = session.filter(|_| continues);
+        let response = response::throttled(&call.frame, session.as_ref().map_or(0, Session::id));
+        call.client.fetcher.session.replace(session);
+        return Ok(response);
+    }
     let mut named;
     let positions = match session.as_mut().filter(|_| continues) {
         Some(session) => {

@@ -107,8 +107,18 @@ fn room_for(parts: &[Part]) -> usize {
 
 /// Refuses the fetch as a whole, which only happens for the sake of its session.
 pub fn refuse(frame: &Frame, code: Code) -> Response {
+    without_topics(frame, 0, code.code(), 0)
+}
+
+/// Kafka's answer under a quota. Clients accept it only if it names a wait. That is the shortest, since the fetch
+/// has waited here, and a client that stayed away would miss its turn.
+pub fn throttled(frame: &Frame, session: i32) -> Response {
+    without_topics(frame, 1, 0, session)
+}
+
+fn without_topics(frame: &Frame, throttle_millis: i32, code: i16, session: i32) -> Response {
     let mut out = Vec::new();
-    let mut writer = begin(frame, &mut out, 0, code.code(), 0);
+    let mut writer = begin(frame, &mut out, throttle_millis, code, session);
     writer.count(0);
     writer.end_struct();
     finish(out)

@@ -177,19 +177,12 @@ impl Checking {
         self.request.acks != 0
     }
 
-    /// How long its client waits for the answer, if it wants one.
-    pub fn timeout(&self) -> Option<Duration> {
-        self.wants_acks().then(|| match self.timeout_ms {
+    /// How long its client waits for the answer, or with `acks=0` for the request to be read.
+    pub fn timeout(&self) -> Duration {
+        match self.timeout_ms {
             ..=0 => clients::REQUEST_TIMEOUT,
             given => Duration::from_millis(given as u64),
-        })
-    }
-
-    /// Refuses every batch that has not been validated.
-    pub fn refuse(&mut self, why: Unfit) {
-        let parts = &mut self.request.lists.parts;
-        parts[self.checked..].iter_mut().for_each(|it| it.validity = Err(why));
-        self.checked = parts.len();
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -334,9 +327,9 @@ impl Checking {
     }
 
     pub fn usage(&self) -> Usage<u64> {
-        let parts = &self.request.lists.parts;
-        let bytes_in = parts.iter().map(|part| part.batch.range().len() as u64).sum();
-        Usage { bytes_in, requests: 1, batches: parts.len() as u64, ..Usage::default() }
+        let (bytes_in, batches) =
+            (self.request.batch_bytes() as u64, self.request.lists.parts.len() as u64);
+        Usage { bytes_in, requests: 1, batches, ..Usage::default() }
     }
 
     /// `waited` is the longest that this broker may have kept it waiting, if it has.
@@ -413,6 +406,10 @@ impl<B: Backend> Producing<B> {
 }
 
 impl Produce {
+    fn batch_bytes(&self) -> usize {
+        self.lists.parts.iter().map(|part| part.batch.range().len()).sum()
+    }
+
     fn blame(&mut self, part: usize, Refused { why, records }: Refused) -> Unfit {
         if self.is_wall_in_doubt && matches!(why, BadBatch::TooNew(_) | BadBatch::TooOld(_)) {
             return Unfit::ClockInDoubt;

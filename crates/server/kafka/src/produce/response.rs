@@ -68,7 +68,9 @@ impl Produce {
             }
             writer.end_struct();
         }
-        writer.i32(client.account().throttle_millis(wire.thread, Api::Produce));
+        writer.i32(
+            client.account().throttle_millis(wire.thread, Api::Produce, || self.batch_bytes()),
+        );
         hints.end_response(&mut writer);
         let size = out.len() - start;
         put_size(&mut out[start..], size);

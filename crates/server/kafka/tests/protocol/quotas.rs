@@ -1,4 +1,4 @@
-//! Kafka's quotas delay, but not until a client gives up, and count for the whole cluster.
+//! Kafka's quotas only delay, never until a client gives up, and count for the whole cluster.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,15 +6,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::{DeleteTopicsRequest, ProduceResponse};
+use kafka_protocol::messages::{DeleteTopicsRequest, FetchResponse, ProduceResponse};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
 use weir_kafka::{Accounts, Backend, Kernel, Listener, Received, Wire, WireConfig, log_in};
+use weir_node::Reply;
 
 use crate::admin::{create, metadata};
-use crate::client::{Client, name, produce};
-use crate::fake::{Fake, batch};
+use crate::client::{Client, fetch, name, produce};
+use crate::fake::{Fake, batch, tail};
 
 const RATE: f64 = 1e6;
 const SIZE: usize = 50_000;
@@ -23,6 +24,7 @@ const EACH_CLIENT: QuotaEntity = QuotaEntity { user: None, client_id: Some(Entit
 struct Cluster {
     fake: Fake,
     brokers: Vec<Rc<Wire<Fake>>>,
+    accounts: [Accounts; 3],
     limits: Rc<Cell<Arc<ClientQuotas>>>,
 }
 
@@ -39,7 +41,7 @@ impl Cluster {
         );
         let accounts = configs.each_ref().map(|it| it.accounts.clone());
         let brokers = configs.map(|config| Wire::new(fake.clone(), config)).into();
-        let cluster = Self { fake, brokers, limits: Rc::default() };
+        let cluster = Self { fake, brokers, accounts: accounts.clone(), limits: Rc::default() };
         let limits = cluster.limits.clone();
         spawn_local(async move {
             loop {
@@ -80,7 +82,7 @@ impl Cluster {
         (client, open)
     }
 
-    /// It owes 40 s, so the next produce waits for 10 s.
+    /// It owes 40 s, so the next produce is held for as long as it may be.
     async fn deep_in_debt() -> Self {
         let cluster = Self::with_quota(1250.0).await;
         send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
@@ -144,6 +146,13 @@ async fn send(client: &mut Client, size: usize) -> (i16, Duration) {
     (response.responses[0].partition_responses[0].error_code, throttle)
 }
 
+/// How long the broker holds a produce, which it must then take.
+async fn seconds_held(client: &mut Client) -> u64 {
+    let began = Instant::now();
+    assert_eq!(send(client, 100).await.0, 0);
+    began.elapsed().as_secs()
+}
+
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_quota_holds_for_the_cluster_wherever_its_clients_send_and_whatever_they_make_of_it() {
     for manner in [Manner::Waits, Manner::Ignores, Manner::Reconnects] {
@@ -156,33 +165,22 @@ async fn a_quota_holds_for_the_cluster_wherever_its_clients_send_and_whatever_th
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
-    let (cluster, began) = (Cluster::with_quota(1250.0).await, Instant::now());
-    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
-    sleep(Duration::from_secs(1)).await;
-    let (_, told) = send(&mut Client::on(&cluster.brokers[1]), 100).await;
-    assert_eq!((began.elapsed().as_secs(), told.as_secs()), (10, 2));
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_debt_within_the_credit_holds_produces_at_another_broker_until_it_is_paid() {
     let (cluster, began) = (Cluster::with_quota(10_000.0).await, Instant::now());
     send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
     sleep(Duration::from_secs(1)).await;
-    for seconds in [3, 5, 5] {
-        send(&mut Client::on(&cluster.brokers[1]), 100).await;
-        assert_eq!(began.elapsed().as_secs(), seconds);
-    }
+    send(&mut Client::on(&cluster.brokers[1]), 100).await;
+    assert_eq!(began.elapsed().as_secs(), 5);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_debt_takes_no_longer_to_pay_once_its_quota_is_lowered() {
-    let cluster = Cluster::with_quota(2500.0).await;
-    let mut client = Client::on(&cluster.brokers[0]);
-    send(&mut client, SIZE).await;
-    sleep(Duration::from_secs(1)).await;
-    cluster.set_quota(Some(250.0)).await;
-    for broker in &cluster.brokers {
-        assert_eq!(send(&mut Client::on(broker), 1).await.0, 0);
+    for broker in 0..3 {
+        let cluster = Cluster::with_quota(2500.0).await;
+        send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.set_quota(Some(250.0)).await;
+        sleep(Duration::from_secs(19)).await;
+        assert_eq!(seconds_held(&mut Client::on(&cluster.brokers[broker])).await, 0);
     }
 }
 
@@ -200,7 +198,7 @@ async fn a_request_that_waits_for_a_quota_goes_as_soon_as_that_is_raised_or_remo
     for later in [Some(1e9), None] {
         let cluster = Cluster::with_quota(1000.0).await;
         let mut client = Client::on(&cluster.brokers[0]);
-        assert_eq!(send(&mut client, SIZE).await.1.as_secs(), 20);
+        assert_eq!(send(&mut client, SIZE).await.1.as_secs(), 50);
         let began = Instant::now();
         let change = async {
             sleep(Duration::from_secs(5)).await;
@@ -213,13 +211,14 @@ async fn a_request_that_waits_for_a_quota_goes_as_soon_as_that_is_raised_or_remo
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_wait() {
-    for (timeout_ms, longest_ms) in [(30_000, 2000), (3000, 500)] {
+    for (timeout_ms, longest_ms) in [(30_000, 15_000), (3000, 1500)] {
         let (cluster, began) = (Cluster::with_quota(SIZE as f64).await, Instant::now());
         let request = produce(&[("scans", 0, batch(SIZE))]).with_timeout_ms(timeout_ms);
         let burst = (0..20).map(async |_| Client::on(&cluster.brokers[0]).call(&request, 9).await);
         let answers = futures::future::join_all(burst).await;
         assert!(began.elapsed().as_millis() <= longest_ms + 10, "{:?}", began.elapsed());
-        assert!(answers.iter().any(|it| it.throttle_time_ms == 2000));
+        let told = answers.iter().map(|it| it.throttle_time_ms as u128);
+        assert!(told.filter(|told| longest_ms + told >= 19_000).count() >= 19);
         assert_eq!(cluster.fake.batches_taken.get(), 20);
     }
 }
@@ -235,8 +234,9 @@ async fn a_held_produce_whose_client_hangs_up_is_neither_stored_nor_charged_unle
         sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.fake.batches_taken.get(), 1 + usize::from(is_kept));
         for broker in &cluster.brokers {
-            let (_, told) = send(&mut Client::on(broker), 1).await;
-            assert_eq!(told.as_secs() > 0, is_kept, "{acks}");
+            let request = produce(&[("scans", 0, batch(1))]).with_timeout_ms(1000);
+            let told = Client::on(broker).call(&request, 9).await.throttle_time_ms;
+            assert_eq!(told >= 1000, is_kept, "{acks}");
         }
     }
 }
@@ -256,20 +256,78 @@ async fn a_held_produce_does_not_go_to_the_next_topic_of_its_name() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn produces_that_get_no_credit_are_refused_before_their_client_gives_up_and_cost_nothing() {
-    let cluster = Cluster::with_quota(500.0).await;
-    send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
+async fn produces_in_flight_together_share_one_hold_and_none_is_refused() {
+    for (count, size) in [(5, 1000), (5, 1_000_000), (500, 1000)] {
+        let cluster = Cluster::deep_in_debt().await;
+        let request = produce(&[("scans", 0, batch(size))]).with_timeout_ms(20_000);
+        let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+        for _ in 0..count {
+            client.send(&request, 9).await;
+        }
+        for _ in 0..count {
+            let response: ProduceResponse = client.receive().await;
+            assert_eq!(response.responses[0].partition_responses[0].error_code, 0);
+        }
+        assert_eq!((began.elapsed().as_secs(), cluster.fake.batches_taken.get()), (10, 1 + count));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_that_keeps_its_socket_full_is_held_again_and_its_debt_is_bounded() {
+    let cluster = Cluster::with_quota(100_000.0).await;
     let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
-    for _ in 0..5 {
-        client.send(&produce(&[("scans", 0, batch(1000))]).with_timeout_ms(20_000), 9).await;
+    for _ in 0..30 {
+        client.send(&produce(&[("scans", 0, batch(1_000_000))]), 9).await;
     }
-    let mut told = 0;
-    for _ in 0..5 {
-        let response: ProduceResponse = client.receive().await;
-        assert_eq!(response.responses[0].partition_responses[0].error_code, 19);
-        told = response.throttle_time_ms / 1000;
+    assert!(began.elapsed().as_secs() >= 60, "{:?}", began.elapsed());
+    for _ in 0..30 {
+        client.receive::<ProduceResponse>().await;
     }
-    assert_eq!((began.elapsed().as_secs(), told, cluster.fake.batches_taken.get()), (10, 60, 1));
+    sleep(Duration::from_secs(41)).await;
+    assert_eq!(seconds_held(&mut Client::on(&cluster.brokers[1])).await, 0);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_thousand_light_producers_are_held_to_the_quota_that_they_share() {
+    let cluster = Cluster::with_quota(RATE).await;
+    for van in 0..1000 {
+        let mut van = Client::on(&cluster.brokers[van % 3]);
+        spawn_local(async move {
+            loop {
+                assert_eq!(send(&mut van, 4000).await.0, 0);
+            }
+        });
+    }
+    // A burst passes first, since a broker hears only of what has left the others' lines.
+    sleep(Duration::from_secs(20)).await;
+    cluster.fake.batches_taken.set(0);
+    sleep(Duration::from_secs(60)).await;
+    let rate = cluster.fake.batches_taken.get() as f64 * 4100.0 / 60.0;
+    assert!((rate / RATE - 1.0).abs() < 0.03, "{rate}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_far_above_its_quota_gets_an_empty_answer_in_time_and_keeps_its_session() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(1000.0)).await;
+    let node = Fake::by_hand();
+    let accounts = cluster.accounts[0].clone();
+    let mut client =
+        Client::on(&Wire::new(node.clone(), WireConfig { accounts, ..WireConfig::default() }));
+    let serve = || node.answer(Reply::Fetched(vec![tail(&[batch(SIZE + 2000)])]));
+    let first = fetch(&[(0, 60)]).with_session_epoch(0);
+    let session = tokio::join!(client.call(&first, 12), serve()).0.session_id;
+    let next = |epoch| fetch(&[(0, 61)]).with_session_id(session).with_session_epoch(epoch);
+    for epoch in 1..=10 {
+        let response =
+            timeout(Duration::from_secs(6), client.call(&next(epoch), 12)).await.unwrap();
+        assert_eq!((response.error_code, response.session_id), (0, session));
+        assert!(response.responses.is_empty() && response.throttle_time_ms > 0);
+    }
+    client.send(&next(11), 12).await;
+    sleep(Duration::from_millis(2500)).await;
+    serve().await;
+    assert_eq!(client.receive::<FetchResponse>().await.responses.len(), 1);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -290,7 +348,7 @@ async fn a_debt_outlives_its_clients_account() {
     let cluster = Cluster::with_quota(100.0).await;
     send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
     sleep(Duration::from_secs(100)).await;
-    assert_eq!(send(&mut Client::on(&cluster.brokers[0]), 1).await.0, 19);
+    assert_eq!(seconds_held(&mut Client::on(&cluster.brokers[0])).await, 15);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -308,7 +366,7 @@ async fn a_debt_is_reported_beside_more_busy_clients_than_one_report_holds() {
     }
     send(&mut Client::on(&cluster.brokers[0]), 2 * SIZE).await;
     sleep(Accounts::SETTLE_EVERY * 3).await;
-    assert_eq!(send(&mut Client::on(&cluster.brokers[1]), 1).await.0, 19);
+    assert_eq!(seconds_held(&mut Client::on(&cluster.brokers[1])).await, 15);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -321,7 +379,7 @@ async fn a_client_id_that_gets_its_own_quota_leaves_its_users_debt_as_it_was() {
     send(&mut van, 2 * SIZE).await;
     cluster.alter(each_user(Some(EntityName::Named("hub".into()))), kind, Some(RATE)).await;
     assert_eq!(send(&mut hub, 1).await.1.as_secs(), 0);
-    assert_eq!(send(&mut van, 1).await.0, 19);
+    assert_eq!(seconds_held(&mut van).await, 15);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -354,16 +412,18 @@ async fn topics_are_created_on_first_use_at_the_rate_too() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn the_topics_of_a_request_go_together_and_an_old_version_is_never_refused() {
+async fn the_topics_of_a_request_go_together_and_an_old_version_is_neither_refused_nor_late() {
     let cluster = Cluster::with_quota(RATE).await;
-    cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(1.0)).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ControllerMutationRate, Some(2.0)).await;
     let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
-    for (version, seconds) in [(7, 0), (5, 40)] {
+    for (version, timeout_ms, seconds) in [(7, 2000, 0), (5, 30_000, 20), (4, 10_000, 29)] {
         let topics = (0..10).map(|number| {
             let topic = CreatableTopic::default().with_name(name(&format!("v{version}-{number}")));
             topic.with_num_partitions(4).with_replication_factor(-1)
         });
-        let request = create(CreatableTopic::default()).with_topics(topics.collect());
+        let request = create(CreatableTopic::default())
+            .with_topics(topics.collect())
+            .with_timeout_ms(timeout_ms);
         let codes = client.call(&request, version).await.topics.into_iter().map(|it| it.error_code);
         assert_eq!((began.elapsed().as_secs(), Vec::from_iter(codes)), (seconds, vec![0; 10]));
     }
@@ -387,13 +447,11 @@ async fn a_quota_holds_no_deletion_beyond_its_timeout_in_any_version() {
     }
 }
 
-/// An open bug: see journal/a-light-producer-behind-a-long-line.md.
 #[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic(expected = "the light producer's record failed")]
 async fn a_light_producer_with_a_short_timeout_gets_through_beside_others_that_obey_its_quota() {
     let cluster = Cluster::deep_in_debt().await;
     let broker = cluster.brokers[0].clone();
-    // Together the others send at the quota's rate, so the line for credit stays about 10 s long.
+    // Together the others send at the quota's rate, so the debt stays.
     spawn_local(async move {
         loop {
             let mut other = Client::on(&broker);
@@ -404,33 +462,44 @@ async fn a_light_producer_with_a_short_timeout_gets_through_beside_others_that_o
     sleep(Duration::from_secs(15)).await;
     let mut light = Client::on(&cluster.brokers[0]);
     assert_eq!(send(&mut light, 1).await.0, 0, "with the others' timeout");
-    // These are sarama's timeout and number of attempts.
-    let request = produce(&[("scans", 0, batch(1))]).with_timeout_ms(10_000);
-    for _ in 0..4 {
-        let response = light.call(&request, 9).await;
-        match response.responses[0].partition_responses[0].error_code {
-            0 => return,
-            code => assert_eq!(code, 19),
-        }
-        sleep(Duration::from_millis(response.throttle_time_ms as u64)).await;
-    }
-    panic!("the light producer's record failed");
+    // This is sarama's timeout.
+    let (request, began) =
+        (produce(&[("scans", 0, batch(1))]).with_timeout_ms(10_000), Instant::now());
+    let code = light.call(&request, 9).await.responses[0].partition_responses[0].error_code;
+    assert_eq!((code, began.elapsed().as_secs()), (0, 5));
 }
 
-/// An open bug: see journal/a-refusal-that-reorders.md.
 #[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic(expected = "the second produce overtook the first")]
-async fn a_produce_does_not_overtake_one_that_its_quota_refused() {
+async fn a_light_producer_hardly_waits_for_the_heavy_ones_that_share_its_quota() {
+    let cluster = Cluster::with_quota(200_000.0).await;
+    for heavy in 0..30 {
+        let mut heavy = Client::on(&cluster.brokers[heavy % 3]);
+        spawn_local(async move {
+            loop {
+                send(&mut heavy, 1_000_000).await;
+            }
+        });
+    }
+    let mut light = Client::on(&cluster.brokers[0]);
+    for _ in 0..30 {
+        sleep(Duration::from_secs(2)).await;
+        let began = Instant::now();
+        let (code, told) = send(&mut light, 1).await;
+        assert_eq!((code, (began.elapsed() + told).as_secs()), (0, 0));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_produce_does_not_overtake_an_earlier_one_however_deep_the_debt() {
     let cluster = Cluster::with_quota(1000.0).await;
     let mut client = Client::on(&cluster.brokers[0]);
-    // It then owes 50 s, so there is credit again in 20 s.
+    // It then owes 50 s.
     send(&mut client, SIZE).await;
     let request = produce(&[("scans", 0, batch(100))]);
     client.send(&request, 9).await;
-    // The second crosses the refusal of the first on the network.
+    // The second crosses the answer to the first on the network.
     sleep(Duration::from_millis(15_010)).await;
     client.send(&request, 9).await;
     let answers: [ProduceResponse; 2] = [client.receive().await, client.receive().await];
-    let [first, second] = answers.map(|it| it.responses[0].partition_responses[0].error_code);
-    assert!(first == 0 || second != 0, "the second produce overtook the first, which got {first}");
+    assert_eq!(answers.map(|it| it.responses[0].partition_responses[0].error_code), [0, 0]);
 }
