@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use weir_catalog::{PartitionAssignment, ShardAssignment};
 use weir_log::{Entry, EntryKind};
-use weir_shard::{Admission, AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand};
+use weir_shard::{
+    Admission, AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand, TableLimits,
+};
 use weir_types::*;
 
 const PARTITIONS: u32 = 444;
@@ -79,7 +81,8 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
                 (partition(pair as u32 % PARTITIONS), batch.record(Timestamp(1), b"").build());
             queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
         }
-        let mut admission = Admission::new(shard, usize::MAX, 0, Default::default());
+        let most = TableLimits { rows: usize::MAX, earlier_weight: usize::MAX };
+        let mut admission = Admission::new(shard, most, 0, Default::default());
         let (format, room) = (EntryFormat::PLAIN, |_| Some(1 << 30));
         let packed = queue.pack(Moment::START, 0.0, 1 << 30, format, Some(&mut admission), room);
         packed.expect("there are batches").data

@@ -8,7 +8,7 @@ use std::time::Duration;
 use weir_types::{Batch, Moment, PartitionId};
 
 use crate::producers::RETRIES_LAST;
-use crate::producers::row::MOST_LEADERS;
+use crate::producers::producer::REMEMBERED;
 use crate::{Clock, Shard, ShardCommand, Uptime};
 
 /// By default.
@@ -20,11 +20,19 @@ const STEPS_IN_A_WINDOW: u32 = 32;
 /// A leader is polled far more often. After a longer silence it was paused, and could take no writes.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 
+/// What a shard's table may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct TableLimits {
+    pub rows: usize,
+    /// Of what the rows keep of earlier leaders. They grow by that after they were admitted.
+    pub earlier_weight: usize,
+}
+
 /// Decides which batches of one entry may add rows to the table.
 pub struct Admission<'a> {
     shard: &'a Shard,
-    most_rows: usize,
-    /// The most rows that batches which are not yet applied can add.
+    most: TableLimits,
+    /// The most rows that batches which are not yet applied can add, or enlarge.
     pub promised: usize,
     /// The time that the entry is to bear.
     pub now: Uptime,
@@ -33,11 +41,12 @@ pub struct Admission<'a> {
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(shard: &'a Shard, most_rows: usize, promised: usize, now: Uptime) -> Self {
-        Self { shard, most_rows, promised, now, light_rows: None }
+    pub fn new(shard: &'a Shard, most: TableLimits, promised: usize, now: Uptime) -> Self {
+        Self { shard, most, promised, now, light_rows: None }
     }
 
-    /// A producer that has a row is never held back, and neither is one without idempotence.
+    /// A producer that has a row is held back only from enlarging it, once very many leaders have come and gone
+    /// within the retry window. The last eighth of that room is for users who have few rows.
     #[inline]
     pub(crate) fn admits(&mut self, to: PartitionId, batch: &Batch) -> bool {
         if batch.fingerprint().is_none() {
@@ -45,11 +54,24 @@ impl<'a> Admission<'a> {
         }
         let census = self.shard.census();
         let rows = census.rows() + self.promised;
-        // Below that nobody is near a share, and it is cheaper to count the batch than to look for its row.
-        if is_crowded(rows, self.most_rows) {
-            if batch.view().sequence().is_none_or(|it| !self.shard.lacks_row(to, it.producer)) {
+        let weight = census.earlier_weight() + self.promised * (REMEMBERED + 1);
+        let (is_crowded, is_heavy) = (
+            is_crowded(rows, self.most.rows),
+            weight >= self.most.earlier_weight / (SHARE + 1) * SHARE,
+        );
+        // Otherwise nobody is near a share, and it is cheaper to count the batch than to look for its row.
+        if is_crowded || is_heavy {
+            let Some(sequence) = batch.view().sequence() else { return true };
+            let own = census.rows_of(batch.user());
+            if self.shard.lacks_row(to, sequence.producer) {
+                if is_crowded && !self.is_within_share(own + self.promised, rows) {
+                    return false;
+                }
+            } else if !is_heavy || !self.shard.would_grow_a_row(to, sequence) {
                 return true;
-            } else if !self.is_within_share(census.rows_of(batch.user()) + self.promised, rows) {
+            } else if weight >= self.most.earlier_weight
+                || own > share_of_the_reserve(0, self.most.rows)
+            {
                 return false;
             }
         }
@@ -58,7 +80,7 @@ impl<'a> Admission<'a> {
     }
 
     fn is_within_share(&mut self, own: usize, rows: usize) -> bool {
-        let (census, most) = (self.shard.census(), self.most_rows);
+        let (census, most) = (self.shard.census(), self.most.rows);
         own < share(rows, most) || {
             let few = share_of_the_reserve(0, most);
             let light = self.light_rows.get_or_insert_with(|| census.rows_of_users_with_up_to(few));
@@ -83,12 +105,6 @@ fn share_of_the_reserve(light_rows: usize, most: usize) -> usize {
 /// How many rows a partition may bring. Until a table is crowded, its own may all be past their window.
 pub fn room_for_arrivals(rows: usize, most: usize) -> usize {
     if is_crowded(rows, most) { most.saturating_sub(rows) } else { most }
-}
-
-/// Each earlier leader's batches take nearly as much as a row does. Together they get three times the rows' room.
-fn most_leaders(rows: usize, rows_that_fit: usize) -> Option<u32> {
-    let most = 3 << (rows_that_fit / rows.max(1)).clamp(1, MOST_LEADERS).ilog2();
-    (most < MOST_LEADERS as u32).then_some(most)
 }
 
 fn is_crowded(rows: usize, most: usize) -> bool {
@@ -141,20 +157,23 @@ impl Timekeeper {
     pub fn make_room(
         &mut self,
         shard: &Shard,
-        (most_rows, rows_that_fit): (usize, usize),
+        most: TableLimits,
         window: Duration,
         propose: impl FnOnce(ShardCommand) -> bool,
     ) {
         let retry_window = window.as_secs().try_into().unwrap_or(u32::MAX);
         let mut clock = Clock { now: self.now(), retry_window, ..self.logged };
-        clock.most_leaders =
-            most_leaders(shard.census().rows(), rows_that_fit).filter(|_| shard.is_at_version_6());
         let (rows, least_step) = (shard.census().rows(), retry_window.div_ceil(STEPS_IN_A_WINDOW));
         let open = clock.latest_horizon().0.saturating_sub(clock.horizon.0);
         let is_settled = shard.clock().horizon == clock.horizon && !shard.has_rows_to_sweep();
-        if rows > most_rows / 2 && open >= least_step && is_settled {
-            clock.horizon.0 +=
-                if is_crowded(rows, most_rows) { open } else { least_step.max(open / 4) };
+        // A row that is never written again keeps its earlier leaders until it goes.
+        let is_heavy = shard.census().earlier_weight() > most.earlier_weight / 2;
+        if (rows > most.rows / 2 || is_heavy) && open >= least_step && is_settled {
+            clock.horizon.0 += if is_heavy || is_crowded(rows, most.rows) {
+                open
+            } else {
+                least_step.max(open / 4)
+            };
         }
         if clock != (Clock { now: clock.now, ..self.logged })
             && propose(ShardCommand::SetClock(clock))
@@ -168,12 +187,6 @@ impl Timekeeper {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_large_table_keeps_fewer_leaders() {
-        let kept = [0, 1000, 4000, 12_000, 50_000].map(|rows| most_leaders(rows, 16_384));
-        assert_eq!(kept, [None, None, Some(12), Some(3), Some(3)]);
-    }
 
     #[test]
     fn a_lone_user_gets_three_quarters_of_the_table_and_twenty_floods_leave_room_for_a_newcomer() {

@@ -46,7 +46,7 @@ mod uptime;
 mod version_4;
 mod window;
 
-pub use admission::{Admission, RETRY_WINDOW, Timekeeper, room_for_arrivals};
+pub use admission::{Admission, RETRY_WINDOW, TableLimits, Timekeeper, room_for_arrivals};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;

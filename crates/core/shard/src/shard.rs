@@ -17,7 +17,7 @@ use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
     CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
-    Stripped, format,
+    Sequence, Stripped, format,
 };
 
 use crate::command::{self, Decoded};
@@ -375,7 +375,7 @@ impl Shard {
     }
 
     /// Where the producer's next batch begins, if the partition knows that to be past this one.
-    pub fn next_past(&self, partition: PartitionId, batch: weir_types::Sequence) -> Option<i32> {
+    pub fn next_past(&self, partition: PartitionId, batch: Sequence) -> Option<i32> {
         self.ledger.next_past(partition, batch)
     }
 
@@ -456,6 +456,15 @@ impl Shard {
     pub(crate) fn lacks_row(&self, partition: PartitionId, producer: ProducerId) -> bool {
         let partition = self.ledger.partitions.get(&partition);
         partition.is_none_or(|it| it.producers.table.get(producer).is_none())
+    }
+
+    pub(crate) fn would_grow_a_row(
+        &self,
+        partition: PartitionId,
+        batch: weir_types::Sequence,
+    ) -> bool {
+        let partition = self.ledger.partitions.get(&partition);
+        partition.is_some_and(|it| it.producers.would_grow(batch, self.clock()))
     }
 
     pub fn has_rows_to_sweep(&self) -> bool {

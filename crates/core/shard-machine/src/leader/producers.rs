@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_machine::moves::ProducerReport;
 use weir_machine::{NodeConfig, ProducerTableSize, memory};
 use weir_raft::Replica;
-use weir_shard::{Admission, Room, Shard, Timekeeper, room_for_arrivals};
+use weir_shard::{Admission, Room, Shard, TableLimits, Timekeeper, room_for_arrivals};
 use weir_types::{Moment, ShardId};
 
 use crate::turn::Turn;
@@ -16,6 +16,11 @@ const MEMORY_PER_ROW: u64 = 96;
 /// A checkpoint then takes a twentieth of the quota at most, and the catalog has room for any move.
 const QUOTA_PER_ROW: u64 = 1024;
 const LEAST_ROWS: u64 = 16_384;
+/// Five batches of an earlier leader weigh 6. So a table that fills its memory has room for four such leaders.
+const MEMORY_PER_WEIGHT: u64 = 3;
+/// Each takes about 6 bytes of a checkpoint, so together they take a quarter of the quota at most.
+const QUOTA_PER_WEIGHT: u64 = 24;
+const LEAST_WEIGHT: u64 = 18 * LEAST_ROWS;
 /// A log that is filling takes writes only if it has taken one so lately.
 const SURELY_WRITABLE_FOR: Duration = Duration::from_secs(1);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -29,13 +34,16 @@ pub(crate) fn size(config: &NodeConfig, shard: &Shard, replica: &Replica) -> Pro
 }
 
 fn most_rows(config: &NodeConfig, replica: &Replica) -> usize {
-    rows_that_fit(replica).min(config.max_producers.unwrap_or(usize::MAX))
-}
-
-fn rows_that_fit(replica: &Replica) -> usize {
     let in_memory = memory::for_producers(replica.memory()) / MEMORY_PER_ROW;
     let in_log = replica.smallest_wanted_quota() / QUOTA_PER_ROW;
-    in_memory.min(in_log).max(LEAST_ROWS) as usize
+    (in_memory.min(in_log).max(LEAST_ROWS) as usize).min(config.max_producers.unwrap_or(usize::MAX))
+}
+
+fn limits(config: &NodeConfig, replica: &Replica) -> TableLimits {
+    let in_memory = memory::for_producers(replica.memory()) / MEMORY_PER_WEIGHT;
+    let in_log = replica.smallest_wanted_quota() / QUOTA_PER_WEIGHT;
+    let earlier_weight = in_memory.min(in_log).max(LEAST_WEIGHT) as usize;
+    TableLimits { rows: most_rows(config, replica), earlier_weight }
 }
 
 fn report(shard: &Shard, most_rows: usize) -> ProducerReport {
@@ -89,9 +97,8 @@ impl ProducerKeeper {
         }
         // The last of the log is for the entries that empty it (I11).
         if is_open && Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota()) > 0 {
-            let (most, window) = (most_rows(turn.config, replica), turn.config.retry_window);
-            let room = (most, rows_that_fit(replica));
-            time.make_room(shard, room, window, |it| replica.propose(it.encode()).is_ok());
+            let (most, window) = (limits(turn.config, replica), turn.config.retry_window);
+            time.make_room(shard, most, window, |it| replica.propose(it.encode()).is_ok());
         }
     }
 
@@ -104,7 +111,7 @@ impl ProducerKeeper {
         promised: usize,
     ) -> Option<Admission<'a>> {
         let now = self.time.as_ref()?.now();
-        Some(Admission::new(shard, most_rows(turn.config, replica), promised, now))
+        Some(Admission::new(shard, limits(turn.config, replica), promised, now))
     }
 
     /// That entry has been proposed.

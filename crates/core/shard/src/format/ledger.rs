@@ -65,7 +65,6 @@ impl Format for Ledger {
             retry_window_seconds: has_producer_table.then_some(clock.retry_window),
             is_at_version_6: *is_at_version_6,
             horizon_seconds: clock.horizon.0,
-            most_leaders: clock.most_leaders,
             dated_cuts: dated_cuts
                 .iter()
                 .map(|(index, at)| proto::ledger::DatedCut { index: index.0, uptime_seconds: at.0 })
@@ -96,7 +95,6 @@ impl Ledger {
         let clock = Clock {
             now: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
             horizon: Uptime(proto.horizon_seconds),
-            most_leaders: proto.most_leaders,
             retry_window: proto.retry_window_seconds.unwrap_or(Clock::default().retry_window),
         };
         require(clock.horizon <= clock.now)?;

@@ -31,14 +31,11 @@ impl Format for ShardCommand {
             &Self::Freeze { most_producers: Some(most) } => Kind::FreezeWithProducers(most),
             Self::Transactions(changes) => Kind::Transactions(changes.to_proto()),
             Self::Thaw => Kind::Thaw(Unit {}),
-            &Self::SetClock(Clock { now, horizon, retry_window, most_leaders }) => {
-                Kind::SetClock(SetClock {
-                    uptime_seconds: now.0,
-                    horizon_seconds: horizon.0,
-                    retry_window_seconds: retry_window,
-                    most_leaders,
-                })
-            }
+            &Self::SetClock(Clock { now, horizon, retry_window }) => Kind::SetClock(SetClock {
+                uptime_seconds: now.0,
+                horizon_seconds: horizon.0,
+                retry_window_seconds: retry_window,
+            }),
             Self::TakeChunks { partition, moves, awaited, chunks } => {
                 Kind::TakeChunks(TakeChunks {
                     partition: Some(partition.to_proto()),
@@ -71,7 +68,6 @@ impl Format for ShardCommand {
                 now: Uptime(it.uptime_seconds),
                 horizon: Uptime(it.horizon_seconds),
                 retry_window: it.retry_window_seconds,
-                most_leaders: it.most_leaders,
             }),
             Kind::TakeChunks(TakeChunks { partition, placement_epoch: moves, awaited, chunks }) => {
                 Self::TakeChunks { partition: required(partition)?, moves, awaited, chunks }

@@ -155,8 +155,7 @@ fn a_producers_table_and_its_entries_keep_their_encoding() {
         weir_types::Batch::validate(batch.bytes().clone(), weir_types::BatchRules::LAX, arrived)
             .unwrap();
     packer.push(partition(0), &batch.sent_by(UserKey::of(b"vans")));
-    let clock =
-        Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450, most_leaders: None };
+    let clock = Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450 };
     let entries = [
         ("adopt-producer-table", upgrade.encode()),
         ("batches-with-uptime", pack(packer, 0, &[(9, 3, 1, 2), (20, 2, 7, 1)])),

@@ -190,7 +190,14 @@ impl Ledger {
         let continues =
             |it| partition.producers.continue_steadily((it, content), base, clock, may_drift);
         if !batch.sequence().is_none_or(continues) {
-            match partition.admit(batch, (fingerprint, user), clock, rows, census) {
+            match partition.admit(
+                batch,
+                (fingerprint, user),
+                clock,
+                self.is_at_version_6,
+                rows,
+                census,
+            ) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });

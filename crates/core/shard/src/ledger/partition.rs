@@ -62,6 +62,7 @@ impl Partition {
         batch: &Header,
         (fingerprint, user): (Option<Fingerprint>, UserKey),
         clock: Clock,
+        is_at_version_6: bool,
         rows: &mut Rows,
         census: &mut Census,
     ) -> SequenceCheck {
@@ -69,7 +70,13 @@ impl Partition {
         let content = Content::new(batch.record_count, fingerprint, batch.append_time());
         match &mut self.version_4 {
             Some(old) => old.admit(sequence, content, base, clock.now, rows),
-            None => self.producers.admit((sequence, content, user), base, clock, census),
+            None => self.producers.admit(
+                (sequence, content, user),
+                base,
+                clock,
+                is_at_version_6,
+                census,
+            ),
         }
     }
 

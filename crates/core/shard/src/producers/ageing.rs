@@ -16,13 +16,11 @@ pub struct Clock {
     pub horizon: Uptime,
     /// For so many seconds after its batch, a producer may retry it.
     pub retry_window: u32,
-    /// In a large table, a known producer keeps its batches under only so many earlier leaders.
-    pub most_leaders: Option<u32>,
 }
 
 impl Default for Clock {
     fn default() -> Self {
-        Self { now: Uptime(0), horizon: Uptime(0), retry_window: RETRIES_LAST, most_leaders: None }
+        Self { now: Uptime(0), horizon: Uptime(0), retry_window: RETRIES_LAST }
     }
 }
 
@@ -41,7 +39,7 @@ impl Clock {
     }
 
     pub(crate) fn set(&mut self, told: Self) {
-        (self.retry_window, self.most_leaders) = (told.retry_window, told.most_leaders);
+        self.retry_window = told.retry_window;
         self.advance(told.now);
         self.forget_before(told.horizon);
     }

@@ -19,6 +19,7 @@ const OVERHEAD_BYTES: u64 = 14;
 pub struct Census {
     rows: usize,
     words: usize,
+    earlier_weight: usize,
     /// Empty until there is a row.
     by_user: Vec<u32>,
 }
@@ -31,6 +32,11 @@ impl Census {
     /// About how much memory they take.
     pub fn bytes(&self) -> u64 {
         (self.words * size_of::<u64>()) as u64 + self.rows as u64 * OVERHEAD_BYTES
+    }
+
+    /// Of all that they keep of earlier leaders.
+    pub fn earlier_weight(&self) -> usize {
+        self.earlier_weight
     }
 
     pub fn rows_of(&self, user: UserKey) -> usize {
@@ -47,11 +53,13 @@ impl Census {
     pub(crate) fn add(&mut self, row: Words) {
         self.by_user.resize(2 << HALF, 0);
         (self.rows, self.words) = (self.rows + 1, self.words + row.0.len());
+        self.earlier_weight += row.earlier_weight();
         counters(row.user()).into_iter().for_each(|at| self.by_user[at] += 1);
     }
 
     pub(super) fn remove(&mut self, row: Words) {
         (self.rows, self.words) = (self.rows - 1, self.words - row.0.len());
+        self.earlier_weight -= row.earlier_weight();
         counters(row.user()).into_iter().for_each(|at| self.by_user[at] -= 1);
     }
 }

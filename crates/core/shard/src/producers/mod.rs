@@ -109,9 +109,10 @@ impl Producers {
         (batch, content, user): (Sequence, Content, UserKey),
         base: Offset,
         clock: Clock,
+        is_at_version_6: bool,
         census: &mut Census,
     ) -> SequenceCheck {
-        let at = self.circumstances(base, clock.now);
+        let at = Circumstances { is_at_version_6, ..self.circumstances(base, clock.now) };
         let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
         let gap = row.gap;
         let check = row.judge(batch, content, at);
@@ -131,7 +132,14 @@ impl Producers {
     fn circumstances(&self, end: Offset, now: Uptime) -> Circumstances {
         let (leader_began, since) = self.leader_began.unzip();
         let is_leader_new = since.is_some_and(|it| it.is_recent(now));
-        Circumstances { end, now, leader_began, is_leader_new, round: self.round }
+        Circumstances {
+            end,
+            now,
+            leader_began,
+            is_leader_new,
+            round: self.round,
+            is_at_version_6: false,
+        }
     }
 
     /// Without whatever has lapsed since it was written.
@@ -169,6 +177,14 @@ impl Producers {
     /// Where its producer's next batch begins, if that is known to be past this one.
     pub fn next_past(&self, batch: Sequence, clock: Clock) -> Option<i32> {
         self.row(batch.producer, clock)?.known?.next_past(batch)
+    }
+
+    /// Whether this batch, or one that must go before it, would make its row keep one more leader's batches.
+    pub fn would_grow(&self, batch: Sequence, clock: Clock) -> bool {
+        let began = self.leader_began.unwrap_or_default().0;
+        self.row(batch.producer, clock).and_then(|it| it.known).is_some_and(|it| {
+            it.base < began && it.epoch == batch.epoch && it.next_past(batch).is_none()
+        })
     }
 
     /// It touches no row. Each is brought up to date by its producer's next batch.

@@ -81,7 +81,7 @@ pub(crate) struct FirstCopy {
     pub is_in_doubt: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 struct Written {
     first: i32,
     content: Content,
@@ -173,6 +173,20 @@ impl Producer {
         let kept = self.recent().take_while(|it| it.base >= from).count();
         self.batches[kept..].fill(Content::default());
         kept > 0
+    }
+
+    /// Forgets its oldest batches, as far as `others` have them too. It keeps its newest.
+    pub fn leave_to(&mut self, others: &[Self]) {
+        let is_elsewhere = |own: &Written| {
+            others
+                .iter()
+                .rev()
+                .filter(|it| it.epoch == self.epoch)
+                .flat_map(Self::recent)
+                .any(|it| it == *own)
+        };
+        let oldest = self.recent().filter(|it| !is_elsewhere(it)).last();
+        self.keep_from(oldest.map_or(self.base, |it| it.base));
     }
 
     /// Newest first, each with how far the one before it lies back.

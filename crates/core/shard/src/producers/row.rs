@@ -78,8 +78,6 @@ impl Row {
     pub fn drop_lapsed(&mut self, clock: Clock) {
         if self.known.is_some() {
             self.earlier.retain(|it| it.last_seen >= clock.earliest_retry());
-            let most = clock.most_leaders.map_or(MOST_LEADERS, |it| it as usize);
-            self.earlier.drain(..self.earlier.len().saturating_sub(most));
         }
     }
 
@@ -122,6 +120,15 @@ impl Words<'_> {
     #[inline]
     pub fn user(self) -> UserKey {
         UserKey::from_bits(split(self.0[1]).1)
+    }
+
+    /// What it keeps of earlier leaders: one for each batch, and one for each leader.
+    #[inline]
+    pub fn earlier_weight(self) -> usize {
+        if self.0[1] & HAS_EARLIER == 0 {
+            return 0;
+        }
+        self.to_row().earlier.iter().map(|it| 1 + it.batches_and_steps().count()).sum()
     }
 
     /// Whether its last word still has the time of its oldest batches, as it would after a restart.

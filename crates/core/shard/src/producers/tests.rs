@@ -43,7 +43,13 @@ impl Partition {
             self.is_at_version_5,
         ) {
             true => New,
-            false => self.producers.admit(sent, self.end, self.clock, &mut self.census),
+            false => self.producers.admit(
+                sent,
+                self.end,
+                self.clock,
+                !self.is_at_version_5,
+                &mut self.census,
+            ),
         };
         self.end = self.end + if check == New { content.count.into() } else { 0 };
         check
@@ -252,14 +258,14 @@ fn a_batch_that_a_revival_saved_beyond_the_hole_is_a_duplicate_there() {
 }
 
 #[test]
-fn in_a_large_table_a_row_stops_growing_with_changes_of_leader_and_no_retry_is_stored_again() {
+fn a_row_keeps_a_batch_once_however_many_leaders_it_was_among_the_last_five_under() {
     let mut partition = Partition::default();
-    partition.clock.set(Clock { most_leaders: Some(3), ..partition.clock });
-    let sizes = Vec::from_iter((0..20).map(|leader| {
+    partition.write(0..5);
+    for first in 5..37 {
         partition.change_leader();
-        partition.write(leader * 5..leader * 5 + 5);
-        partition.census.bytes()
-    }));
-    assert_eq!(sizes[3], sizes[19]);
-    assert_eq!(partition.hears([79, 80]), [STALE, duplicate(Offset(80))]);
+        partition.write(first..first + 1);
+    }
+    partition.restart();
+    assert_eq!(partition.census.earlier_weight(), 6 + 31 * 2);
+    (0..37).for_each(|first| assert_eq!(partition.send(first, 1), duplicate(Offset(first as u64))));
 }

@@ -193,7 +193,8 @@ fn a_converted_partition_judges_every_batch_as_version_4_does() {
                         content,
                         Default::default(),
                     );
-                    let check = new.admit(sent, old.end, crate::Clock::default(), &mut census);
+                    let check =
+                        new.admit(sent, old.end, crate::Clock::default(), true, &mut census);
                     old.id = producer.0;
                     assert_eq!(check, old.offer(first * 2, content), "seed {seed}, step {step}");
                 }

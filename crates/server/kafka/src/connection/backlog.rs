@@ -16,9 +16,16 @@ const LONGEST_HOLD: Duration = Duration::from_secs(15);
 /// A stock client has at most four requests of a megabyte behind the one that is held. librdkafka has as much as
 /// the sockets take, but waits for four such holds.
 const MOST_IN_FLIGHT: usize = 4_250_000;
+/// A client that has sent more at once may have others in its own socket.
+const USUALLY_IN_FLIGHT: usize = 5;
+/// Those take a round trip to come, once this broker reads again.
+const REFILLS_WITHIN: Duration = Duration::from_millis(500);
 
 pub struct Backlog {
     since: Instant,
+    last_stopped: Instant,
+    /// That were read meanwhile, under a quota.
+    produces: usize,
     /// A quota takes the requests that are unread to have been sent then.
     held_since: Instant,
     /// Of the produces that have been read since that hold ran out.
@@ -29,12 +36,20 @@ pub struct Backlog {
 impl Backlog {
     pub fn begin() -> Self {
         let since = Instant::now();
-        Self { since, held_since: since, overdue_bytes: 0, next_look: None }
+        Self {
+            since,
+            last_stopped: since,
+            produces: 0,
+            held_since: since,
+            overdue_bytes: 0,
+            next_look: None,
+        }
     }
 
     /// How long a quota may hold the produce that has just been read. Requests that are in flight together share
     /// one hold. A client that never lets the socket run empty is then held anew.
     pub fn patience(&mut self, bytes: usize, timeout: Duration) -> Duration {
+        self.produces += 1;
         if self.overdue_bytes > 0 && self.overdue_bytes + bytes > MOST_IN_FLIGHT {
             (self.held_since, self.overdue_bytes) = (Instant::now(), 0);
         }
@@ -43,6 +58,16 @@ impl Backlog {
             self.overdue_bytes += bytes;
         }
         left
+    }
+
+    /// Reading has stopped, or was stopped until now.
+    pub fn note_stop(&mut self) {
+        self.last_stopped = Instant::now();
+    }
+
+    /// Ask when the socket is empty.
+    pub fn is_over(&self) -> bool {
+        self.produces < USUALLY_IN_FLIGHT || self.last_stopped.elapsed() >= REFILLS_WITHIN
     }
 
     pub fn age(&self) -> Duration {

@@ -306,7 +306,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        self.throttled.take_if(|it| it.poll_unpin(cx).is_ready());
+        if self.throttled.take_if(|it| it.poll_unpin(cx).is_ready()).is_some() {
+            self.backlog.iter_mut().for_each(Backlog::note_stop);
+        }
         if self.throttled.is_none()
             && !self.machine.waits_for_a_flow()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
@@ -495,7 +497,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let read = self.read(cx)?;
         match read {
             Some(Poll::Pending) if self.inbox.is_empty() => {
-                self.backlog = None;
+                self.backlog.take_if(|it| it.is_over());
                 self.client.dating.note_idle();
             }
             // A produce needs no date. Whatever is behind it gets one before this turn ends.

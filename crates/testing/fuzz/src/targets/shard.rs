@@ -8,7 +8,8 @@ use weir_group::{
 };
 use weir_log::{Entry, EntryKind};
 use weir_shard::{
-    Admission, Clock, Departure, EntryFormat, ProposalQueue, Shard, ShardCommand, Uptime,
+    Admission, Clock, Departure, EntryFormat, ProposalQueue, Shard, ShardCommand, TableLimits,
+    Uptime,
 };
 use weir_types::*;
 
@@ -35,7 +36,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
         }
         let format = EntryFormat { may_compress: true };
         let shard = &Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
-        let admission = &mut Admission::new(shard, 1000, 0, Uptime(5));
+        let most = TableLimits { rows: 1000, earlier_weight: 10_000 };
+        let admission = &mut Admission::new(shard, most, 0, Uptime(5));
         let packed = queue.pack(now, 0.0, 1 << 30, format, Some(admission), |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };
@@ -73,14 +75,9 @@ pub fn start(_: u64) -> Box<dyn Target> {
         change(GroupChange::KeepDeletedTopics),
         ShardCommand::Freeze { most_producers: Some(9000) }.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
-        ShardCommand::SetClock(Clock {
-            now: Uptime(90),
-            horizon: Uptime(9),
-            retry_window: 60,
-            most_leaders: Some(2),
-        })
-        .encode()
-        .to_vec(),
+        ShardCommand::SetClock(Clock { now: Uptime(90), horizon: Uptime(9), retry_window: 60 })
+            .encode()
+            .to_vec(),
         ShardCommand::EvictProducers {
             plan: vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })],
             evicted_per_known: 2,
