@@ -13,4 +13,6 @@ Kafka's way, to answer and then stop reading, lets a client escape by reconnecti
 
 **Cost.** A burst may pass before the quota bites. A refusal can reorder a pipelining producer that is not idempotent, as any retry can.
 
-**Tests.** `a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_wait`, `produces_that_get_no_credit_are_refused_before_their_client_gives_up_and_cost_nothing`.
+**Tests.** `a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_wait`.
+
+[A quota that only delays](a-quota-that-only-delays.md) has since replaced the credit and the refusal.

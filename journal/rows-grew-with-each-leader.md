@@ -4,9 +4,14 @@ The independent tester of producers found it. With a small log and a large table
 
 **Cause.** Admission bounds the number of rows. But each row kept five batches for each of up to 32 earlier leaders, so the checkpoint could outgrow the log.
 
-**Fix.** From cluster version 6 the leader logs how many earlier leaders a row keeps. That falls from 32 to 3 as the table fills, so they take about three times the rows' room at most.
-Admitting by bytes would not have helped, since the rows that grow are admitted already.
+**A first fix, which was undone.** The leader logged how many earlier leaders a row keeps, which fell from 32 to 3 as the table filled. That broke the promise that a retry gets its offset.
 
-**Test.** `in_a_large_table_a_row_stops_growing_with_changes_of_leader_and_no_retry_is_stored_again`.
+**Fix.** Rows keep 32 leaders again. From cluster version 6 they keep each batch once, where a slow producer's were kept under five leaders. That makes the tester's case a third as heavy.
+At any version the leader weighs what all rows keep of earlier leaders. At the limit, which is about a third of the log's quota, it holds back a batch that would add more. Users with few rows have the last eighth.
+From half of the limit, rows that are past their window are forgotten, since an idle row never drops its earlier leaders.
 
-**Cost.** In a table that is over half full, a retry of a batch from four or more leaders ago is refused, where it used to get its offset. Such a copy from KafkaJS is stored again, as it is after the retry window.
+The offsets of 32 leaders' batches cannot be kept in the room of three. So the other choices were to admit a twentieth as many producers, or to search the log and the bucket for each stale batch. Neither was built.
+
+**Tests.** `a_full_table_forgets_no_leaders_batches_and_its_heaviest_user_waits_before_it_outgrows_the_log`, `a_row_keeps_a_batch_once_however_many_leaders_it_was_among_the_last_five_under`.
+
+**Cost.** Known producers can wait for up to the retry window. By arithmetic that takes four changes of leader in ten minutes if the table is full and every row gets five batches under each, and a dozen if each gets one.

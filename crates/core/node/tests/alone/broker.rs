@@ -144,6 +144,14 @@ impl Broker {
         broker
     }
 
+    /// For one that was founded with that capacity.
+    pub async fn restart_with(self, capacity: u64, boot_id: BootId) -> Self {
+        let mut broker =
+            Self::configured(ME, capacity, MEMORY, ClusterVersion::NEWEST, self.disk, boot_id);
+        broker.run().await;
+        broker
+    }
+
     /// It has not run yet.
     pub fn new(disk: MemoryDisk, boot_id: BootId) -> Self {
         Self::knowing(ClusterVersion::NEWEST, disk, boot_id)

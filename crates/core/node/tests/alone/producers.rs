@@ -81,6 +81,46 @@ async fn a_full_table_holds_up_only_the_new_producers_of_the_user_who_filled_it(
     assert!(broker.produce_as(0, 0, 1).await.is_ok() && broker.produce().await.is_ok());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_table_forgets_no_leaders_batches_and_its_heaviest_user_waits_before_it_outgrows_the_log()
+ {
+    let write = async |broker: &mut Broker, user: &str, producers: Range<u64>, first| {
+        let batch = |id| {
+            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+            let batch =
+                BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+            (SCANS, batch.sent_by(UserKey::of(user.as_bytes())))
+        };
+        let reply = broker.ask(Request::Produce(producers.map(batch).collect())).await;
+        let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+        results.into_iter().try_for_each(|it| it.map(drop))
+    };
+    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    let mut leaders = 0;
+    while write(&mut broker, "flood", 0..12_000, leaders).await.is_ok() {
+        assert_eq!(write(&mut broker, "vans", 20_000..20_010, leaders).await, Ok(()));
+        leaders += 1;
+        assert!(leaders < 16, "the table grows without a bound");
+        broker.run_and_archive().await;
+        broker = broker.restart_with(8 * CAPACITY, BootId(2 + leaders as u64)).await;
+        pass(&mut broker, 3).await;
+        assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "after {leaders} leaders");
+    }
+    assert!(leaders >= 10, "{leaders}");
+    for first in [leaders, leaders + 1] {
+        assert_eq!(
+            write(&mut broker, "flood", 11_999..12_000, first).await,
+            Err(Refusal::TooManyProducers)
+        );
+    }
+    assert_eq!(write(&mut broker, "vans", 20_000..20_010, leaders).await, Ok(()));
+    assert_eq!(broker.produce_as(11_999, 0, 0).await, Ok(Offset(11_999)));
+    pass(&mut broker, 640).await;
+    assert_eq!(admitted(&mut broker, "flood", 30_000..31_000).await, 1000);
+    let _may_be_told_to_retry = write(&mut broker, "flood", 11_999..12_000, leaders).await;
+    assert_eq!(write(&mut broker, "flood", 11_999..12_000, leaders).await, Ok(()));
+}
+
 #[tokio::test]
 async fn a_late_retry_is_known_while_there_is_room_and_an_idle_shard_writes_nothing_for_that() {
     let mut broker = Broker::found().await;

@@ -18,8 +18,8 @@ const QUOTA_PER_ROW: u64 = 1024;
 const LEAST_ROWS: u64 = 16_384;
 /// Five batches of an earlier leader weigh 6. So a table that fills its memory has room for four such leaders.
 const MEMORY_PER_WEIGHT: u64 = 3;
-/// Each takes about 6 bytes of a checkpoint, so together they take a quarter of the quota at most.
-const QUOTA_PER_WEIGHT: u64 = 24;
+/// Each takes about 6 bytes of a checkpoint, so together they take a third of the quota at most.
+const QUOTA_PER_WEIGHT: u64 = 18;
 const LEAST_WEIGHT: u64 = 18 * LEAST_ROWS;
 /// A log that is filling takes writes only if it has taken one so lately.
 const SURELY_WRITABLE_FOR: Duration = Duration::from_secs(1);
