@@ -7,20 +7,19 @@ import pytest
 import raw_kafka
 from cluster import wait_until
 from kits import any_request as wire
-from test_transactions import SETTINGS, TRANSACTIONAL_BATCH, started
+from test_transactions import SETTINGS, TRANSACTIONAL_BATCH, first_partition, started
 from topic import Topic
 
 pytestmark = pytest.mark.weir_only
 
-LOOKS_LIKE_A_PRESENT_ONE = pytest.mark.xfail(strict=False, reason="a client that has kept its connection sends the same")
 
-
-@pytest.mark.parametrize("case", ["sent_again", pytest.param("given_up", marks=LOOKS_LIKE_A_PRESENT_ONE)])
+@pytest.mark.parametrize("case", ["sent_again", "given_up"])
 def test_a_late_write_of_an_aborted_transaction_is_not_stored_in_the_next(start_cluster, case):
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
         producer = started(topic.create())
         assert producer.add() == 0
         with wire.Link(producer.leader()) as stalled:
+            stalled.ask("ApiVersions", 0)
             # Of two writes on the stalled connection, it may have sent the first again.
             written = int(case == "sent_again")
             assert not written or producer.write() == 0
@@ -33,4 +32,30 @@ def test_a_late_write_of_an_aborted_transaction_is_not_stored_in_the_next(start_
             stalled.send("Produce", 11, TransactionalId=topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
             with contextlib.suppress(OSError):
                 raw_kafka.receive(stalled.stream)
-        assert producer.ends() == before, "it is stored"
+            assert producer.ends() == before, "it is stored"
+
+            def is_taken():
+                answer = stalled.ask("Produce", 11, TransactionalId=topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
+                return not answer["Responses"][0]["PartitionResponses"][0]["ErrorCode"]
+
+            assert written or is_taken(), "a client that is still there gets through by its retry"
+
+
+def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+        producer = started(topic.create())
+
+        def add_group():
+            return producer.ask(producer.coordinator, "AddOffsetsToTxn", 3, GroupId=topic.name, **producer.own())
+
+        assert (producer.add(), producer.write(), add_group()) == (0, 0, 0)
+        with wire.Link(producer.coordinator(0)) as stalled:
+            stalled.ask("ApiVersions", 0)
+            assert (producer.end(commit=False), add_group()) == (0, 0)
+            topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 1}]}]
+            fields = producer.own() | {"GroupId": topic.name, "Topics": topics}
+            stalled.ask("TxnOffsetCommit", 3, **fields)
+            assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))
+            # A client that is still there gets through by its retry.
+            assert add_group() == 0
+            wait_until(lambda: not first_partition(stalled.ask("TxnOffsetCommit", 3, **fields))["ErrorCode"], "the retry")

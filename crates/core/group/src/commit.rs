@@ -7,6 +7,7 @@
 //! its partition's leader gave after the commit arrived.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use weir_types::{Offset, PartitionId, Transactor};
 
@@ -23,6 +24,8 @@ pub struct Commit {
     pub transactor: Option<Transactor>,
     /// That transaction has had an offset refused, and so may only abort.
     pub dooms: bool,
+    /// How long ago at most a transaction's producer sent it.
+    pub age: Option<Duration>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,

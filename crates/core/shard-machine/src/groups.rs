@@ -4,7 +4,7 @@ use weir_catalog::Catalog;
 use weir_group::{Commit, GroupCall, GroupReply, GroupRequest};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::EndsRequest;
-use weir_machine::{Refusal, Reply, ShardEvent};
+use weir_machine::{Refusal, Reply, ShardEvent, WriteAge};
 use weir_shard::Shard;
 use weir_types::{LogId, Moment, Ticket};
 
@@ -21,7 +21,13 @@ impl ShardMachine {
         match request {
             GroupRequest::Commit(commit) => match commit.transactor.clone() {
                 Some(from) => {
-                    self.write_in_transaction(now, from, Write::Offsets(ticket, commit.into()))
+                    let [_, sent] = WriteAge { held: None, sent: commit.age }.before(now);
+                    self.write_in_transaction(
+                        now,
+                        from,
+                        Write::Offsets(ticket, commit.into()),
+                        sent,
+                    )
                 }
                 None => self.commit(now, ticket, commit),
             },

@@ -285,8 +285,8 @@ impl Machine for ShardMachine {
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
             (ShardEvent::ProduceInTransaction(produce), _) => {
-                let (from, produce, held_since) = *produce;
-                self.produce_in_transaction(now, from, produce, held_since)
+                let (from, produce, since) = *produce;
+                self.produce_in_transaction(now, from, produce, since)
             }
             (ShardEvent::Withdraw(requests), Some(replica)) => {
                 replica.withdraw(&mut self.around.turn(now), &requests)

@@ -44,7 +44,7 @@ impl ShardMachine {
         now: Moment,
         from: Transactor,
         produce: Produce,
-        held_since: Option<Moment>,
+        [held_since, sent_since]: [Option<Moment>; 2],
     ) {
         let (write, out) = (Write::Records(produce), &mut self.around.out);
         match (held_since, self.placement.replica.as_mut().and_then(|it| it.transactions())) {
@@ -52,11 +52,17 @@ impl ShardMachine {
             (Some(since), Some((lead, _))) if lead.may_have_ended_since(&from, since) => {
                 write.refuse(out, Ok(Unavailable))
             }
-            _ => self.write_in_transaction(now, from, write),
+            _ => self.write_in_transaction(now, from, write, sent_since),
         }
     }
 
-    pub(super) fn write_in_transaction(&mut self, now: Moment, from: Transactor, write: Write) {
+    pub(super) fn write_in_transaction(
+        &mut self,
+        now: Moment,
+        from: Transactor,
+        write: Write,
+        sent_since: Option<Moment>,
+    ) {
         let (here, moves) = (self.id, self.around.view.catalog.moves());
         let is_on_its_way = |id, shard: &Shard| {
             moves.get(&id).is_some_and(|it| it.to == here) && shard.placement_epoch(id).is_none()
@@ -67,6 +73,11 @@ impl ShardMachine {
                 if produce.partitions().any(|id| is_on_its_way(id, shard)) =>
             {
                 Write::Records(produce).refuse(&mut self.around.out, Ok(Unavailable))
+            }
+            (Some((lead, _)), write)
+                if sent_since.is_some_and(|it| lead.may_have_aborted_since(&from, it)) =>
+            {
+                write.refuse(&mut self.around.out, Ok(Unavailable))
             }
             (Some((lead, shard)), write) => match lead.write(now, shard, from, write) {
                 Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),

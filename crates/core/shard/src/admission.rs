@@ -52,6 +52,12 @@ impl<'a> Admission<'a> {
         if batch.fingerprint().is_none() {
             return true;
         }
+        // Until then, the shard would not know its retry.
+        if !self.shard.is_at_version_6()
+            && batch.view().sequence().is_some_and(|it| it.producer.before_adoption().is_some())
+        {
+            return false;
+        }
         let census = self.shard.census();
         let rows = census.rows() + self.promised;
         let weight = census.earlier_weight() + self.promised * (REMEMBERED + 1);

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
 use weir_types::{
-    Moment, ProducerId, Term, TransactionNumber, TransactionProtocol, TransactionRefusal,
-    Transactor, UserKey,
+    Decision, Moment, Pipelining, ProducerId, Term, TransactionNumber, TransactionProtocol,
+    TransactionRefusal, Transactor, UserKey,
 };
 
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
@@ -75,6 +75,8 @@ pub struct Gate<W> {
     leads_since: Moment,
     /// When each producer's last marker came.
     marked_at: BTreeMap<ProducerId, Moment>,
+    /// Likewise, of an abort.
+    aborted_at: BTreeMap<ProducerId, Moment>,
     forget_markers_at: Moment,
 }
 
@@ -125,6 +127,7 @@ impl<W> Gate<W> {
             doubt_at: Moment::NEVER,
             leads_since: now,
             marked_at: BTreeMap::new(),
+            aborted_at: BTreeMap::new(),
             forget_markers_at: now,
         }
     }
@@ -261,6 +264,16 @@ impl<W> Gate<W> {
         }
     }
 
+    /// Likewise, for one that was sent at any time `since`. A producer commits only once all its writes are answered.
+    ///
+    /// KafkaJS gives a write up without hanging up, so to refuse it would show nothing.
+    pub fn may_have_aborted_since(&self, of: &Transactor, since: Moment) -> bool {
+        let producer = of.instance.producer;
+        of.protocol == TransactionProtocol::Classic
+            && producer.pipelining() != Pipelining::ReusesSequences
+            && since < *self.aborted_at.get(&producer).unwrap_or(&self.leads_since)
+    }
+
     /// Gives these writes back.
     pub fn withdraw(&mut self, is_meant: impl Fn(&W) -> bool) -> Vec<W> {
         let mut withdrawn = Vec::new();
@@ -277,10 +290,14 @@ impl<W> Gate<W> {
     }
 
     /// Call before the marker is proposed.
-    pub fn marker_came(&mut self, now: Moment, key: &TransactionKey) {
+    pub fn marker_came(&mut self, now: Moment, key: &TransactionKey, decision: Decision) {
         if now >= self.forget_markers_at {
             self.forget_markers_at = now + REMEMBER_MARKERS_FOR;
             self.marked_at.retain(|_, at| now - *at < REMEMBER_MARKERS_FOR);
+            self.aborted_at.retain(|_, at| now - *at < REMEMBER_MARKERS_FOR);
+        }
+        if decision == Decision::Abort {
+            self.aborted_at.insert(key.instance.producer, now);
         }
         self.marked_at.insert(key.instance.producer, now);
         for held in self.lines.get_mut(&key.id).into_iter().flatten() {

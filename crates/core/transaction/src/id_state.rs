@@ -75,7 +75,7 @@ impl IdState {
         self.ending.iter().map(|(_, it)| it).chain(&self.open)
     }
 
-    pub fn init(&mut self, init: &Init) -> Judged<()> {
+    pub fn init(&mut self, init: &Init, is_at_version_6: bool) -> Judged<()> {
         let is_repeat = init.was.is_some() && init.was == self.previous;
         // A repeat that comes after the next transaction has opened is too late for anyone to hear.
         if init.was.is_some_and(|was| was != self.instance) && (!is_repeat || self.open.is_some()) {
@@ -85,6 +85,10 @@ impl IdState {
         let id_will_do = self.user == init.user
             && self.instance.producer.pipelining() == init.fresh.pipelining();
         if is_repeat && id_will_do && self.instance.epoch <= LAST_EPOCH {
+            // The first after a transaction has timed out looks like a repeat too.
+            if is_at_version_6 {
+                self.timeout = init.timeout;
+            }
             return Ok(());
         }
         self.decide(Decision::Abort);

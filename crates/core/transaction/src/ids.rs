@@ -34,6 +34,7 @@ impl TransactionalIds {
         now: Timestamp,
         limit: usize,
         split: &Split,
+        is_at_version_6: bool,
     ) -> Outcome {
         let id = change.id().expect("it is a coordinator's change");
         if let Change::Init(init) = change {
@@ -48,7 +49,7 @@ impl TransactionalIds {
         let room = self.weights.room(&self.find(id, split)?.user, limit);
         let outcome = self.edit(id, |state| {
             match change {
-                Change::Init(init) => state.init(init)?,
+                Change::Init(init) => state.init(init, is_at_version_6)?,
                 Change::Add(from, all) => state.add((id, from.instance), all, now, room)?,
                 Change::Doom(from, all) => {
                     match from.protocol {

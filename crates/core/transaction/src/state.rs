@@ -68,7 +68,13 @@ impl Transactions {
                 if partitions.is_at_version_6() {
                     self.note_if_it_completes_a_commit(change);
                 }
-                return Some(self.ids.apply(change, now, limit, groups.split()));
+                return Some(self.ids.apply(
+                    change,
+                    now,
+                    limit,
+                    groups.split(),
+                    partitions.is_at_version_6(),
+                ));
             }
         }
         None

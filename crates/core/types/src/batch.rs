@@ -121,9 +121,9 @@ impl Batch {
     /// is replaced, so that nobody can take up the sequence numbers of somebody else's producer.
     #[must_use]
     #[inline]
-    pub fn in_name_of(self, user: &str) -> Self {
+    pub fn in_name_of(self, user: &str, has_an_old_id: bool) -> Self {
         let Some(Sequence { producer, .. }) = self.view().sequence() else { return self };
-        let own = producer.in_name_of(user);
+        let own = if has_an_old_id { producer.adopted_by(user) } else { producer.in_name_of(user) };
         if own == producer {
             return self;
         }

@@ -6,7 +6,7 @@
 //! | bits | hold |
 //! |---|---|
 //! | 62 | whether it has an owner, which it does wherever there are users |
-//! | 60 and 61 | its producer's [`Pipelining`] |
+//! | 60 and 61 | its producer's [`Pipelining`]. Both are set in an id that stands for one from before that version |
 //! | the rest | its serial number. If it has an owner, the last 22 are a hash of that and the serial number |
 //!
 //! Invariant: ids with different serial numbers differ.
@@ -17,6 +17,7 @@ use crate::ProducerId;
 
 const HAS_OWNER: u64 = 1 << 62;
 const PIPELINING_AT: u32 = 60;
+const ADOPTED: u64 = HAS_OWNER | 0b11 << PIPELINING_AT;
 const SERIAL: u64 = (1 << PIPELINING_AT) - 1;
 const OWNER_BITS: u32 = 22;
 const OWNER: u64 = (1 << OWNER_BITS) - 1;
@@ -58,6 +59,21 @@ impl ProducerId {
         let serial = (self.0 & SERIAL) >> OWNER_BITS;
         let seed = XxHash32::oneshot(0, &serial.to_le_bytes());
         Self(self.0 & !OWNER | u64::from(XxHash32::oneshot(seed, user.as_bytes())) & OWNER)
+    }
+
+    /// For an id from before cluster version 4. Nobody knows whose it is, so each user gets its own in its place.
+    #[must_use]
+    pub fn adopted_by(self, user: &str) -> Self {
+        match self.0 <= SERIAL >> OWNER_BITS {
+            true => Self(ADOPTED | self.0 << OWNER_BITS).in_name_of(user),
+            false => self,
+        }
+    }
+
+    /// The id that this one stands for, if it does.
+    #[inline]
+    pub fn before_adoption(self) -> Option<Self> {
+        (self.0 & ADOPTED == ADOPTED).then_some(Self((self.0 & SERIAL) >> OWNER_BITS))
     }
 
     #[inline]

@@ -22,6 +22,7 @@ use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
 use crate::quirks::unheard_coordinators::VainLookups;
+use crate::transactions::last_heard::LastHeard;
 use crate::unsent::Unsent;
 use crate::{ConnectionId, Listener};
 
@@ -57,6 +58,7 @@ pub struct Client {
 #[derive(Default)]
 pub struct ProducerState {
     pub acknowledged: Acknowledged,
+    pub last_heard: LastHeard,
 }
 
 #[derive(Default)]
@@ -148,6 +150,7 @@ impl Client {
             let (listener, pass) = (self.listener.clone(), self.pass.clone());
             let mut copy =
                 Self::new(self.connection, self.peer, listener, pass, self.profile.get());
+            copy.producer.last_heard = self.producer.last_heard.clone();
             copy.admin.moves = self.admin.moves.clone();
             copy.admin.has_read_all = self.admin.has_read_all.clone();
             Box::new(copy)

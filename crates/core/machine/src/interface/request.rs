@@ -24,9 +24,8 @@ pub const LARGEST_COPIED_PRODUCE: usize = 256 << 10;
 #[derive(Debug)]
 pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),
-    /// Every batch is transactional, and bears this producer id and epoch. If the broker has kept the
-    /// request waiting, the last field says for how long at most.
-    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, Option<Duration>),
+    /// Every batch is transactional, and bears this producer id and epoch.
+    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, WriteAge),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupCall),
@@ -165,5 +164,22 @@ impl Found {
                 newest.rev().max_by_key(|record| record.timestamp)
             }
         }
+    }
+}
+
+/// A classic producer's write does not say which transaction it belongs to, so its leader goes by these.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteAge {
+    /// For how long at most the broker has kept it waiting, if it has.
+    pub held: Option<Duration>,
+    /// How long ago at most it was sent.
+    pub sent: Option<Duration>,
+}
+
+impl WriteAge {
+    /// When it was first held, and when it was sent, at the earliest.
+    pub fn before(self, now: Moment) -> [Option<Moment>; 2] {
+        [self.held, self.sent]
+            .map(|age| Some(Moment::START + (now - Moment::START).saturating_sub(age?)))
     }
 }

@@ -21,8 +21,8 @@ use crate::{Done, FlushId, PeerMessage, Refusal};
 pub enum ShardEvent {
     // From a router.
     Produce(Produce),
-    /// With since when the broker may have kept it waiting, if it has.
-    ProduceInTransaction(Box<(Transactor, Produce, Option<Moment>)>),
+    /// With the moments of its [`WriteAge`](crate::WriteAge).
+    ProduceInTransaction(Box<(Transactor, Produce, [Option<Moment>; 2])>),
     /// Nobody waits for these produces, so their batches are not to be proposed. Each is named by the
     /// ticket of its first part.
     Withdraw(BTreeSet<Ticket>),

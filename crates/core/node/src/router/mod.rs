@@ -92,13 +92,11 @@ impl<T> Router<T> {
             Request::Produce(mut batches) => {
                 self.route_batches(key, catalog, &mut batches, Vec::new())
             }
-            Request::ProduceInTransaction(transactor, mut batches, waited) => {
-                let held_since =
-                    waited.map(|it| Moment::START + (now - Moment::START).saturating_sub(it));
+            Request::ProduceInTransaction(transactor, mut batches, age) => {
                 let plain = std::mem::take(&mut self.produces);
                 self.route_batches(key, catalog, &mut batches, Vec::new());
                 for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
-                    let produce = Box::new((transactor.clone(), produce, held_since));
+                    let produce = Box::new((transactor.clone(), produce, age.before(now)));
                     self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
                 }
             }

@@ -120,7 +120,11 @@ impl Producer {
             first: self.sequences[to.topic.0 as usize],
         });
         let batches = vec![(to, batch.record(Timestamp(1), value).build().noting(self.reuse))];
-        Request::ProduceInTransaction(self.me.clone(), batches, self.is_held_for)
+        Request::ProduceInTransaction(
+            self.me.clone(),
+            batches,
+            WriteAge { held: self.is_held_for, sent: None },
+        )
     }
 
     async fn send(&mut self, broker: &mut Broker, to: PartitionId) -> Result<Offset, Refusal> {

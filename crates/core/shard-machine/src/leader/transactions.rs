@@ -171,6 +171,10 @@ impl TransactionLead {
         Ok(None)
     }
 
+    pub fn may_have_aborted_since(&self, of: &Transactor, since: Moment) -> bool {
+        self.gate.may_have_aborted_since(of, since)
+    }
+
     pub fn may_have_ended_since(&self, of: &Transactor, since: Moment) -> bool {
         self.gate.may_have_ended_since(of, since)
     }
@@ -232,7 +236,7 @@ impl TransactionLead {
                 }
                 Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
                 Note::Marker(marker) => {
-                    self.gate.marker_came(now, &marker.key);
+                    self.gate.marker_came(now, &marker.key, marker.decision);
                     self.markers.push((from, marker));
                 }
                 Note::Marked(key, all, written) => {

@@ -113,7 +113,11 @@ impl Producers {
         census: &mut Census,
     ) -> SequenceCheck {
         let at = Circumstances { is_at_version_6, ..self.circumstances(base, clock.now) };
-        let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
+        // Each user who bears an old id goes on from where that id stood, and leaves its row as it is.
+        let old_id = batch.producer.before_adoption().filter(|_| is_at_version_6);
+        let first =
+            || Row { user, ..old_id.and_then(|it| self.row(it, clock)).unwrap_or_default() };
+        let mut row = self.row(batch.producer, clock).unwrap_or_else(first);
         let gap = row.gap;
         let check = row.judge(batch, content, at);
         if check == SequenceCheck::New || row.gap != gap {

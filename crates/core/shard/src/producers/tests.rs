@@ -269,3 +269,14 @@ fn a_row_keeps_a_batch_once_however_many_leaders_it_was_among_the_last_five_unde
     assert_eq!(partition.census.earlier_weight(), 6 + 31 * 2);
     (0..37).for_each(|first| assert_eq!(partition.send(first, 1), duplicate(Offset(first as u64))));
 }
+
+#[test]
+fn each_user_of_an_old_id_goes_on_from_its_row_and_disturbs_no_other() {
+    let mut partition = Partition { id: 7, ..Partition::default() };
+    partition.write(0..3);
+    let [van, other] = ["van", "other"].map(|user| ProducerId(7).adopted_by(user).0);
+    (partition.id, partition.epoch) = (other, 9);
+    partition.write(0..1);
+    (partition.id, partition.epoch) = (van, 0);
+    assert_eq!(partition.hears([2, 3, 2]), [duplicate(Offset(2)), New, duplicate(Offset(2))]);
+}

@@ -75,7 +75,7 @@ fn asking(shard: &Shard) -> (Gate<char>, QuestionId) {
 fn an_answer_that_its_own_marker_has_overtaken_opens_no_part() {
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
-    gate.marker_came(Moment::START, &key(2));
+    gate.marker_came(Moment::START, &key(2), weir_types::Decision::Abort);
     gate.enlisted(question, Ok(key(2).number));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
@@ -104,7 +104,7 @@ fn a_write_waits_for_the_marker_of_the_transaction_before() {
     let shard = &mut Shard::default();
     shard.parts.begin(&SCANS, &key(1));
     let (mut gate, question) = asking(shard);
-    gate.marker_came(Moment::START, &key(1));
+    gate.marker_came(Moment::START, &key(1), weir_types::Decision::Abort);
     gate.enlisted(question, Ok(key(2).number));
     assert!(poll(&mut gate, shard, 1).passed.is_empty());
 
@@ -121,7 +121,7 @@ fn a_write_waits_for_the_marker_of_the_transaction_before() {
 fn a_write_that_its_marker_has_overtaken_opens_no_part_in_the_next_transaction() {
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
-    gate.marker_came(Moment::START, &key(2));
+    gate.marker_came(Moment::START, &key(2), weir_types::Decision::Abort);
     gate.enlisted(question, Ok(key(3).number));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
@@ -166,7 +166,7 @@ fn a_write_joins_an_inherited_part_once_the_coordinator_has_named_its_transactio
 fn a_quiet_coordinator_aborts_what_is_open_once_another_shard_has_lost_records() {
     let (mut ids, id) = (TransactionalIds::default(), key(0).id);
     let mut apply =
-        |change| ids.apply(&change, Timestamp(0), 1 << 20, &Default::default()).unwrap();
+        |change| ids.apply(&change, Timestamp(0), 1 << 20, &Default::default(), true).unwrap();
     let (user, timeout, fresh) = ("".into(), Duration::from_secs(60), ProducerId(7));
     let (instance, _) =
         apply(Change::Init(Init { id: id.clone(), user, timeout, was: None, fresh }));

@@ -24,7 +24,9 @@ struct Stage {
 
 impl Stage {
     fn apply(&mut self, change: Change) -> Answer {
-        self.ids.apply(&change, self.now, LIMIT, &Split::default()).map(|(instance, _)| instance)
+        self.ids
+            .apply(&change, self.now, LIMIT, &Split::default(), true)
+            .map(|(instance, _)| instance)
     }
 
     fn fresh(&mut self) -> ProducerId {
@@ -187,5 +189,19 @@ fn a_commit_that_comes_after_the_timeout_is_fenced_in_either_protocol() {
         stage.add(instance, 1).unwrap();
         stage.time_out(1);
         assert_eq!(stage.end(instance, protocol, Commit), Err(Fenced));
+    }
+}
+
+#[test]
+fn a_producer_that_starts_again_after_a_timeout_gets_the_timeout_that_it_asks_for() {
+    for (is_at_version_6, expected) in [(false, 60), (true, 300)] {
+        let mut stage = Stage::default();
+        let first = stage.init(ID, "", None).unwrap();
+        stage.add(first, 1).unwrap();
+        stage.time_out(1);
+        let (timeout, was, fresh) = (Duration::from_secs(300), Some(first), stage.fresh());
+        let init = Change::Init(Init { id: ID.into(), user: "".into(), timeout, was, fresh });
+        stage.ids.apply(&init, stage.now, LIMIT, &Split::default(), is_at_version_6).unwrap();
+        assert_eq!(stage.ids.describe(&ID.into()).unwrap().timeout.as_secs(), expected);
     }
 }

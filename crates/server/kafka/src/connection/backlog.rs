@@ -1,4 +1,4 @@
-//! Keeps watch over a connection that the broker has stopped reading, as it does for a quota or a full log.
+//! Keeps watch over a connection that the broker has stopped reading, as it does for a quota, a full log or a pause.
 //!
 //! Its client may give up meanwhile, and the end of the stream then lies behind requests that are unread.
 //!

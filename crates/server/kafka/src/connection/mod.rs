@@ -232,6 +232,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         self.turn_began = Instant::now();
+        if self.wants_acks && self.wire.backend.has_just_paused() {
+            self.backlog.get_or_insert_with(Backlog::begin);
+        }
         if self.watched_socket().is_some_and(Kernel::has_hung_up) {
             return Poll::Ready(Ok(Pause::HungUp));
         }
@@ -402,7 +405,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
             let waited = self.backlog.as_ref().map(Backlog::age);
-            let produce = Queued::Produce(checking.submit(self.wire, flow, waited));
+            let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, waited));
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
         } else {
             checking.keep();

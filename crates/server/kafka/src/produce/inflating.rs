@@ -66,9 +66,9 @@ pub fn validate_here(
 
 /// Where nobody logs in, any producer id is taken as it comes.
 #[inline]
-pub fn in_name_of(owner: Option<&str>, batch: Batch) -> Batch {
+pub fn in_name_of(owner: Option<&str>, has_an_old_id: bool, batch: Batch) -> Batch {
     match owner {
-        Some(owner) => batch.in_name_of(owner),
+        Some(owner) => batch.in_name_of(owner, has_an_old_id),
         None => batch,
     }
 }
@@ -78,6 +78,7 @@ pub fn validate_elsewhere(
     fairness: Arc<Fairness>,
     client: &Client,
     reuse: Option<Reuse>,
+    has_an_old_id: bool,
     bytes: Bytes,
     rules: BatchRules,
     wall: Timestamp,
@@ -85,7 +86,9 @@ pub fn validate_elsewhere(
     let (user, owner) = (client.user(), client.owner().map(String::from));
     let key = client.user_key();
     let validate = move || match Batch::validate(bytes.clone(), rules, wall) {
-        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).noting(reuse).sent_by(key)),
+        Ok(batch) => {
+            Ok(in_name_of(owner.as_deref(), has_an_old_id, batch).noting(reuse).sent_by(key))
+        }
         Err(why) => Err(Refused::new(why, &bytes, rules, wall)),
     };
     async move { fairness.inflate(&user, validate).await }.boxed_local()

@@ -15,6 +15,7 @@ mod response;
 mod transactional;
 mod waiting_users;
 
+use std::hash::Hash;
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -25,7 +26,7 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{TimestampType, Topic};
 use weir_group::KnownTopics;
-use weir_node::{Refusal, Reply, Request, View};
+use weir_node::{Refusal, Reply, Request, View, WriteAge};
 use weir_types::timing::clients;
 use weir_types::{
     BadBatch, Batch, BatchRules, BatchView, ClusterVersion, Flow, PartitionId, ProducerEpoch,
@@ -300,10 +301,15 @@ impl Checking {
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
         let reuse =
             pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
+        let has_an_old_id = client.pass.is_some()
+            && transactional.is_none()
+            && view.catalog.cluster_version() >= ClusterVersion::SIXTH
+            && part.sequence.is_some_and(|it| view.catalog.is_old_producer(it.producer));
         match validate_here(&frame.bytes, range.clone(), rules, wall) {
             Some(Ok(batch)) => {
-                let batch =
-                    in_name_of(client.owner(), batch).noting(reuse).sent_by(client.user_key());
+                let batch = in_name_of(client.owner(), has_an_old_id, batch)
+                    .noting(reuse)
+                    .sent_by(client.user_key());
                 self.valid.push((partition, batch));
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
@@ -311,7 +317,8 @@ impl Checking {
                 self.keep();
                 let bytes = self.request.frame.bytes.slice(range);
                 let fairness = wire.config.fairness.clone();
-                let validity = validate_elsewhere(fairness, client, reuse, bytes, rules, wall);
+                let validity =
+                    validate_elsewhere(fairness, client, reuse, has_an_old_id, bytes, rules, wall);
                 self.elsewhere = Some((partition, validity));
             }
         }
@@ -336,19 +343,24 @@ impl Checking {
     pub fn submit<B: Backend>(
         self,
         wire: &Wire<B>,
+        client: &Client,
         flow: Flow,
         waited: Option<Duration>,
     ) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
         valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
+        let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
+        let last_heard = &client.producer.last_heard;
+        if transactor.is_some() {
+            request.writes().for_each(|it| last_heard.note_arrived(it));
+        }
         let results = &mut request.lists.results;
-        let transactor = request.transactional.take().and_then(|it| it.transactor);
         let mut answer = (!valid.is_empty()).then(|| match transactor {
             None => wire.backend.produce(&mut valid, std::mem::take(results)),
             Some(it) => wire.backend.ask(Request::ProduceInTransaction(
                 it,
                 std::mem::take(&mut valid),
-                waited,
+                WriteAge { held: waited, sent: Some(last_heard.age()) },
             )),
         });
         if let Some(answer) = answer.as_mut().filter(|_| request.acks == 0) {
@@ -392,6 +404,10 @@ impl<B: Backend> Producing<B> {
         if results.contains(&Err(Refusal::TooManyProducers)) {
             wire.config.waiting_users.note(client.user());
         }
+        if self.request.transactional.is_some() {
+            let refused = self.request.writes().zip(&results).filter(|(_, it)| it.is_err());
+            refused.for_each(|(write, _)| client.producer.last_heard.note_refused(write));
+        }
         let has_failed = || {
             results.iter().filter(|result| result.is_ok()).count() < self.request.lists.parts.len()
         };
@@ -406,6 +422,14 @@ impl<B: Backend> Producing<B> {
 }
 
 impl Produce {
+    /// What a retry of each valid batch has in common with it.
+    fn writes(&self) -> impl Iterator<Item = impl Hash> {
+        self.lists.parts.iter().filter_map(|part| {
+            let sequence = part.sequence.map(|it| (it.producer, it.epoch, it.first));
+            Some((part.validity.ok()?.topic, part.index, sequence))
+        })
+    }
+
     fn batch_bytes(&self) -> usize {
         self.lists.parts.iter().map(|part| part.batch.range().len()).sum()
     }

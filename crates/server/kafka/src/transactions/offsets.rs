@@ -51,8 +51,27 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
     let caller = (generation >= 0 || !request.member_id.is_empty())
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
     let (group, user) = (request.group_id.to_string(), call.client.login().to_owned());
-    let head = Commit { group, user, caller, transactor, ..Commit::default() };
-    commit_topics(call, &head, &Vec::from_iter(request.topics.iter().map(as_in_a_commit))).await
+    let offsets = request.topics.iter().flat_map(|it| &it.partitions);
+    // Clients list them in any order.
+    let sum = offsets.fold(0, |sum, it| it.committed_offset.wrapping_add(sum));
+    let (write, last_heard) =
+        ((request.producer_id.0, request.group_id.as_str(), sum), &call.client.producer.last_heard);
+    last_heard.note_arrived(write);
+    let head = Commit {
+        group,
+        user,
+        caller,
+        transactor,
+        age: Some(last_heard.age()),
+        ..Commit::default()
+    };
+    let codes =
+        commit_topics(call, &head, &Vec::from_iter(request.topics.iter().map(as_in_a_commit)))
+            .await;
+    if codes.iter().any(|&it| it != 0) {
+        last_heard.note_refused(write);
+    }
+    codes
 }
 
 fn as_in_a_commit(topic: &TxnOffsetCommitRequestTopic) -> OffsetCommitRequestTopic {
