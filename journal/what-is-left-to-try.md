@@ -35,6 +35,8 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
    Data objects that the lost cluster had released would still go, unless all were copied.
 8. **A KafkaJS batch that is just like the one before is dropped,** if a retry hung at a broker that never led. [Two cures failed](kafkajs-reuses-acknowledged-numbers.md#where-there-is-no-sign).
    **Try:** the third of that entry, which was not built: doubt batches also while any broker is silent or cut off. It trades the loss for more errors and repeats after each restart, so measure both.
+   It can only be such a trade. While a broker is silent, the leader sees B, and then B's bytes on a new connection. That is a retry if B's answer was lost, and a new send if an earlier batch failed at the silent broker.
+   Nobody whom the leader reaches knows which, so success is false of one history, whether it stores the batch or not. Only 46 is true of both, and it would fail the plain retry after every crash of a leader. It is still not built.
 
 ### Wrong answers
 
@@ -43,6 +45,8 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
 10. **A retry that comes after its producer was forgotten is stored twice.** Cluster version 5 [ended eviction by count](one-table-of-producers.md), so after the upgrade that takes ten minutes at least.
     Bounded memory cannot know every retry, and [two refusals failed](a-share-of-no-producers.md#a-retry-can-outlast-any-share). But that argument leaves out the bucket.
     **Try:** keep forgotten rows there, and look up an unknown producer before its batch is taken. That is a new format, and such producers would wait out an outage of the bucket.
+    Nothing cheaper can work. Of N producers, any subset may have had its only batch stored and its answer lost. When all retry, each subset needs other answers, so a broker needs N bits, and N has no bound.
+    To refuse whoever may have been forgotten stops every producer that was only idle. Kafka 4.4 was run as a control, and stored the retry again once `producer.id.expiration.ms` had passed. The bucket's table was not built.
 11. **Some answers differ from Kafka's.** Of [that list](answers-held-against-kafka.md), DescribeProducers has since been served. The refusals of settings are true answers, since Weir would not honour them. The probes were not run again.
     **Judged again, by reading:** none of the rest says anything untrue. Groups, loggers and clients' metrics are described with no settings, and have none. A name of over 255 bytes gets no answer, by [a documented bound](../docs/security.md#what-a-client-can-cost).
 
@@ -52,8 +56,8 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
     **Fixed:** after some seconds [it answers only `admin`](old-rules-at-a-broker-that-is-alone.md). Those seconds remain. So do brokers that are cut off together, which see the same as if the catalog were down.
 13. **Passwords reach the admin port in clear, and nothing limits guesses across connections.**
     **Fixed:** [that port has TLS, and guesses have a limit](passwords-in-the-clear-and-guesses.md). A guesser at the real user's address cannot be told from that user, and so is not limited. Encryption at rest and an audit log are missing features, and were not judged.
-14. **Another user can make a producer's sends fail, if its id is older than cluster version 4.** `ProducerId::in_name_of` still leaves an id alone if it has no owner.
-    **Try:** a producer's row now has its user, so the leader can refuse another user's batch under such an id. That protects only the partitions in which the producer has a row.
+14. **Another user can make a producer's sends fail, if its id is older than cluster version 4.** `ProducerId::in_name_of` left an id alone if it has no owner.
+    [This is fixed](an-old-id-for-each-user.md) from cluster version 6.
 15. **Several users together can take the groups' room.** fee86501 gave running groups a reserve. **Fixed:** [the last eighth](several-users-and-the-groups-room.md) is kept for users who hold little. No rule holds against any number of users.
     That a user with Alter on the cluster [makes users faster than they are deleted](putting-off-a-revocation.md) has no cure: it is what that right means in Kafka, and one denial ends it.
 16. **Expired records stay in an object that they share.** [Three attempts](erasure-among-hundreds-of-topics.md) to give every topic its own objects failed.

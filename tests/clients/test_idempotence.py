@@ -11,6 +11,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
 import traffic
@@ -377,3 +378,22 @@ def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refu
         assert failures("scan 1", "too large" * 200)
         assert not (failed := failures("scan 2")), failed
         assert stored_values(leaders, "scans") == {f"scan {it}": 1 for it in range(3)}
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(strict=False, reason="librdkafka sends what has not timed out again, under a new epoch")
+def test_librdkafka_stores_nothing_twice_when_part_of_a_batch_in_flight_times_out(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    (proxy,) = put_proxies_before(cluster).values()
+    wire.create_topic(proxy.address, "scans")
+    settings = {"bootstrap.servers": proxy.address, "enable.idempotence": True, "message.timeout.ms": 14_000, "linger.ms": 9000}
+    producer, outcomes = Producer(settings), []
+    proxy.mutes = True
+    producer.produce("scans", b"old", partition=0, on_delivery=lambda error, _: outcomes.append(error))
+    time.sleep(8)
+    producer.produce("scans", b"young", partition=0)
+    wait_until(lambda: producer.poll(0.1) and outcomes, "the old record's timeout")
+    proxy.mutes = False
+    producer.flush(30)
+    with wire.Connection(proxy.address) as connection:
+        assert connection.list_offset("scans", 0, -1).offset <= 2

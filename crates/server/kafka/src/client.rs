@@ -16,6 +16,7 @@ use crate::dating::Dating;
 use crate::fetcher::{Backlog, Redirects, Session};
 use crate::frame::Frame;
 use crate::pass::Pass;
+use crate::produce::BehindRefusals;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::forgotten_ids::Readmission;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
@@ -58,6 +59,7 @@ pub struct Client {
 #[derive(Default)]
 pub struct ProducerState {
     pub acknowledged: Acknowledged,
+    pub behind_refusals: BehindRefusals,
     pub last_heard: LastHeard,
 }
 
@@ -171,6 +173,7 @@ impl Client {
 
     fn unshared_table_bytes(&self) -> usize {
         self.producer.acknowledged.bytes()
+            + self.producer.behind_refusals.bytes()
             + self.member.rewinds.bytes()
             + self.fetcher.redirects.borrow().bytes()
             + self.admin.deletions.borrow().bytes()

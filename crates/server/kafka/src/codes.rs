@@ -181,6 +181,7 @@ pub enum Unfit {
     BadAcks,
     /// Its timestamps are too far from a clock that may itself be wrong.
     ClockInDoubt,
+    BehindARefusal,
     NoTransactions,
     TransactionalId(Code),
     Batch(BadBatch),
@@ -193,6 +194,7 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
         Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
+        Unfit::BehindARefusal => (BEHIND_A_REFUSAL.0, Some(BEHIND_A_REFUSAL.1.into())),
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),

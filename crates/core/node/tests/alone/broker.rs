@@ -148,7 +148,6 @@ impl Broker {
     pub async fn restart_with(self, capacity: u64, boot_id: BootId) -> Self {
         let mut broker =
             Self::configured(ME, capacity, MEMORY, ClusterVersion::NEWEST, self.disk, boot_id);
-        broker.bucket = self.bucket;
         broker.run().await;
         broker
     }

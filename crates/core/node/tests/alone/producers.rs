@@ -101,9 +101,7 @@ async fn a_full_table_forgets_no_leaders_batches_and_its_heaviest_user_waits_bef
         assert_eq!(write(&mut broker, "vans", 20_000..20_010, leaders).await, Ok(()));
         leaders += 1;
         assert!(leaders < 16, "the table grows without a bound");
-        broker.run_and_archive().await;
         broker = broker.restart_with(8 * CAPACITY, BootId(2 + leaders as u64)).await;
-        pass(&mut broker, 3).await;
         assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "after {leaders} leaders");
     }
     assert!(leaders >= 10, "{leaders}");

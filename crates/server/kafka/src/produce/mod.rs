@@ -8,6 +8,7 @@
 //!
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
+mod behind_refusals;
 mod inflating;
 mod lists;
 mod recent_topics;
@@ -33,6 +34,7 @@ use weir_types::{
     Sequence, Timestamp, TopicId, TransactionProtocol, prefetch, prefetch_whole,
 };
 
+pub use self::behind_refusals::BehindRefusals;
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
 use self::lists::Lists;
 pub use self::lists::SpareLists;
@@ -43,7 +45,7 @@ use crate::accounts::Usage;
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::codec::Malformed;
-use crate::codes::Unfit;
+use crate::codes::{self, Unfit};
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
 use crate::quirks::pipelining;
@@ -288,6 +290,10 @@ impl Checking {
             }
         };
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
+        let named = (part.topic.of(&lists.topics), part.index);
+        if part.sequence.is_some_and(|it| client.producer.behind_refusals.holds_back(named, it)) {
+            return Err(Unfit::BehindARefusal);
+        }
 
         let rules = BatchRules {
             in_transaction: transactional.is_some(),
@@ -349,6 +355,9 @@ impl Checking {
     ) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
         valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
+        if valid.len() < request.lists.parts.len() {
+            request.note_refusals(&client.producer.behind_refusals);
+        }
         let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
         let last_heard = &client.producer.last_heard;
         if transactor.is_some() {
@@ -383,6 +392,7 @@ impl<B: Backend> Producing<B> {
     /// Whether its connection keeps a note of what becomes of it.
     pub fn is_remembered(&self) -> bool {
         self.request.is_from_kafkajs
+            || self.request.lists.parts.iter().any(|it| it.validity.is_err())
     }
 
     /// Appends the response to `out` once the node has answered.
@@ -422,6 +432,21 @@ impl<B: Backend> Producing<B> {
 }
 
 impl Produce {
+    #[cold]
+    fn note_refusals(&self, behind: &BehindRefusals) {
+        for part in &self.lists.parts {
+            if let (Err(unfit), Some(sequence)) = (part.validity, part.sequence)
+                && codes::unfit(unfit).0.is_retriable()
+            {
+                behind.note(
+                    (part.topic.of(&self.lists.topics), part.index),
+                    sequence,
+                    part.records,
+                );
+            }
+        }
+    }
+
     /// What a retry of each valid batch has in common with it.
     fn writes(&self) -> impl Iterator<Item = impl Hash> {
         self.lists.parts.iter().filter_map(|part| {

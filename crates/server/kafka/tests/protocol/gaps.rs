@@ -65,7 +65,14 @@ async fn a_batch_that_came_before_its_topic_excuses_the_next() {
     producer.send(0).await;
     assert_eq!(producer.code().await, 3);
     producer.fake.create("late", &[]);
-    assert_eq!(producer.hears(2, OutOfOrder).await, RETRY);
+    // Its shard would not know that these are not the oldest.
+    for first in [2, 4] {
+        producer.send(first).await;
+        let code = tokio::time::timeout(Duration::from_secs(1), producer.code()).await;
+        assert_eq!(code, Ok(RETRY), "it has reached the node");
+    }
+    assert_eq!(producer.hears(0, StaleSequence).await, OUT_OF_ORDER);
+    assert_eq!(producer.hears(6, StaleSequence).await, OUT_OF_ORDER);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -1,0 +1,17 @@
+# A write that was given up before an abort joined the next transaction
+
+**Who found it.** The independent testers of transactions and of the limits. It is the rest of [the late copies](late-copies-in-the-next-transaction.md).
+
+**How it showed.** A classic producer left a batch on a stalled connection, aborted, and began again. The batch then arrived, and was stored in the new transaction.
+
+**Cause.** It has the same bytes as a present write of a client that has kept its connection. That was taken to mean that no broker can tell them apart. But a broker can ask: only one of the two clients hears an answer.
+
+**Fix.** A leader remembers when each producer last aborted, and takes the start of its lead for an abort. It refuses, retriably, records and offsets from a connection that has not been heard from since.
+A connection is heard from when it opens, and when it sends again a write that was refused on it. A commit needs no such care, since a producer commits only once all its writes are answered.
+
+**What is left.** KafkaJS gives a request up and goes on using its connection, so it is left alone. A partition that moves does not take the time of the abort along.
+A raw client that writes without awaiting ApiVersions can still be late, if a proxy opens its connection late.
+
+**Tests.** `test_a_late_write_of_an_aborted_transaction_is_not_stored_in_the_next`, `test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next`. Kafka 4.4 fails both.
+
+**Cost.** A classic producer pays one retry on each connection after an abort or a change of leader.
