@@ -147,7 +147,11 @@ def test_a_restore_from_a_copy_that_lacks_a_partitions_last_marker_shows_no_abor
     assert read(cluster) == ["elsewhere"]
 
 
-def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster):
+UNNAMED = pytest.mark.xfail(strict=False, reason="only a checkpoint from before the gap says which transaction a record belongs to")
+
+
+@pytest.mark.parametrize("has_old_checkpoints", [True, pytest.param(False, marks=UNNAMED)])
+def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster, has_old_checkpoints):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "payments")
     other, bank = begin(cluster, "other", "aborted"), begin(cluster, "bank", "debit")
@@ -158,6 +162,8 @@ def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abor
     bank.produce("payments", "credit", partition=0)
     bank.commit_transaction(120)
     wait_until(lambda: cluster.verify()["records"] == 7, "the last seal")
+    if not has_old_checkpoints:
+        lost |= set(sorted(cluster.bucket.dir.rglob("*.checkpoint"), key=lambda it: it.name)[:-1])
     restore_without(cluster, lambda: lost)
     weir("resume", f"--admin={cluster.brokers[0].admin}")
     assert read(cluster) == ["credit", "debit"]

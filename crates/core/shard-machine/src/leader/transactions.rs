@@ -425,10 +425,11 @@ impl TransactionLead {
                         | Change::Lose(_)
                         | Change::End { decision: Decision::Abort, .. }
                 );
-                if (grows && footprint(bytes + it.0.bytes()) > room)
-                    || (grows && it.0.about().is_some_and(|id| must_wait(id)))
-                    || (log.takes < Takes::All && !is_ending)
-                {
+                let lacks_room = || {
+                    footprint(bytes + it.0.bytes()) > room
+                        || it.0.about().is_some_and(|id| must_wait(id))
+                };
+                if (grows && lacks_room()) || (log.takes < Takes::All && !is_ending) {
                     self.conclude(now, it, || Err(Unavailable));
                 } else {
                     bytes += it.0.bytes();
