@@ -137,7 +137,8 @@ def test_dev_describes_a_cluster_that_is_ready(start_cluster, brokers):
     assert {"objects", "bytes", "puts", "gets", "put_bytes", "get_bytes", "overwrites"} <= set(
         stats
     )
-    wait_until(lambda: "All is well" in weir("status", f"--admin={cluster.brokers[0].admin}"), "all to be well")
+    status = ["status", f"--admin={cluster.brokers[0].admin}"]
+    assert "All is well" in wait_until(lambda: " limps: " not in (said := weir(*status)) and said, "no broker to be stalled")
     assert len(json.loads(weir("status", "--json", f"--dir={cluster.dir}"))["shards"]) == 4
 
 
