@@ -83,7 +83,7 @@ struct Stretch {
     since: Catalog,
     /// Likewise for its revisions. Only seals date a snapshot, and erasure goes on without any.
     oldest: Catalog,
-    /// It takes the place of `since` in the search for objects, if the era is younger than the copy.
+    /// It takes the place of both in the search for objects, if the era is younger than the copy.
     earlier: Option<Catalog>,
     newest: Catalog,
     /// From that to `since`. The first segment stands for the founding.
@@ -347,7 +347,8 @@ impl Stretch {
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
         catalog.release_as(latest);
-        replace_missing_revisions(bucket, recent, &self.oldest, latest, &mut catalog).await?;
+        let oldest = self.earlier.as_ref().unwrap_or(&self.oldest);
+        replace_missing_revisions(bucket, recent, oldest, latest, &mut catalog).await?;
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
         let donors =
             find_donors(bucket, [&self.since, start], recent.seals(), &catalog, &late.unfit)

@@ -98,8 +98,7 @@ impl<'a> Recent<'a> {
 
     /// Whether erasure made it after that snapshot.
     pub fn has_revised(&self, ObjectKey { range, revision, .. }: ObjectKey) -> bool {
-        let since = self.earlier.as_ref().map_or(self.since, |(earlier, _)| earlier);
-        let then = (since.generation(), since.history().erasure(range.shard).steps);
+        let then = (self.since.generation(), self.since.history().erasure(range.shard).steps);
         (revision.generation, revision.step) > then
     }
 
