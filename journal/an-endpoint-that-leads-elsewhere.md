@@ -18,10 +18,18 @@ The independent tester of this change found three things that it left.
   It looks for the objects after the PUT too, since the endpoint may return between a look and the PUT. If the leader and another voter have the copy at once, or no other has the bucket in reach, nobody can tell.
   A fold's object is looked for only after one more such segment (`no_fold_is_recorded_whose_object_went_to_a_copy_of_the_bucket`).
 - **A range could not be uploaded again once a topic's settings had changed,** because those decide which records share an object. It is now laid out by the recorded seal.
-- **A seal took four round trips after it was recorded,** where it had taken one. At 400 ms a request that outlasted a move's freeze of 2 s. Letting a second freeze last for 20 s broke a promise, and was undone.
-  The looks now run side by side, and the one before the PUT is left out while a partition moves. No move can end within 2 s over a bucket that takes a second, so `balance.pause` lets the operator choose a longer pause.
+- **A seal took four round trips after it was recorded,** where it had taken one. At 400 ms a request that outlasted a move's freeze of 2 s.
+  The first two looks now run side by side. A freeze that follows a failed one may still last up to 20 s. Three ways to keep every freeze to 2 s were built, and a second tester broke each:
 
-**Cost.** Two listings for each seal, and two listings and two GETs for each segment. A range is sealed three round trips after it is recorded, or two during a move.
-By default, moves wait while every request takes over 600 ms, where that limit was about 900 ms.
+  | attempt | result |
+  |---|---|
+  | No look before the PUT while a partition moves | The archive named objects of another store, so a plain restore was refused. |
+  | A limit of 2 s for every freeze | At 700 ms a request, no move ended in 100 s. |
+  | A setting for that limit | The default starved moves all the same. |
 
-**Tests.** `however_slow_the_archive_is_a_move_pauses_producers_for_two_seconds_at_a_time`, `test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged`, `test_a_partition_moves_over_a_slow_bucket`, `test_what_was_uploaded_to_another_store_is_uploaded_again`, `a_running_leader_archives_no_seal_in_a_store_that_lacks_its_objects_or_the_archive`.
+  An upload and a PUT must follow the freeze one after the other. So at a second a request, no such move can end within 2 s.
+
+**Cost.** Two listings for each seal, and two listings and two GETs for each segment. A range is sealed three round trips after it is recorded.
+A move's pause exceeds 2 s once every request takes about 500 ms. Before, moves kept to 2 s up to about 900 ms, and never ended beyond that.
+
+**Tests.** `test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged`, `test_a_partition_moves_over_a_slow_bucket`, `test_what_was_uploaded_to_another_store_is_uploaded_again`, `a_running_leader_archives_no_seal_in_a_store_that_lacks_its_objects_or_the_archive`.

@@ -8,6 +8,7 @@
 
 **Fix.** The figure also counts the entries that commit or delete offsets.
 A request that deletes or purges a topic, trims records, or takes a right or a password away is answered only once the archive has that.
+At first that wait ended when the catalog's leader died, as the tester of this change showed. It now goes on through an election.
 
 **What is left.** A revocation must work in an outage of the bucket too, and it is in force once it has committed. So the request waits only while the archive is being written, and for half its timeout at most.
 What only the lost disks had cannot come back.

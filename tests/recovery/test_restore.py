@@ -7,12 +7,13 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import raw_kafka
 from cluster import WEIR, Cluster, wait_until, weir
-from kits.any_request import commit
+from kits.any_request import ask, commit
 from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
 from kits.old_disks import first_acknowledgement, holds_within, kill_at_once, troubles_of
@@ -80,15 +81,22 @@ def test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed(start_cluster):
     assert topic.committed("readers") == 7
 
 
-def test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered(start_cluster):
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered(start_cluster, leader_dies):
     cluster = start_cluster(shards=1, settings=QUICK)
     topic = Topic(cluster, partitions=1)
     topic.write(10)
     cluster.wait_sealed()
-    cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
-    admin = topic.admin()
-    admin.delete_topics([topic.name], operation_timeout=60)[topic.name].result()
-    kill_at_once(*cluster.brokers)
+    cluster.bucket.set_faults(latency_ms={"p50": 400, "p99": 400})
+    leader = cluster.brokers[wait_until(lambda: (it := cluster.status()["catalog"]["leader"]) is not None and [it], "a leader")[0]]
+    follower = next(it for it in cluster.brokers if it is not leader)
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(ask, follower.kafka, "DeleteTopics", 1, TopicNames=[topic.name], TimeoutMs=30000)
+        if leader_dies:
+            wait_until(lambda: not ask(follower.kafka, "Metadata", 1, Topics=None)["Topics"], "the deletion to commit")
+            leader.kill()
+        assert answer.result()["Responses"][0]["ErrorCode"] == 0
+    kill_at_once(*(it for it in cluster.brokers if it.pid))
     cluster.bucket.kill()
     cluster.bucket.restart()
     assert "with 0 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")

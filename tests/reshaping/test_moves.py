@@ -73,14 +73,13 @@ def test_with_the_bucket_down_a_move_waits_in_plain_sight_and_can_be_cancelled(s
     assert shards_of(cluster) == [(before[0] + 1) % 3, *before[1:]]
 
 
-@pytest.mark.parametrize("latency, settings", [(400, {}), (1100, {"balance.pause": "20s"})])
-def test_a_partition_moves_over_a_slow_bucket(start_cluster, latency, settings):
-    cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"} | settings)
+def test_a_partition_moves_over_a_slow_bucket(start_cluster):
+    cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
     topic = Topic(cluster, TOPIC, partitions=1)
     topic.write(100)
     cluster.wait_in_sync()
     (before,) = shards_of(cluster)
-    cluster.bucket.set_faults(latency_ms={"p50": latency, "p99": latency})
+    cluster.bucket.set_faults(latency_ms={"p50": 1100, "p99": 1100})
     move(cluster, 0, 1 - before, "--no-wait")
     wait_until(lambda: shards_of(cluster) == [1 - before], "the move", seconds=240)
     cluster.bucket.set_faults()

@@ -60,8 +60,6 @@ pub struct PlanRules {
     pub balance_after: Duration,
     /// In bytes a second. A broker that leads no more than this never carries too much.
     pub balance_above: u64,
-    /// If a move's last seal takes longer than this, the producers get their partition back for a while.
-    pub longest_pause: Duration,
 }
 
 impl Default for PlanRules {
@@ -72,7 +70,6 @@ impl Default for PlanRules {
             gathers_leads: true,
             balance_after: Duration::from_secs(5 * 60),
             balance_above: 5_000_000,
-            longest_pause: Duration::from_secs(2),
         }
     }
 }

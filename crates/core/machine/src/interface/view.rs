@@ -428,11 +428,11 @@ impl View {
         self.catalog_leader() == Some(me) && self.own.fitness.may(Duty::Seal).is_ok()
     }
 
-    /// Whether the catalog's leader has the bucket, and reports no trouble with the archive.
+    /// Whether some broker has the bucket, and none has trouble with the archive. An election changes neither.
     pub fn is_archiving(&self) -> bool {
-        self.catalog_leader().and_then(|id| self.brokers.get(&id)).is_some_and(|it| {
-            it.bucket.is_in_reach && !it.troubles.iter().any(|it| it.starts_with("archive:"))
-        })
+        let mut troubles = self.brokers.values().flat_map(|it| &it.troubles);
+        self.brokers.values().any(|it| it.bucket.is_in_reach)
+            && !troubles.any(|it| it.starts_with("archive:"))
     }
 
     /// Whether another of the catalog's voters has found what this broker wrote, or none could (I13).

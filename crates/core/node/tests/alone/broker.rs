@@ -424,17 +424,6 @@ impl Broker {
         turns
     }
 
-    /// Takes no more turns than the answer needs.
-    pub async fn answer_to(&mut self, request: Request) -> Reply {
-        self.node.ask(self.now, request, Ticket(0));
-        loop {
-            self.turn().await;
-            if let Some(reply) = self.replies.remove(&Ticket(0)) {
-                return reply;
-            }
-        }
-    }
-
     pub async fn ask(&mut self, request: Request) -> Reply {
         self.node.ask(self.now, request, Ticket(0));
         self.run().await;

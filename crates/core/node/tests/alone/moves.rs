@@ -1,7 +1,5 @@
 //! A partition that is on its way to another shard.
 
-use std::time::Duration;
-
 use weir_catalog::Command;
 use weir_node::{Reply, Request};
 use weir_types::*;
@@ -46,31 +44,4 @@ async fn a_partition_that_was_being_moved_takes_records_while_the_catalog_is_dow
     let next = Offset(1 + u64::from(while_down.is_ok()));
     assert_eq!(broker.produce().await, Ok(next), "the catalog's return ends it");
     assert!(while_down.is_ok(), "the partition is down: {while_down:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn however_slow_the_archive_is_a_move_pauses_producers_for_two_seconds_at_a_time() {
-    let mut broker = Broker::found().await;
-    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
-    broker.run_and_archive().await;
-    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
-
-    let (mut taken_at, mut archived_at, mut pauses) = (broker.now, broker.now, 0);
-    while pauses < 3 {
-        if broker.now - archived_at > Duration::from_secs(4) {
-            let catalog = broker.view.as_ref().unwrap().catalog.clone();
-            let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
-            broker.tell(Request::Catalog(Command::Archived { segment, through }));
-            archived_at = broker.now;
-        }
-        let batch = BatchBuilder::default().record(Timestamp(1), b"scan").build();
-        let reply = broker.answer_to(Request::Produce(vec![(SCANS, batch)])).await;
-        let is_taken = matches!(reply, Reply::Produced(it) if it[0].is_ok());
-        let paused = broker.now - taken_at;
-        assert!(paused < Duration::from_millis(2300), "it was paused for {paused:?}");
-        if is_taken {
-            pauses += u32::from(paused > Duration::from_secs(1));
-            taken_at = broker.now;
-        }
-    }
 }

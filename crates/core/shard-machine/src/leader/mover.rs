@@ -22,6 +22,11 @@ use super::version_4;
 use crate::reads::Reads;
 use crate::turn::Turn;
 
+/// If sealing takes longer than this, the producers get their partition back for a while.
+const LONGEST_FREEZE: Duration = Duration::from_secs(2);
+/// The next freeze may last twice as long as the seal before it took, up to this. Or no partition would
+/// ever move over a slow bucket.
+const LONGEST_SECOND_FREEZE: Duration = Duration::from_secs(20);
 const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A refusal waits for the move to end, so that it can name the new leader, and so that a client
 /// with few retries does not spend them all on one pause.
@@ -34,7 +39,7 @@ const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
 const WAIT_FOR_A_TARGET: Duration = Duration::from_secs(5);
 /// Likewise, while the partition takes no records. That is time for an election.
 const PAUSE_FOR_A_TARGET: Duration = Duration::from_secs(1);
-assert_ascending!(ELECTION_MAX, PAUSE_FOR_A_TARGET, WAIT_FOR_A_TARGET);
+assert_ascending!(ELECTION_MAX, PAUSE_FOR_A_TARGET, LONGEST_FREEZE, WAIT_FOR_A_TARGET);
 /// Of chunks, in one command for the catalog or one entry. So many take a few milliseconds.
 const MOST_CHUNK_BYTES: u64 = 256 << 10;
 /// The catalog rejects chunks while much waits for its archive.
@@ -44,6 +49,8 @@ pub(crate) struct Mover {
     here: ShardId,
     term: Term,
     stage: Stage,
+    /// The last freeze was too short.
+    has_thawed: bool,
     /// When the catalog may be told of each partition again, unless it has more than so many chunks by then.
     tell_at: BTreeMap<PartitionId, (Moment, usize)>,
     /// Likewise, when each move whose hand-over has begun is given up.
@@ -68,17 +75,17 @@ enum Stage {
     /// No move is begun before `until`.
     Idle { until: Moment },
     /// All up to `cut` is being sealed, while the partitions still take records.
-    Clearing { cut: LogIndex },
+    Clearing { cut: LogIndex, since: Moment },
     /// That is done, which shows that the bucket works.
-    Cleared,
+    Cleared { since: Moment },
     /// The partitions take no records, and their last range, up to `cut`, is being sealed.
-    Frozen { cut: LogIndex, since: Moment },
+    Frozen { cut: LogIndex, thaw_at: Moment },
 }
 
 impl Mover {
     pub fn new(now: Moment, here: ShardId, term: Term, shard: &Shard) -> Self {
         let frozen = shard.outgoing_moves().stages().find_map(|stage| match stage {
-            MoveStage::Frozen(cut) => Some(Stage::Frozen { cut, since: now }),
+            MoveStage::Frozen(cut) => Some(Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
             MoveStage::Open | MoveStage::Final => None,
         });
         let stage = frozen.unwrap_or(Stage::Idle { until: now });
@@ -86,6 +93,7 @@ impl Mover {
             here,
             term,
             stage,
+            has_thawed: false,
             tell_at: BTreeMap::new(),
             cancel_at: BTreeMap::new(),
             unfit_since: BTreeMap::new(),
@@ -105,10 +113,10 @@ impl Mover {
     }
 
     pub fn sealed(&mut self, through: LogIndex) {
-        if let Stage::Clearing { cut } = self.stage
+        if let Stage::Clearing { cut, since } = self.stage
             && cut <= through
         {
-            self.stage = Stage::Cleared;
+            self.stage = Stage::Cleared { since };
         }
     }
 
@@ -165,18 +173,22 @@ impl Mover {
         let next = match self.stage {
             Stage::Idle { until } if may_go && now >= until => {
                 propose(ShardCommand::Cut { age: Duration::ZERO })
-                    .map(|cut| Stage::Clearing { cut })
+                    .map(|cut| Stage::Clearing { cut, since: now })
             }
-            Stage::Cleared if may_go => {
+            Stage::Cleared { since } if may_go => {
+                let most = if self.has_thawed { LONGEST_SECOND_FREEZE } else { LONGEST_FREEZE };
+                let thaw_at = now + ((now - since) * 2).clamp(LONGEST_FREEZE, most);
                 propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
-                    .map(|cut| Stage::Frozen { cut, since: now })
+                    .map(|cut| Stage::Frozen { cut, thaw_at })
             }
-            Stage::Cleared => Some(Stage::Idle { until: now }),
+            Stage::Cleared { .. } => Some(Stage::Idle { until: now }),
             // Only an assignment ends a freeze, and it may come well after the range was dropped.
             Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
+                self.has_thawed = false;
                 Some(Stage::Idle { until: now })
             }
-            Stage::Frozen { since, .. } if now - since >= turn.config.plan.longest_pause => {
+            Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
+                self.has_thawed = true;
                 propose(ShardCommand::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
             }
             Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,

@@ -159,9 +159,6 @@ pub struct Balance {
     pub after: Duration,
     /// A broker that is sent no more than this in a second never carries too much.
     pub above: ByteSize,
-    /// A move is put off once its last seal has paused the partition for this long. That seal waits for three of the bucket's answers in a row.
-    #[serde(with = "duration")]
-    pub pause: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
@@ -298,20 +295,13 @@ impl Default for RepairSettings {
 
 impl Default for Balance {
     fn default() -> Self {
-        let PlanRules {
-            moves_partitions,
-            gathers_leads,
-            balance_after,
-            balance_above,
-            longest_pause,
-            ..
-        } = PlanRules::default();
+        let PlanRules { moves_partitions, gathers_leads, balance_after, balance_above, .. } =
+            PlanRules::default();
         Self {
             partitions: moves_partitions,
             gather: gathers_leads,
             after: balance_after,
             above: ByteSize(balance_above),
-            pause: longest_pause,
         }
     }
 }
@@ -445,7 +435,6 @@ impl Settings {
                 gathers_leads: self.balance.gather,
                 balance_after: self.balance.after,
                 balance_above: self.balance.above.0,
-                longest_pause: self.balance.pause,
             },
             group_expiry: ExpiryRules {
                 interval: self.tuning.chore_interval,

@@ -107,10 +107,7 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
             continue;
         };
         let archive = async {
-            // A partition that moves is paused while it waits for the archive.
-            if catalog.moves().is_empty() {
-                look_before(maintenance, &segment, &mut found_before).await?;
-            }
+            look_before(maintenance, &segment, &mut found_before).await?;
             let held = write(maintenance, &catalog, segment, at_head).await?;
             look_after(maintenance, &held, &mut found_after).await?;
             Ok::<_, ArchiveError>(Command::Archived {

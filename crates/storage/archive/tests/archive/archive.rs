@@ -41,10 +41,10 @@ impl Bucket for Steady {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_range_is_sealed_three_round_trips_after_it_is_recorded_or_two_during_a_move() {
+async fn a_range_is_sealed_three_round_trips_after_it_is_recorded_also_during_a_move() {
     // The listings, PUTs and GETs that have been served after each round trip.
-    let (usual, moving) = ([(2, 0, 0), (2, 1, 0), (4, 1, 0)], [(0, 1, 0), (2, 1, 0)]);
-    for (is_moving, rounds) in [(false, &usual[..]), (true, &moving[..])] {
+    let rounds = [(2, 0, 0), (2, 1, 0), (4, 1, 0)];
+    for is_moving in [false, true] {
         let cluster = Cluster::found(2);
         let (bucket, broker) =
             (Arc::new(Steady(cluster.bucket.clone())), Arc::new(cluster.clone()));
@@ -61,7 +61,7 @@ async fn a_range_is_sealed_three_round_trips_after_it_is_recorded_or_two_during_
         cluster.apply(Command::Seal(seal)).unwrap();
         let recorded = cluster.now().assignment(SHARD);
         sleep(Duration::from_millis(4)).await;
-        for &served in rounds {
+        for served in rounds {
             sleep(ROUND_TRIP - Duration::from_millis(8)).await;
             assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(0));
             sleep(Duration::from_millis(8)).await;
