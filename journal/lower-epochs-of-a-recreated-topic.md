@@ -1,11 +1,12 @@
-# Open: a recreated topic's leader epochs can fall
+# Partly open: a recreated topic's leader epochs can fall
 
-**How it showed.** The independent tester of clients found it, and saw it on Kafka 4.4 too. After any change of leader, a running librdkafka client neither reads nor writes some partitions of a topic that is created again.
+**How it showed.** The independent tester of clients found it, and saw it on Kafka 4.4 too. After any change of leader, a running librdkafka client neither read nor wrote some partitions of a topic that was created again.
 
-**Cause.** A leader epoch follows its shard's term, and the new partition may lie on a shard with a lower one. librdkafka keeps the higher epoch for that name.
+**Cause.** A leader epoch follows its shard's term, and the new partition could lie on a shard with a lower one. librdkafka keeps the higher epoch for that name.
 
-**Fix.** None yet, and none was tried. A new topic's epochs must be shifted above all that its name has had. The catalog does not know the shards' terms, so that needs a new command.
+**Fix.** From cluster version 6, a new topic's partitions go to the shards of the deleted topic of that name, whose terms never fall.
+To shift the new epochs instead was rejected for now. A revived catalog works out a new topic's shifts from its first offsets, and so would lower them again.
 
-**Test.** `test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower` is expected to fail.
+**Test.** `test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower`. Its case of a purged topic is expected to fail.
 
-**Cost.** Such a client must be restarted.
+**Cost.** A recreated topic is spread no better than its namesake was. Epochs can still fall if that was purged, or if its partition had moved. Such a client must be restarted.

@@ -7,7 +7,8 @@
 **Cause.** A new leader dated all that it inherited by its own election.
 
 **Fix.** It adds the age that the last leader reported, until it has sealed further than that one had.
+After a restart of all brokers there is no such report. So from cluster version 6, each cut in the log bears the time of day of its first record.
 
-**Test.** `test_the_age_of_the_oldest_unsealed_record_outlasts_a_change_of_leader`.
+**Tests.** `test_the_age_of_the_oldest_unsealed_record_outlasts_a_restart_of_all_brokers`, `test_the_age_of_the_oldest_unsealed_record_outlasts_a_change_of_leader`.
 
-**Cost.** None. The age is kept only in memory, so it still begins again if all brokers restart at once.
+**Cost.** Seven bytes for each cut. Records that are not yet cut, and so are younger than `seal.interval`, still begin again at such a restart.

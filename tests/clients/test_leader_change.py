@@ -350,12 +350,15 @@ def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_clu
 # --- A change of leader at any earlier time keeps no client from a topic that is created again.
 
 
-@pytest.mark.xfail(
+LOWER_EPOCHS = pytest.mark.xfail(
     strict=False,
     raises=pytest.RaisesExc(AssertionError, match="no record gets into"),
     reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name",
 )
-def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(start_cluster):
+
+
+@pytest.mark.parametrize("former", ["deleted", pytest.param("purged", marks=LOWER_EPOCHS)])
+def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(start_cluster, former):
     cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
     settle(cluster)
     cluster.brokers[1].kill(signal.SIGTERM)
@@ -375,6 +378,8 @@ def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(st
     wait_until(lambda: not unwritten(), "the first records")
     observer = Observer(cluster.bootstrap)
     observer.admin.delete_topics(["scans"])["scans"].result()
+    if former == "purged":
+        weir("topic", "purge", "scans", "--yes", f"--dir={cluster.dir}")
     create_topic(cluster.bootstrap, "another")  # So that the partitions fall on other shards than before.
     create_topic(cluster.bootstrap, "scans", 3)
     assert not (left := unwritten()), f"no record gets into the partitions {left}"

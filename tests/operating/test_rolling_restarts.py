@@ -167,3 +167,19 @@ def test_the_age_of_the_oldest_unsealed_record_outlasts_a_change_of_leader(start
         return shard["leader"] not in (None, leader.id) and shard["unsealed_ms"]
 
     assert wait_until(under_its_successor, "an election") >= 10_000
+
+
+def test_the_age_of_the_oldest_unsealed_record_outlasts_a_restart_of_all_brokers(start_cluster):
+    cluster = start_cluster(shards=1, settings={"seal.interval": "200ms"})
+    topic = Topic(cluster)
+    cluster.wait_in_sync()
+    cluster.bucket.set_faults(down=True)
+    topic.write(100)
+    cluster.wait_for_all(lambda it: (it["shards"][0]["unsealed_ms"] or 0) >= 15_000, "the records to age")
+    for broker in cluster.brokers:
+        broker.kill()
+    for broker in cluster.brokers:
+        broker.restart()
+
+    ages = lambda: [it["unsealed_ms"] for it in cluster.status()["shards"] if it["unsealed_ms"]]
+    assert wait_until(ages, "an election")[0] >= 10_000

@@ -30,9 +30,16 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         let shards = self.shards_for_new_partitions(avoid);
+        // librdkafka ignores a leader epoch that is lower than it knows for the name, and another shard's
+        // term may be. So the partitions go where those of the last topic of that name are.
+        let namesake = self.deleted_topics().map(|(_, it)| it).rfind(|it| it.name == name);
+        let places = namesake.iter().flat_map(|it| &it.shards).take(partitions as usize);
+        let places = places.take_while(|it| shards.contains(it));
+        let places = Vec::from_iter(places.map(|&it| (it, Offset(0))));
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         if self.cluster_version.tracks_topic_names() {
+            topics.extend(id, &places, Offset(0));
             topics.note_twin(name);
         }
         topics.grow(id, partitions, &shards);

@@ -26,6 +26,8 @@ pub struct GroupMetadata {
     pub(crate) next_topic: Option<TopicId>,
     /// Some member was assigned a topic that did not exist, when this was the next topic id.
     pub(crate) lacks_topic_since: Option<TopicId>,
+    /// It had no room to keep its places in some topic that has come back since this id was given out.
+    pub(crate) interrupted_since: Option<TopicId>,
 }
 
 /// What all members of one generation agree on.
@@ -112,6 +114,7 @@ pub(crate) mod tests {
             members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
             fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
             next_topic: None,
+            interrupted_since: None,
             lacks_topic_since: None,
         })
     }

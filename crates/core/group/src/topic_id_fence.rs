@@ -40,6 +40,11 @@ pub trait KnownTopics {
         topic
     }
 
+    /// Likewise, but a deleted topic can come back no sooner than now.
+    fn back_at(&self, topic: TopicId) -> TopicId {
+        if self.can_be_undeleted(topic) { self.next_id() } else { self.as_new_as(topic) }
+    }
+
     /// It has had its name, and that has meant no other topic, since this id was given out.
     fn named_at(&self, topic: TopicId) -> TopicId {
         self.as_new_as(topic)

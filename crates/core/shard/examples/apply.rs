@@ -39,7 +39,7 @@ fn main() {
 fn checkpoint(shard: &mut Shard) -> String {
     let (mut size, mut encoding, mut decoding) = (0, Duration::MAX, Duration::MAX);
     for _ in 0..3 {
-        apply(shard, &ShardCommand::Cut { age: Duration::ZERO }.encode());
+        apply(shard, &ShardCommand::Cut { age: Duration::ZERO, first_at: None }.encode());
         let began = Instant::now();
         let bytes = shard.copy_ledger().encode();
         (size, encoding) = (bytes.len(), encoding.min(began.elapsed()));

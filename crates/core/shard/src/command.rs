@@ -9,7 +9,7 @@ use weir_catalog::ShardAssignment;
 use weir_group::GroupChange;
 use weir_transaction::Changes;
 use weir_types::format::Undecodable;
-use weir_types::{PartitionId, format};
+use weir_types::{PartitionId, Timestamp, format};
 
 use crate::packing::{BATCHES, Body, COMPRESSED_FINGERPRINTED};
 use crate::{Clock, Rows};
@@ -23,6 +23,8 @@ pub enum ShardCommand {
     /// Ends the open range, which has been open for `age`.
     Cut {
         age: Duration,
+        /// The time of day at which that began, if it is known. Since cluster version 6.
+        first_at: Option<Timestamp>,
     },
     /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
     Adopt(ShardAssignment),

@@ -17,7 +17,7 @@ use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
     CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
-    Sequence, Stripped, format,
+    Sequence, Stripped, Timestamp, format,
 };
 
 use crate::command::{self, Decoded};
@@ -59,6 +59,8 @@ pub struct Range {
     pub commit_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
+    /// Likewise, when it took its first record.
+    pub first_at: Option<Timestamp>,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
     /// Those whose markers it holds.
     pub aborted: Arc<AbortedByPartition>,
@@ -199,7 +201,11 @@ impl Shard {
                 Applied::Nothing
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
-            Decoded::Command(ShardCommand::Cut { age }) => self.cut(entry.position, age),
+            Decoded::Command(ShardCommand::Cut { age, first_at }) => {
+                let applied = self.cut(entry.position, age);
+                self.unsealed.back_mut().expect("it has just been cut").first_at = first_at;
+                applied
+            }
             Decoded::Command(ShardCommand::Adopt(assignment)) => {
                 self.open.last_assignment = footprint(entry.data.len());
                 self.adopt(assignment)
@@ -322,6 +328,7 @@ impl Shard {
             record_bytes,
             commit_bytes,
             age,
+            first_at: None,
             spans,
             aborted,
         });

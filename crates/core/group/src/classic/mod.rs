@@ -61,6 +61,8 @@ pub(crate) struct ClassicGroup {
     last_look: Option<LastLook>,
     /// The version of the topics at which its [`Self::interrupted`] partitions were last seen to.
     pub places_kept_at: Option<CatalogVersion>,
+    /// It had no room to keep its places in some topic that has come back since this id was given out.
+    pub interrupted_since: Option<TopicId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,6 +127,7 @@ impl ClassicGroup {
             next_topic: group_metadata.next_topic,
             last_look: None,
             places_kept_at: None,
+            interrupted_since: group_metadata.interrupted_since,
         }
     }
 

@@ -159,6 +159,7 @@ impl ClassicGroup {
             fences: self.members.values().map(|member| member.fence).collect(),
             next_topic: self.next_topic.filter(|_| !self.members.is_empty()),
             lacks_topic_since: lacks.min().filter(|_| out.logs_members_past),
+            interrupted_since: self.interrupted_since.filter(|_| out.logs_members_past),
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());

@@ -226,11 +226,7 @@ impl ConsumerGroup {
             }
         } else {
             let interrupted = self.interrupted(&heartbeat.member, topics);
-            let back_at = |topic| match topics.can_be_undeleted(topic) {
-                true => topics.next_id(),
-                false => topics.as_new_as(topic),
-            };
-            let returns = interrupted.runs().iter().map(|it| back_at(it.topic));
+            let returns = interrupted.runs().iter().map(|it| topics.back_at(it.topic));
             consumer.interrupted_since = returns.chain(consumer.interrupted_since).min();
         }
         consumer.assigned = consumer.assigned.minus(&consumer.revoking).union(&step.granted);

@@ -116,7 +116,11 @@ impl Coordinator {
         let member = self.live.consumer(group).zip(caller);
         let member = member.map(|(live, caller)| live.check_epoch(&caller)).transpose()?;
         let mut offsets = inspection::offsets(groups, group, partitions);
-        if let Some(since) = member.and_then(|(it, _)| it.interrupted_since) {
+        let interrupted_since = match self.live.get(group) {
+            Some(LiveGroup::Classic(live)) => live.interrupted_since,
+            _ => member.and_then(|(it, _)| it.interrupted_since),
+        };
+        if let Some(since) = interrupted_since {
             for (PartitionId { topic, .. }, offset) in &mut offsets {
                 let back_at = topics.as_new_as(*topic);
                 if back_at != *topic && back_at >= since {

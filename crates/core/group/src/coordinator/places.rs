@@ -27,6 +27,7 @@ impl Coordinator {
     ) -> Result<Option<(Arc<str>, usize)>, GroupRefusal> {
         let interrupted = self.interrupted(now, topics, request);
         let Some((group, interrupted)) = request.group().zip(interrupted) else { return Ok(None) };
+        let rules = self.rules();
         let live = self.live.get_mut(group).expect("it has just been looked at");
         let owner = live.owner().clone();
         let lacking =
@@ -35,7 +36,12 @@ impl Coordinator {
             let takes_nothing = matches!(request, GroupRequest::Heartbeat(_));
             return if takes_nothing { Ok(None) } else { Err(GroupRefusal::Busy) };
         }
+        let bytes = lacking.len() * Committed::log_start().weight();
         if let LiveGroup::Classic(live) = live {
+            if bytes > groups.room_for(rules, group, &owner, self.outbox.limit, 0) {
+                let returns = lacking.iter().map(|it| topics.back_at(it.topic));
+                live.interrupted_since = returns.chain(live.interrupted_since).min();
+            }
             live.places_kept_at = Some(topics.topics_version());
         }
         let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
@@ -53,7 +59,7 @@ impl Coordinator {
                 self.outbox.propose(set_aside, Awaited::Nobody);
             }
         }
-        Ok((!lacking.is_empty()).then(|| (owner, lacking.len() * Committed::log_start().weight())))
+        Ok((bytes > 0).then_some((owner, bytes)))
     }
 
     /// `None` if this request calls for no look.

@@ -342,7 +342,8 @@ impl Format for GroupMetadata {
     type Proto = proto::GroupMetadata;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { agreement, members, fences, next_topic, lacks_topic_since } = self;
+        let Self { agreement, members, fences, next_topic, lacks_topic_since, interrupted_since } =
+            self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
         assert_eq!(members.len(), fences.len(), "the metadata has one fence for each member");
         let members = members.iter().zip(fences);
@@ -353,6 +354,7 @@ impl Format for GroupMetadata {
             leader: leader.clone(),
             members: members.map(|((id, it), fence)| member(id, it, *fence)).collect(),
             next_topic: next_topic.to_proto(),
+            interrupted_since: interrupted_since.to_proto(),
             lacks_topic_since: lacks_topic_since.to_proto(),
         }
     }
@@ -373,6 +375,7 @@ impl Format for GroupMetadata {
         let mut group_metadata = Self {
             agreement,
             next_topic: live(proto.next_topic)?,
+            interrupted_since: live(proto.interrupted_since)?,
             lacks_topic_since: live(proto.lacks_topic_since)?,
             ..Self::default()
         };

@@ -288,8 +288,11 @@ fn a_members_past_is_read_as_it_was_written() {
 
 #[test]
 fn a_lacking_topic_is_read_as_it_was_written() {
-    let metadata =
-        GroupMetadata { lacks_topic_since: Some(TopicId(7)), ..(*group_metadata()).clone() };
+    let metadata = GroupMetadata {
+        lacks_topic_since: Some(TopicId(7)),
+        interrupted_since: Some(TopicId(6)),
+        ..(*group_metadata()).clone()
+    };
     let (group, charge) = ("billing".into(), Charge::default());
     let change = GroupChange::GroupMetadata { group, charge, group_metadata: metadata.into() };
     check_sample("group/lacking-topic", &change);

@@ -158,3 +158,23 @@ fn a_classic_member_that_starts_over_for_a_deletion_has_an_offset_in_the_topic_t
         assert_eq!(stage.groups.position(GROUP, SCANS), Some(&Committed::log_start()));
     }
 }
+
+#[test]
+fn a_classic_group_that_has_no_room_for_its_places_reads_an_undeleted_topic_from_the_start() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(weir_types::ClusterVersion::SIXTH);
+    let member = crate::unread_partitions::take(&mut stage, newcomer(), 1);
+    stage.coordinator.set_quota(0);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.topics.kept = Some(SCANS.topic);
+    crate::unread_partitions::take(&mut stage, again(&member), 1);
+    assert_eq!(stage.groups.position(GROUP, SCANS), None);
+
+    stage.fail_over();
+    stage.topics.undelete(SCANS.topic);
+    let (group, partitions) = (GROUP.into(), Some(vec![SCANS, ROUTES]));
+    assert_eq!(
+        stage.ask_in_turn(GroupRequest::FetchOffsets { group, partitions, caller: None }),
+        GroupReply::Offsets(vec![(SCANS, Some(Committed::log_start())), (ROUTES, None)])
+    );
+}

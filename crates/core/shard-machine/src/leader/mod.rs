@@ -188,7 +188,7 @@ impl ShardLeader {
             self.sealing.sealer.cut_soon();
         }
         self.sealing.cut_if_due(
-            turn.now,
+            turn,
             self.assignment_proposer.withheld_bytes().is_some(),
             shard,
             replica,

@@ -172,7 +172,7 @@ impl Mover {
             |command: ShardCommand| Some(replica.propose(command.encode()).ok()?.index);
         let next = match self.stage {
             Stage::Idle { until } if may_go && now >= until => {
-                propose(ShardCommand::Cut { age: Duration::ZERO })
+                propose(ShardCommand::Cut { age: Duration::ZERO, first_at: None })
                     .map(|cut| Stage::Clearing { cut, since: now })
             }
             Stage::Cleared { since } if may_go => {
@@ -249,7 +249,7 @@ impl Mover {
         // A log that is filling has no room for cuts that it does not need, so this one waits. But with
         // no range before it, nothing else would drop the producers' entry, which may be what fills it.
         let may_cut = replica.fullness() < Room::SLOW_FROM || shard.unsealed().is_empty();
-        let cut = ShardCommand::Cut { age: Duration::ZERO };
+        let cut = ShardCommand::Cut { age: Duration::ZERO, first_at: None };
         if may_cut && replica.propose(cut.encode()).is_ok() {
             self.arrivals.extend(new.into_iter().map(|it| (it, shard.last_cut().next())));
         }

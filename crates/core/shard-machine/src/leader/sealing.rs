@@ -10,8 +10,8 @@ use weir_machine::duties::Duty;
 use weir_machine::interface::job::{BucketJob, TailOwner, UploadContents, UploadOwner};
 use weir_machine::interface::shard_event::Purpose;
 use weir_raft::Replica;
-use weir_shard::{Range, Room, SealStep, Sealer, Shard, Tail};
-use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
+use weir_shard::{Range, Room, SealStep, Sealer, Shard, ShardCommand, Tail};
+use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId, Timestamp};
 
 use crate::turn::Turn;
 use crate::uploader::{LogSpan, Uploader};
@@ -35,18 +35,24 @@ pub(crate) struct Sealing {
 impl Sealing {
     pub fn new(turn: &Turn, owner: UploadOwner, shard: &Shard) -> Self {
         let sealer = Sealer::new(turn.now, turn.config.seal, shard);
-        Self { sealer, owner, inherited: None, failure: None, look_at: None, missing: None }
+        // If all brokers have restarted, only the log knows.
+        let first_at = shard.unsealed().front().and_then(|range| range.first_at);
+        let waited = first_at
+            .zip(time_of_day(turn))
+            .and_then(|(then, now)| now.0.saturating_sub(then.0).try_into().ok());
+        let inherited = waited.map(|it| (shard.sealed_through(), Duration::from_millis(it)));
+        Self { sealer, owner, inherited, failure: None, look_at: None, missing: None }
     }
 
     pub fn succeeding(self, last: Option<&LogReport>) -> Self {
         let inherited =
             last.and_then(|it| Some((it.sealed?, Duration::from_millis(it.unsealed_ms))));
-        Self { inherited, ..self }
+        Self { inherited: inherited.or(self.inherited), ..self }
     }
 
     pub fn cut_if_due(
         &mut self,
-        now: Moment,
+        turn: &Turn,
         an_assignment_waits: bool,
         shard: &Shard,
         replica: &mut Replica,
@@ -58,9 +64,13 @@ impl Sealing {
             self.sealer.cut_soon();
         }
         if replica.takes_proposals()
-            && let Some(cut) =
-                self.sealer.cut_if_due(now, shard, replica.quota_for_ranges(), an_assignment_waits)
-            && replica.propose(cut.encode()).is_err()
+            && let Some(cut) = self.sealer.cut_if_due(
+                turn.now,
+                shard,
+                replica.quota_for_ranges(),
+                an_assignment_waits,
+            )
+            && replica.propose(dated(cut, turn).encode()).is_err()
         {
             self.sealer.cut_refused();
         }
@@ -180,6 +190,21 @@ impl Sealing {
     pub fn unsealed_for(&self, now: Moment) -> Duration {
         self.sealer.unsealed_since().map_or(Duration::ZERO, |since| now - since)
     }
+}
+
+fn time_of_day(turn: &Turn) -> Option<Timestamp> {
+    let time = turn.view.time;
+    time.sound.or(time.median).filter(|_| !time.is_unknown).map(|(at, it)| it + (turn.now - at))
+}
+
+fn dated(mut cut: ShardCommand, turn: &Turn) -> ShardCommand {
+    if let ShardCommand::Cut { age, first_at } = &mut cut
+        && turn.catalog.cluster_version().has_sixth_ledger_rules()
+    {
+        *first_at =
+            time_of_day(turn).map(|now| Timestamp(now.0.saturating_sub(age.as_millis() as i64)));
+    }
+    cut
 }
 
 /// An unsealed entry that no disk can give back. Whatever follows it would be lost with the leader's

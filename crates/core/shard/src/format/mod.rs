@@ -24,7 +24,9 @@ impl Format for ShardCommand {
 
     fn to_proto(&self) -> Self::Proto {
         let kind = match self {
-            Self::Cut { age } => Kind::Cut(Cut { age_micros: age.to_proto() }),
+            Self::Cut { age, first_at } => {
+                Kind::Cut(Cut { age_micros: age.to_proto(), first_at_millis: first_at.to_proto() })
+            }
             Self::Adopt(assignment) => Kind::Adopt(assignment.to_proto()),
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
             Self::Freeze { most_producers: None } => Kind::Freeze(Unit {}),
@@ -57,7 +59,9 @@ impl Format for ShardCommand {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(match proto.kind.ok_or(Malformed)? {
-            Kind::Cut(Cut { age_micros }) => Self::Cut { age: live(age_micros)? },
+            Kind::Cut(Cut { age_micros, first_at_millis }) => {
+                Self::Cut { age: live(age_micros)?, first_at: live(first_at_millis)? }
+            }
             Kind::Adopt(assignment) => Self::Adopt(live(assignment)?),
             Kind::GroupChange(change) => Self::Group(live(change)?),
             Kind::Freeze(Unit {}) => Self::Freeze { most_producers: None },

@@ -69,7 +69,7 @@ fn pack(mut packer: Packer, index: u32, batches: &[(u64, i16, i32, i64)]) -> Byt
 }
 
 fn cut(millis: u64) -> ShardCommand {
-    ShardCommand::Cut { age: Duration::from_millis(millis) }
+    ShardCommand::Cut { age: Duration::from_millis(millis), first_at: None }
 }
 
 fn evict(known: usize, temporary: usize) -> ShardCommand {
@@ -348,4 +348,10 @@ fn a_ledger_with_deleted_topics_keeps_its_encoding() {
     let (deleted_topics, last_undeletion) = (vec![TopicId(3)], CatalogVersion(40));
     let ledger = crate::ledger::Ledger { deleted_topics, last_undeletion, ..Default::default() };
     check_sample("shard/ledger-with-deleted-topics", &ledger);
+}
+
+#[test]
+fn a_cut_keeps_the_time_of_its_first_record() {
+    let (age, first_at) = (Duration::from_secs(1), Some(weir_types::Timestamp(1 << 41)));
+    check_sample_bytes("shard/cut-with-time", &ShardCommand::Cut { age, first_at }.encode());
 }

@@ -181,7 +181,7 @@ impl Sealer {
             return None;
         }
         self.cut_proposed = Some(now);
-        Some(ShardCommand::Cut { age: age.unwrap_or_default() })
+        Some(ShardCommand::Cut { age: age.unwrap_or_default(), first_at: None })
     }
 
     /// The least that a range holds in a log that is kept short. Each brings a checkpoint, which goes

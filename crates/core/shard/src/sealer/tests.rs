@@ -35,6 +35,7 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
     let mut sealer = Sealer::new(Moment::START, RULES, &shard);
     (sealer.has_time, sealer.keeps_log_short) = (true, true);
     let inherited = Range {
+        first_at: None,
         log_digest: None,
         began: Default::default(),
         retries_after: None,

@@ -73,7 +73,7 @@ impl Leader {
             self.now = self.now + TICK;
             self.apply(one_record());
             if self.tail.is_open_range_full() {
-                self.apply(ShardCommand::Cut { age: Duration::ZERO }.encode());
+                self.apply(ShardCommand::Cut { age: Duration::ZERO, first_at: None }.encode());
             }
             self.seal();
             self.read_back();
@@ -268,7 +268,7 @@ fn a_read_back_ends_when_its_leader_does() {
 fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole() {
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
     let (mut recent, record) = (RecentEntries::default(), one_record);
-    let cut = ShardCommand::Cut { age: Duration::ZERO }.encode();
+    let cut = ShardCommand::Cut { age: Duration::ZERO, first_at: None }.encode();
     let before = [assignment(1, Offset(0)), record(), cut, assignment(2, Offset(100))];
     for (index, data) in (1..).zip(before.into_iter().chain([record(), record(), Bytes::new()])) {
         let entry = entry(index, data);

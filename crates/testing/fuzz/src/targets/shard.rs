@@ -58,7 +58,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
             charge: Default::default(),
             group_metadata: Default::default(),
         }),
-        ShardCommand::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
+        ShardCommand::Cut { age: Duration::from_secs(1), first_at: None }.encode().to_vec(),
         produce(2..4),
         // Enough to be compressed.
         produce(4..40),

@@ -77,7 +77,7 @@ impl Follower {
     }
 
     fn cut(&mut self) {
-        self.apply(ShardCommand::Cut { age: Duration::ZERO }.encode());
+        self.apply(ShardCommand::Cut { age: Duration::ZERO, first_at: None }.encode());
     }
 
     fn fetch(&mut self, offset: u64) -> Result<Records, Loading> {
