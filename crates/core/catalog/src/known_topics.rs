@@ -10,6 +10,10 @@ impl KnownTopics for Catalog {
         Some(self.topic(name)?.id)
     }
 
+    fn name_of(&self, topic: TopicId) -> Option<&str> {
+        Some(&self.topic_by_id(topic)?.name)
+    }
+
     fn partition_count(&self, topic: TopicId) -> Option<u32> {
         Some(self.topic_by_id(topic)?.shards.len() as u32)
     }

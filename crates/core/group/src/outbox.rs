@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
+use crate::lapsed::Lapsed;
 use crate::metadata_pace::MetadataPace;
 use crate::{AssignmentJob, ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
@@ -32,6 +33,7 @@ pub(crate) struct Outbox {
     pub short_of_room: Option<(Arc<str>, Moment)>,
     /// Whether the cluster version lets the log hold members' earlier fences, and the deletions that they met.
     pub logs_members_past: bool,
+    pub lapsed: Lapsed,
     proposals: u64,
 }
 

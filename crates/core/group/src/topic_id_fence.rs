@@ -14,6 +14,10 @@ use crate::subscription;
 pub trait KnownTopics {
     fn named(&self, name: &str) -> Option<TopicId>;
 
+    fn name_of(&self, _topic: TopicId) -> Option<&str> {
+        None
+    }
+
     /// `None` if there is no such topic.
     fn partition_count(&self, topic: TopicId) -> Option<u32>;
 

@@ -192,6 +192,8 @@ impl ClassicGroup {
     fn evict(&mut self, now: Moment, is_gone: impl Fn(&Member) -> bool, out: &mut Outbox) {
         let gone = self.members.iter().filter(|(_, member)| is_gone(member));
         for id in Vec::from_iter(gone.map(|(id, _)| id.clone())) {
+            let Member { fence, profile, .. } = &self.members[&id];
+            out.lapsed.note(now, &self.name, *fence, &profile.assignment);
             self.remove(now, &id, GroupRefusal::UnknownMember, out);
             self.rebalance(now, out);
         }

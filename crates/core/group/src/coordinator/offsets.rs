@@ -48,9 +48,19 @@ impl Coordinator {
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,
         };
-        let is_fenced = |it: PartitionId| fence.excludes(it.topic, topics);
-        let is_a_members = member.is_some() || self.live.consumer(&commit.group).is_some();
+        let lapsed = self.outbox.lapsed.doubt(now, &commit, topics);
+        let is_fenced = |it: PartitionId| {
+            lapsed.into_iter().chain([fence]).any(|fence| fence.excludes(it.topic, topics))
+        };
+        let fenced = commit.offsets.iter().map(|(it, _)| *it).filter(|&it| is_fenced(it));
+        let fenced = BTreeSet::from_iter(fenced);
+        let is_a_members =
+            member.is_some() || lapsed.is_some() || self.live.consumer(&commit.group).is_some();
         let deleted = self.deleted_topics_in(&commit, topics)?;
+        if is_a_members && !fenced.is_empty() {
+            self.start_the_rest(now, groups, topics, (&commit.group, &commit.user), &fenced)?;
+            self.outbox.lapsed.note_refusal(now, &commit, topics);
+        }
         let Screened { results, offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced);
         let Commit { group, user, caller, transactor, .. } = commit;

@@ -4,9 +4,10 @@
 //! restart by themselves. Once the topic is back, they might start at the end wherever their group has no
 //! offset. So each such partition gets its start, before the request that could take it from its member.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_types::Moment;
+use weir_types::{Moment, PartitionId};
 
 use super::Coordinator;
 use crate::live::LiveGroup;
@@ -44,12 +45,49 @@ impl Coordinator {
             }
             live.places_kept_at = Some(topics.topics_version());
         }
+        self.store_starts(topics, (group, &owner), &lacking);
+        Ok((bytes > 0).then_some((owner, bytes)))
+    }
+
+    /// A member's commit in these partitions has shown that their topics were created again under it.
+    /// Its group begins at the start of their other partitions too.
+    pub(super) fn start_the_rest(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        (group, user): (&str, &str),
+        fenced: &BTreeSet<PartitionId>,
+    ) -> Result<(), GroupRefusal> {
+        let count = |topic| topics.partition_count(topic).unwrap_or(0);
+        let recreated = BTreeSet::from_iter(fenced.iter().map(|it| it.topic));
+        let partitions: usize = recreated.iter().map(|&it| count(it) as usize).sum();
+        let bytes = partitions.saturating_sub(fenced.len()) * Committed::log_start().weight();
+        if bytes > limits::UNPACED_BYTES
+            && !self.outbox.metadata_pace.take(now, &user.into(), bytes)
+        {
+            return Err(GroupRefusal::Busy);
+        }
+        let all = recreated
+            .into_iter()
+            .flat_map(|topic| (0..count(topic)).map(move |it| PartitionId::new(topic, it)));
+        let rest = all.filter(|it| !fenced.contains(it) && groups.position(group, *it).is_none());
+        self.store_starts(topics, (group, user), &Vec::from_iter(rest));
+        Ok(())
+    }
+
+    fn store_starts(
+        &mut self,
+        topics: &dyn KnownTopics,
+        (group, owner): (&str, &str),
+        lacking: &[PartitionId],
+    ) {
         let by_topic = lacking.chunk_by(|a, b| a.topic == b.topic);
         for part in by_topic.flat_map(|it| it.chunks(limits::PARTITIONS_AT_ONCE)) {
             let start = |it| Committed::log_start_from(topics.log_start(it));
             let commit = GroupChange::Commit {
                 group: group.to_owned(),
-                charge: self.outbox.charge(owner.to_string()),
+                charge: self.outbox.charge(owner.to_owned()),
                 from_member: false,
                 offsets: part.iter().map(|&it| (it, start(it))).collect(),
             };
@@ -59,7 +97,6 @@ impl Coordinator {
                 self.outbox.propose(set_aside, Awaited::Nobody);
             }
         }
-        Ok((bytes > 0).then_some((owner, bytes)))
     }
 
     /// `None` if this request calls for no look.

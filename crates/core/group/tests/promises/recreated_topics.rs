@@ -393,3 +393,39 @@ fn a_transaction_that_names_no_member_of_a_consumer_group_leaves_a_recreated_top
         (GroupReply::Each(vec![Err(UnknownMember)]), Some(0))
     );
 }
+
+#[test]
+fn a_refused_commit_leaves_every_partition_of_a_recreated_topic_at_its_start() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.topics.resize(recreated.topic, 2);
+    stage.ask(in_transaction(commit(Some(&member), &[(recreated, 900)])));
+    assert_eq!(stage.committed(weir_types::PartitionId::new(recreated.topic, 1)), Some(0));
+}
+
+/// Its topic is created again while it is too busy to keep its session. Returns its transaction's commit.
+fn lapse_in_a_recreated_topic(stage: &mut Stage) -> GroupRequest {
+    take(stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.wait(SESSION * 2);
+    take(stage, newcomer(), &["scans"]);
+    in_transaction(commit(None, &[(recreated, 900)]))
+}
+
+#[test]
+fn a_transaction_that_may_be_a_lapsed_members_is_refused_once_in_a_recreated_topic() {
+    let (mut stage, refusal) = (Stage::new(), GroupReply::Each(vec![Err(UnknownMember)]));
+    let late = lapse_in_a_recreated_topic(&mut stage);
+    assert_eq!(stage.ask(late.clone()), refusal);
+    assert_ne!(stage.ask(late), refusal);
+}
+
+#[test]
+#[should_panic(expected = "its old position is let through")] // A known issue.
+fn a_lapsed_members_transaction_is_refused_in_a_recreated_topic_by_the_next_coordinator_too() {
+    let (mut stage, refusal) = (Stage::new(), GroupReply::Each(vec![Err(UnknownMember)]));
+    let late = lapse_in_a_recreated_topic(&mut stage);
+    stage.fail_over();
+    assert_eq!(stage.ask(late), refusal, "its old position is let through");
+}

@@ -57,6 +57,10 @@ impl KnownTopics for Created {
         self.topics.iter().rposition(|it| it.0 == name && it.1 > 0).map(|id| TopicId(id as u32))
     }
 
+    fn name_of(&self, topic: TopicId) -> Option<&str> {
+        Some(self.topics.get(topic.0 as usize)?.0)
+    }
+
     fn partition_count(&self, topic: TopicId) -> Option<u32> {
         self.topics.get(topic.0 as usize).map(|it| it.1).filter(|&count| count > 0)
     }

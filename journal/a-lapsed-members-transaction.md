@@ -1,0 +1,17 @@
+# A lapsed member's transaction gave a recreated topic the old offset
+
+**Found by** the independent tester of clients.
+
+**How it showed.** A KafkaJS copier was busy for longer than its session, while its input was created again. Its transaction then committed the old position in the new topic.
+
+**Cause.** Its transactions name no member, and are judged by the fence of whoever holds the partition. That was its successor by then.
+
+**Fix.** For ten minutes, the coordinator remembers the topics and the fence of a member that fell silent. If one of those names means a newer topic, each transactional id that names no member is refused there once.
+To refuse them all for that long would stop the successor, which cannot be told apart.
+
+**Test.** `a_transaction_that_may_be_a_lapsed_members_is_refused_once_in_a_recreated_topic`.
+
+**Cost.** The successor's first transaction must abort too.
+
+**What is left.** The note is only in memory, so `a_lapsed_members_transaction_is_refused_in_a_recreated_topic_by_the_next_coordinator_too` is expected to fail.
+A copier that is busy for over ten minutes, or that sends the same offset again after its abort, is still believed.
