@@ -1,4 +1,4 @@
-# A broker that heard no other obeyed users who had been deleted
+# Partly open: a broker that heard no other obeyed users who had been deleted
 
 **Found by** the review of what the documents called limits.
 
@@ -6,9 +6,11 @@
 
 **Cause.** A broker doubted its rules only once it had heard of newer ones.
 
-**Fix.** After two seconds alone, a broker answers only `admin` from its catalog. Others get the list of brokers, LEADER_NOT_AVAILABLE for any topic that they name, and the usual retriable answers to producers and consumers.
-If it sees most of the catalog's voters run, it also hangs up on their logins. It does not do so otherwise, because kcat and kafka-python end when no broker lets them in.
+**What failed.** At first, a broker that was alone answered Metadata with the brokers only, and hung up on logins if it saw the others run. The independent tester of fixes found that far worse than the leak.
+One cut broker ended Kafka Streams, which took its topics for missing, and KafkaJS, which takes a broken login as final. Java's producer forgot its topic and failed records. That was undone.
 
-**Test.** `test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing`.
+**Fix.** After two seconds alone, a broker describes settings, quotas, users and ACLs only to `admin`, and takes no other password on the admin port. A deleted user can still log in there and list topics.
 
-**Cost.** On a secured cluster, only `admin` can describe anything at the last broker of three. Two or more brokers that are cut off together still keep their rules: they cannot tell that from a catalog that is down, through which their shards must go on.
+**Test.** `test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing`. Its case of topics is expected to fail.
+
+**Cost.** On a secured cluster, only `admin` can describe those at the last broker of three. Two or more brokers that are cut off together still keep their rules: they cannot tell that from a catalog that is down, through which their shards must go on.

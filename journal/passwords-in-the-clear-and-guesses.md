@@ -7,9 +7,10 @@
 **Cause.** The admin port had no TLS, and nothing counted failures.
 
 **Fix.** The admin port tells TLS from plain HTTP by the first byte, so probes, commands and older brokers go on as before. With a certificate, it neither asks for nor takes a password in the clear from another machine.
-Each pair of address and user gets ten wrong passwords a second. Beyond that any attempt is hung up on, since to let a right password through would tell the guesser as much as before.
+Each pair of address and user gets ten wrong passwords a second. Beyond that any attempt waits 3 s, since to answer a right password sooner would tell the guesser as much as before.
+At first such attempts were hung up on. That is a hard limit, but it can end an honest KafkaJS. With the wait, a guesser who holds all 4,096 places for logins can still try about 1,400 passwords a second.
 A limit for each address, or for each user, would let a stranger lock others out. For the same reason a pair that has logged in is exempt.
 
-**Tests.** `test_a_password_can_reach_the_admin_port_over_tls`, `test_guesses_on_many_connections_are_held_to_ten_a_second_and_lock_nobody_out`, `a_guesser_is_held_to_its_pace_and_holds_up_nobody_else`.
+**Tests.** `test_a_password_can_reach_the_admin_port_over_tls`, `test_guesses_on_many_connections_are_slowed_down_and_lock_nobody_out`, `a_guesser_is_held_to_its_pace_and_holds_up_nobody_else`.
 
 **Cost.** The table takes 2 MiB. A remote browser or proxy must use `https://`. A guesser who shares an address with the real user is not limited once that user has logged in, and can delay its first login.

@@ -53,9 +53,9 @@ One is fixed, eight have no cure, and seventeen have a cure left to try for at l
 ### Leaks
 
 12. **A broker that hears no other keeps revoked users and ACLs.** It can serve no record, since a read needs a quorum, but it let such a user log in and describe topics.
-    **Fixed:** after some seconds [it answers only `admin`](old-rules-at-a-broker-that-is-alone.md). Those seconds remain. So do brokers that are cut off together, which see the same as if the catalog were down.
+    **Partly fixed:** after some seconds it describes rules and settings only to `admin`. To deny logins and Metadata too [ended stock clients](old-rules-at-a-broker-that-is-alone.md), and was undone.
 13. **Passwords reach the admin port in clear, and nothing limits guesses across connections.**
-    **Fixed:** [that port has TLS, and guesses have a limit](passwords-in-the-clear-and-guesses.md). A guesser at the real user's address cannot be told from that user, and so is not limited. Encryption at rest and an audit log are missing features, and were not judged.
+    **Fixed:** [that port has TLS, and guesses are slowed down](passwords-in-the-clear-and-guesses.md). A guesser at the real user's address cannot be told from that user, and so is not limited. Encryption at rest and an audit log are missing features, and were not judged.
 14. **Another user can make a producer's sends fail, if its id is older than cluster version 4.** `ProducerId::in_name_of` left an id alone if it has no owner.
     [This is fixed](an-old-id-for-each-user.md) from cluster version 6.
 15. **Several users together can take the groups' room.** fee86501 gave running groups a reserve. **Fixed:** [the last eighth](several-users-and-the-groups-room.md) is kept for users who hold little. No rule holds against any number of users.

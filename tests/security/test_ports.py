@@ -432,7 +432,7 @@ def test_a_password_can_reach_the_admin_port_over_tls(cluster):
         assert link.recv(4096).startswith(b"HTTP/1.1 200")
 
 
-def test_guesses_on_many_connections_are_held_to_ten_a_second_and_lock_nobody_out(own_cluster):
+def test_guesses_on_many_connections_are_slowed_down_and_lock_nobody_out(own_cluster):
     address, van = own_cluster.brokers[0].kafka, own_cluster.add_user()
     as_admin = own_cluster.login("admin", own_cluster.admin_password)
     own_cluster.logged_in(address, as_admin).close()
@@ -448,7 +448,8 @@ def test_guesses_on_many_connections_are_held_to_ten_a_second_and_lock_nobody_ou
         refusals = guessers.map(is_refused, [b"ops", b"admin"] * 300)
         for login in [van, as_admin] * 20:
             own_cluster.logged_in(address, login).close()
-        assert 0 < sum(list(refusals)[::2]) <= 51 + 10 * (time.monotonic() - began)
+        # Ten a second are answered at once, and the others after 3 s.
+        assert 0 < sum(list(refusals)[::2]) <= 51 + (10 + 20 / 3) * (time.monotonic() - began)
 
 
 def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):

@@ -6,7 +6,7 @@
 //! Invariant: no such offset is proposed, and an offset is refused for good only against an end that
 //! its partition's leader gave after the commit arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_types::{Offset, PartitionId, Transactor};
@@ -65,6 +65,7 @@ impl Commit {
         topics: &dyn KnownTopics,
         is_a_members: bool,
         is_fenced: impl Fn(PartitionId) -> bool,
+        given_up: &BTreeSet<PartitionId>,
     ) -> Screened {
         let ends = &self.ends;
         let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
@@ -72,7 +73,9 @@ impl Commit {
 
         let (mut results, mut offsets, mut in_doubt) = (Vec::new(), Vec::new(), Vec::new());
         for (partition, checked) in given.chain(resets) {
-            if is_fenced(partition) {
+            if given_up.contains(&partition) {
+                results.push(Err(GroupRefusal::UnknownMember));
+            } else if is_fenced(partition) {
                 in_doubt.push(partition);
                 results.push(Err(GroupRefusal::UnknownMember));
             } else {

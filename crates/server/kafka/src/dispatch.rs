@@ -26,7 +26,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         api if api.has_old_format(call.version()) => {
             async { unsupported::old_format(&call.frame) }.boxed_local()
         }
-        api if !may_be_answered_alone(api) && security::doubts_rights(call) => {
+        api if tells_of_rules(api) && security::doubts_rights(call) => {
             async { Err(Closed::CutOff) }.boxed_local()
         }
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
@@ -110,29 +110,14 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
     }
 }
 
-/// Producers and consumers send these. A broker that hears no other tells them only to ask again.
-fn may_be_answered_alone(api: Api) -> bool {
+/// Metadata is not among these, since producers and consumers end or fail if they are denied it.
+fn tells_of_rules(api: Api) -> bool {
     matches!(
         api,
-        Api::ApiVersions
-            | Api::Metadata
-            | Api::FindCoordinator
-            | Api::Produce
-            | Api::InitProducerId
-            | Api::Fetch
-            | Api::ListOffsets
-            | Api::OffsetForLeaderEpoch
-            | Api::JoinGroup
-            | Api::SyncGroup
-            | Api::Heartbeat
-            | Api::LeaveGroup
-            | Api::ConsumerGroupHeartbeat
-            | Api::OffsetCommit
-            | Api::OffsetFetch
-            | Api::AddPartitionsToTxn
-            | Api::AddOffsetsToTxn
-            | Api::EndTxn
-            | Api::TxnOffsetCommit
+        Api::DescribeAcls
+            | Api::DescribeUserScramCredentials
+            | Api::DescribeClientQuotas
+            | Api::DescribeConfigs
     )
 }
 

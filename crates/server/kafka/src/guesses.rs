@@ -1,6 +1,6 @@
-//! Limits how fast one address can try passwords for one user, on however many connections.
+//! Notices that one address tries too many passwords for one user, on however many connections.
 //!
-//! Beyond the limit a right password is treated like a wrong one, or the difference would tell.
+//! Beyond the limit a right password waits as long as a wrong one, or the difference would tell.
 //!
 //! Invariant: nobody's failures hold up another user, another address, or a user at an address from which
 //! it has logged in before. So the limit locks no fleet out for the sake of one van's old password.
@@ -38,7 +38,7 @@ impl Guesses {
         Self { hasher: RandomState::new(), slots: vec![slot; SLOTS] }
     }
 
-    /// Whether the client may learn how its attempt went.
+    /// Whether the client may learn at once how its attempt went.
     pub fn may_tell(&mut self, now: Instant, from: IpAddr, user: &str, is_right: bool) -> bool {
         let hash = self.hasher.hash_one((network_of(from), user));
         let (slot, digest) = (&mut self.slots[hash as usize % SLOTS], (hash >> 32) as u32 | 1);

@@ -85,7 +85,7 @@ pub use quirks::hang_ups::HangUps;
 pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
-pub use security::{Security, Solitude};
+pub use security::Security;
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

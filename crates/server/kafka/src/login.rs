@@ -25,7 +25,7 @@ use crate::frame::Frame;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
-use crate::{Arrival, Closed, ConnectionId, Listener, Security, Solitude};
+use crate::{Arrival, Closed, ConnectionId, Listener, Security};
 
 const LARGEST_FRAME: usize = 4 << 10;
 /// A client asks again only to step down to a version that we have.
@@ -112,18 +112,11 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
             Method::Scram(mechanism) => self.scram(mechanism, &token).await?,
             Method::Plain => self.plain(&token).await.map(|identity| (identity, String::new())),
         };
-        if self.security.solitude_for(&self.user) == Some(Solitude::LeftOut) {
-            return Err(Closed::CutOff);
-        }
-        let may_tell = self.security.may_tell(self.from, &self.user, outcome.is_ok());
-        if may_tell && let Ok((identity, last_word)) = outcome {
+        self.security.pace(self.from, &self.user, outcome.is_ok()).await;
+        if let Ok((identity, last_word)) = outcome {
             return self.send_token(&last_word).await.map(|()| identity);
         }
         sleep(AFTER_A_WRONG_PASSWORD).await;
-        // Clients give up at a refusal, and try again after a hang-up.
-        if !may_tell {
-            return Err(Closed::LoginFailed("its address has tried too many wrong passwords"));
-        }
         if let Some(frame) = self.unanswered.take() {
             let refusal = SaslAuthenticateResponse::default()
                 .with_error_code(Code::SaslAuthenticationFailed.code())

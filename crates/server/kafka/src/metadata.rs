@@ -26,7 +26,7 @@ use crate::names::{self, topic_by_uuid, topic_uuid};
 use crate::quirks::stranded::{leader_to_try, may_lead};
 use crate::quirks::unheard_coordinators;
 use crate::response::{Response, finish};
-use crate::{Backend, Closed, Listener, leaders, security};
+use crate::{Backend, Closed, Listener, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
 const CREATION_WAIT: Duration = Duration::from_secs(1);
@@ -91,14 +91,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
     answer.cluster(me, controller, &unheard_coordinators::to_list(call.wire, &view));
-    let is_doubted = security::doubts_rights(call);
     match asked {
-        // An empty list would be believed.
-        None if is_doubted => return Err(Closed::CutOff),
-        Some(asked) if is_doubted => {
-            answer.writer.count(asked.len());
-            asked.iter().for_each(|it| answer.missing(it, Code::LeaderNotAvailable));
-        }
         None => {
             let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));
             let seen: Vec<_> = view.catalog.topics().filter(|it| can_see(&it.name)).collect();

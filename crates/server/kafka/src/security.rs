@@ -3,6 +3,8 @@
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
 use std::net::IpAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ use crate::guesses::Guesses;
 use crate::pass::Pass;
 
 const HASHES_AT_ONCE: usize = 2;
+/// Well within the time that clients allow for a login. KafkaJS ends if one is broken off.
+const AFTER_TOO_MANY_GUESSES: Duration = Duration::from_secs(3);
 
 /// Shared by all of a broker's threads.
 #[derive(Debug)]
@@ -30,16 +34,8 @@ pub struct Security {
     hashers: Handle,
     turns: Arc<Semaphore>,
     guesses: Mutex<Guesses>,
-    solitude: Mutex<Option<Solitude>>,
-}
-
-/// A broker that has heard no other for some seconds. Any user but `admin` may have lost its rights.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Solitude {
-    /// The others may be down, so clients have nowhere to go, and some would end if they could not log in.
-    InDoubt,
-    /// Enough others are seen to run, so clients are better off with those.
-    LeftOut,
+    /// The broker has heard no other for some seconds.
+    is_alone: AtomicBool,
 }
 
 impl Security {
@@ -49,22 +45,24 @@ impl Security {
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
     pub fn new(gate: Gate, hashers: Handle) -> Self {
         let (turns, guesses) = (Semaphore::new(HASHES_AT_ONCE), Guesses::new(Instant::now()));
-        Self { gate, hashers, turns: turns.into(), guesses: guesses.into(), solitude: None.into() }
+        Self { gate, hashers, turns: turns.into(), guesses: guesses.into(), is_alone: false.into() }
     }
 
-    pub fn set_solitude(&self, solitude: Option<Solitude>) {
-        *self.solitude.lock().expect("a panic ends the process") = solitude;
+    pub fn set_alone(&self, is_alone: bool) {
+        self.is_alone.store(is_alone, Relaxed);
     }
 
-    /// `None` if this user's rights are not in doubt for that.
-    pub fn solitude_for(&self, user: &str) -> Option<Solitude> {
-        self.solitude.lock().expect("a panic ends the process").filter(|_| user != ADMIN)
+    /// Whether the user may have lost its rights without this broker's hearing of it.
+    pub fn doubts(&self, user: &str) -> bool {
+        self.is_alone.load(Relaxed) && user != ADMIN
     }
 
-    /// Whether a client may learn that its password is right, or wrong.
-    pub(crate) fn may_tell(&self, from: IpAddr, user: &str, is_right: bool) -> bool {
-        let mut guesses = self.guesses.lock().expect("a panic ends the process");
-        guesses.may_tell(Instant::now(), from, user, is_right)
+    /// Waits until a client may learn that its password is right, or wrong.
+    pub(crate) async fn pace(&self, from: IpAddr, user: &str, is_right: bool) {
+        let guesses = || self.guesses.lock().expect("a panic ends the process");
+        if !guesses().may_tell(Instant::now(), from, user, is_right) {
+            tokio::time::sleep(AFTER_TOO_MANY_GUESSES).await;
+        }
     }
 
     /// For the admin port: whether this is the password of a user who may describe the cluster.
@@ -77,8 +75,8 @@ impl Security {
     ) -> bool {
         let (identity, verifiers) = self.gate.claim_plain(catalog.access(), user);
         let is_right = self.check(verifiers, password.into()).await.is_ok();
-        self.may_tell(from, user, is_right)
-            && is_right
+        self.pace(from, user, is_right).await;
+        is_right
             && Pass::new(identity, from, catalog.incarnation()).allows(
                 catalog,
                 Operation::Describe,
@@ -117,10 +115,9 @@ pub async fn late_authenticate<B: Backend>(
     SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code())
 }
 
-/// Whether the client may have lost its rights without this broker's hearing of it.
 pub(crate) fn doubts_rights<B: Backend>(call: &Call<B>) -> bool {
     let secured = call.wire.config.security.as_ref().zip(call.client.pass.as_ref());
     secured.is_some_and(|(security, pass)| {
-        call.view().is_cut_off(call.wire.config.me) && security.solitude_for(pass.user()).is_some()
+        call.view().is_cut_off(call.wire.config.me) && security.doubts(pass.user())
     })
 }

@@ -56,13 +56,13 @@ impl Coordinator {
         let fenced = BTreeSet::from_iter(fenced);
         let is_a_members =
             member.is_some() || lapsed.is_some() || self.live.consumer(&commit.group).is_some();
-        let deleted = self.deleted_topics_in(&commit, topics)?;
+        let (deleted, given_up) = self.deleted_topics_in(&commit, topics)?;
         if is_a_members && !fenced.is_empty() {
             self.start_the_rest(now, groups, topics, (&commit.group, &commit.user), &fenced)?;
             self.outbox.lapsed.note_refusal(now, &commit, topics);
         }
         let Screened { results, offsets, has_recreated_topics } =
-            commit.screen(topics, is_a_members, is_fenced);
+            commit.screen(topics, is_a_members, is_fenced, &given_up);
         let Commit { group, user, caller, transactor, .. } = commit;
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
         if let Some(member) = member.filter(|_| has_recreated_topics) {
@@ -98,20 +98,21 @@ impl Coordinator {
     }
 
     /// A consumer group's member commits as it gives up a deleted topic, and goes on from there if that
-    /// comes back. It may not commit in what it has given up already.
+    /// comes back. Also returns the partitions that it has given up already, where it may not.
     fn deleted_topics_in(
         &self,
         commit: &Commit,
         topics: &dyn KnownTopics,
-    ) -> Result<BTreeSet<TopicId>, GroupRefusal> {
+    ) -> Result<(BTreeSet<TopicId>, BTreeSet<PartitionId>), GroupRefusal> {
         let Some((live, caller)) = self.live.consumer(&commit.group).zip(commit.caller.as_ref())
         else {
-            return Ok(BTreeSet::new());
+            return Ok(Default::default());
         };
         let (member, _) = live.check_epoch(caller)?;
         let deleted = commit.offsets.iter().filter(|(it, _)| topics.can_be_undeleted(it.topic));
-        let owned = deleted.map(|(it, _)| member.owns(*it).then_some(it.topic));
-        owned.collect::<Option<_>>().ok_or(GroupRefusal::UnknownMember)
+        let (owned, given_up): (BTreeSet<_>, _) =
+            deleted.map(|(it, _)| *it).partition(|&it| member.owns(it));
+        Ok((owned.iter().map(|it| it.topic).collect(), given_up))
     }
 
     /// Where the group had no room to keep a member's place, that member is told the log start all the same.

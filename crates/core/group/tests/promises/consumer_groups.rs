@@ -543,7 +543,10 @@ fn a_member_commits_in_a_deleted_topic_until_it_has_given_that_up() {
     assert_eq!(stage.ask(commit(Some(&ann.caller()), &[(SCANS, 70)])), accepted());
     assert_eq!(stage.committed(SCANS), None, "it is set aside");
     converge(&mut stage, [&mut ann]);
-    assert_eq!(stage.ask(commit(Some(&ann.caller()), &[(SCANS, 80)])), refused(UnknownMember));
+    assert_eq!(
+        stage.ask(commit(Some(&ann.caller()), &[(SCANS, 80), (ROUTES, 5)])),
+        GroupReply::Each(vec![Err(UnknownMember), Ok(())])
+    );
     assert_eq!(stage.groups.position(GROUP, SCANS), Some(&at(70)));
 }
 

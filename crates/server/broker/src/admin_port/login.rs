@@ -175,7 +175,7 @@ impl Logins {
         if user != ADMIN && !(view.caught_up && view.access_rules() == AccessRules::Current) {
             return false;
         }
-        if from.is_exposed || self.passwords.solitude_for(user).is_some() {
+        if from.is_exposed || self.passwords.doubts(user) {
             return false;
         }
         let catalog = view.catalog.clone();

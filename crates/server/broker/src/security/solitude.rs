@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_kafka::{Probed, Security, Solitude};
+use weir_kafka::Security;
 
 use crate::node_handle::NodeHandle;
 
@@ -19,11 +19,7 @@ pub(crate) async fn watch_solitude(node: NodeHandle, security: Arc<Security>) {
         let view = node.view();
         let is_alone = view.is_cut_off(node.me) && view.brokers.len() == 1;
         grace = if is_alone { u32::saturating_sub(grace, 1) } else { LOOKS_OF_GRACE };
-        let runs = |it: &_| node.probed.borrow().get(it) == Some(&Probed::Running);
-        let others_run = view.catalog.voters().into_iter().filter(runs).count() * 2
-            > view.catalog.voters().len();
-        let solitude = if others_run { Solitude::LeftOut } else { Solitude::InDoubt };
-        security.set_solitude((grace == 0).then_some(solitude));
+        security.set_alone(grace == 0);
         drop(view);
         sleep(LOOK_EVERY).await;
     }
