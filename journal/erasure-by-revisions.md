@@ -41,3 +41,10 @@ Records in a shared object leave after two backup windows and a search for orpha
 The catalog's leader holds up to 32 MiB of objects, and copies at most that much in a second. While a shard's objects are being replaced, its other orphans wait for the window too.
 
 The layout still keeps topics that expire apart. Clusters at version 5 need that, and it spares most of the copying.
+
+## What is left
+
+Erasure copies whole extents. So up to about 1 MiB of records just below a partition's start stay until the rest of their extent is released, which may be never.
+`test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept` is expected to fail. A step could cut that extent, which has not been tried.
+
+If the lost cluster and its replication both go on after a restore from a copy, its deletions reach the restored cluster's bucket. Those now include replaced objects, whose live records nobody has released.

@@ -1,5 +1,8 @@
 """What may go from the bucket really goes, and nothing else does."""
 
+import contextlib
+import math
+import os
 import time
 
 import pytest
@@ -44,6 +47,56 @@ def test_expired_records_leave_the_bucket_though_a_topic_beside_them_is_kept(sta
     wait_until(lambda: stored(cluster) < kept.count() * 1100 + MB // 2, "the bucket to shrink")
     kept.check()
     assert cluster.verify()["records"] == kept.count()
+
+
+def test_a_consumer_misses_nothing_though_erasure_replaces_the_objects_that_it_is_about_to_read(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"backup.window": "0s"})
+    topic = Topic(cluster)
+    for _ in range(30):
+        topic.write(400)
+        cluster.wait_sealed()
+    expected = [(offset, topic.value_of(serial, topic.record_size)) for offset, serial in sorted(topic.acknowledged[0].items())]
+    read = []
+
+    def read_until(count):
+        while len(read) < count:
+            message = consumer.poll(120)
+            assert message is not None and not message.error(), message and message.error()
+            read.append((message.offset(), message.value()))
+
+    def bytes_of_records():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(file.stat().st_size for file in cluster.bucket.files())
+        return math.inf
+
+    quarter = bytes_of_records() / 4
+    with topic.consumer(**{"queued.min.messages": 1, "max.partition.fetch.bytes": 1000}) as consumer:
+        consumer.assign([TopicPartition(topic.name, 0, 0)])
+        for trimmed in 1, 2, 3:
+            read_until(trimmed * 200)
+            weir("topic", "trim", topic.name, f"--partition={trimmed}", "--before=end", f"--bootstrap={cluster.bootstrap}")
+            wait_until(lambda left=4 - trimmed: bytes_of_records() < (left + 0.2) * quarter, "the trimmed records to leave the bucket", 240)
+        read_until(len(expected))
+    assert read == expected
+    assert cluster.verify()["records"] == len(expected)
+
+
+@pytest.mark.xfail(strict=False, reason="erasure copies whole extents")
+def test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"backup.window": "0s"})
+    topic, trimmed = Topic(cluster, partitions=1), os.urandom(1000)
+    producer = topic.producer(**{"linger.ms": 1000})
+    for value in trimmed, os.urandom(1000):
+        producer.produce(topic.name, value)
+    assert producer.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"] == 2, "the seal")
+    weir("topic", "trim", topic.name, "--before=1", f"--bootstrap={cluster.bootstrap}")
+
+    def is_erased():
+        with contextlib.suppress(FileNotFoundError):
+            return not any(trimmed in file.read_bytes() for file in cluster.bucket.files())
+
+    wait_until(is_erased, "the record to leave the bucket", 20)
 
 
 def test_retention_by_size_keeps_the_newest_records_and_no_more(start_cluster):

@@ -1,15 +1,25 @@
 //! Released records leave the objects that they share with live ones, and no live record is harmed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::time::sleep;
-use weir_archive::{Arrived, Plan, Round, Verification, restore_what_has_arrived, verify};
-use weir_bucket::{Faults, MemoryBucket};
-use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding};
-use weir_index::{Extent, ObjectKey, ObjectRef, Parts};
-use weir_types::{BootId, BrokerId, ClusterVersion, Offset, PartitionId};
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+use weir_archive::{
+    Arrived, LocalBroker, Plan, Round, Verification, has_segment, maintain,
+    restore_what_has_arrived, verify,
+};
+use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
+use weir_catalog::{
+    ArchiveSegmentNumber, BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection,
+};
+use weir_index::{BucketError, Extent, ObjectKey, ObjectRef, Parts};
+use weir_types::{
+    BootId, BrokerId, CatalogVersion, ClusterVersion, Offset, PartitionId, Timestamp,
+};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 
@@ -175,6 +185,83 @@ async fn a_damaged_object_is_named_and_not_copied_and_holds_up_no_other() {
     settle().await;
     assert_tidy(&cluster).await;
     assert_eq!(cluster.trouble("erasure"), "");
+}
+
+/// Leads to a whole copy of the bucket for five seconds, from the first PUT of a revision on.
+struct StrayingLeader {
+    cluster: Cluster,
+    copy: OnceLock<(MemoryBucket, Instant)>,
+}
+
+impl StrayingLeader {
+    fn store(&self) -> &MemoryBucket {
+        let copy = self.copy.get().filter(|(_, since)| since.elapsed() < Duration::from_secs(5));
+        copy.map_or(&self.cluster.bucket, |(copy, _)| copy)
+    }
+}
+
+#[async_trait]
+impl Bucket for StrayingLeader {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        if key.contains(REVISED) {
+            let whole = || copy(&self.cluster, self.cluster.bucket.keys()).bucket;
+            self.copy.get_or_init(|| (whole(), Instant::now()));
+        }
+        self.store().create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.store().get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        self.store().list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.store().delete(keys).await
+    }
+}
+
+#[async_trait]
+impl LocalBroker for StrayingLeader {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.cluster.catalog()
+    }
+
+    async fn changed(&self, since: CatalogVersion) {
+        self.cluster.changed(since).await;
+    }
+
+    async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
+        self.cluster.propose(command).await
+    }
+
+    async fn seconded(&self, segment: ArchiveSegmentNumber, through: CatalogVersion) {
+        while !has_segment(&self.cluster.bucket, self.catalog().founding(), segment, through).await
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn wall(&self) -> Option<Timestamp> {
+        self.cluster.wall()
+    }
+
+    fn alarm(&self, _: &'static str, _: Option<String>) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revision_that_went_to_a_whole_copy_of_the_bucket_replaces_nothing() {
+    let cluster = Cluster::found(1);
+    crowd(&cluster);
+    let leader = Arc::new(StrayingLeader { cluster: cluster.clone(), copy: OnceLock::new() });
+    tokio::spawn(maintain(leader.clone(), leader.clone(), cluster.config.clone()));
+    cluster.seal(SHARD, 4).await;
+    purge(&cluster, "t67");
+    settle().await;
+    assert!(leader.copy.get().is_some());
+    assert_tidy(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]
