@@ -48,3 +48,6 @@ Erasure copies whole extents. So up to about 1 MiB of records just below a parti
 `test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept` is expected to fail. A step could cut that extent, which has not been tried.
 
 If the lost cluster and its replication both go on after a restore from a copy, its deletions reach the restored cluster's bucket. Those now include replaced objects, whose live records nobody has released.
+So a restored cluster that sees the lost one's revision keeps it, and makes its own: `the_lost_clusters_erasure_takes_no_live_record_from_a_copy_that_replication_still_reaches`.
+It has one backup window for that. If it is stopped or still read-only for so long, or its search for orphans takes longer, the named object goes.
+Reads of it then fail. The live records stay in the bucket, in the lost cluster's revision, but a running cluster cannot yet take that for its own.

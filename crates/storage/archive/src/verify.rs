@@ -247,7 +247,7 @@ impl Verification {
                 };
                 match judge.status(&key, catalog.shard_incarnation(key.range.shard)).await {
                     Ok(ObjectStatus::Named | ObjectStatus::Foreign) => {}
-                    Ok(ObjectStatus::Pending) => strays.pending += 1,
+                    Ok(ObjectStatus::Pending | ObjectStatus::Replaces(_)) => strays.pending += 1,
                     Ok(ObjectStatus::Orphan) => {
                         strays.orphans += 1;
                         strays.orphan_bytes += listed.size;

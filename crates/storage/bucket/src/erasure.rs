@@ -6,6 +6,7 @@
 //!
 //! Invariant: a step deletes nothing. What it replaces is an orphan once the catalog has recorded it.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,19 +34,40 @@ const MIB_PER_STEP: u32 = 128;
 /// Index objects are read one after the other, so each counts for this much more of a step.
 const MIB_PER_INDEX_OBJECT: u32 = 3;
 
-/// The rate and the memory that all the shards' steps share.
-pub struct ErasureLimits {
+/// The search for orphans finds the others again.
+const MOST_DEMANDED: usize = 50_000;
+
+/// What all the shards' steps share.
+pub struct SharedErasure {
     memory: Semaphore,
     pace: Mutex<()>,
+    demanded: std::sync::Mutex<BTreeSet<ObjectKey>>,
 }
 
-impl Default for ErasureLimits {
+impl Default for SharedErasure {
     fn default() -> Self {
-        Self { memory: Semaphore::new(MIB_AT_ONCE as usize), pace: Mutex::default() }
+        Self {
+            memory: Semaphore::new(MIB_AT_ONCE as usize),
+            pace: Mutex::default(),
+            demanded: Default::default(),
+        }
     }
 }
 
-impl ErasureLimits {
+impl SharedErasure {
+    /// Has the next pass over this object revise it, though it may hold nothing that was swept.
+    pub fn demand(&self, key: ObjectKey) {
+        let mut demanded = self.demanded.lock().expect("no holder panics");
+        if demanded.len() >= MOST_DEMANDED {
+            demanded.clear();
+        }
+        demanded.insert(key);
+    }
+
+    fn is_demanded(&self, object: &ObjectRef) -> bool {
+        self.demanded.lock().expect("no holder panics").contains(&object.key)
+    }
+
     async fn wait_for(&self, mib: u32) {
         let _turn = self.pace.lock().await;
         sleep(Duration::from_secs(mib.into()) / MIB_AT_ONCE).await;
@@ -63,7 +85,7 @@ pub struct Erased {
 /// The shard's next step, which replaces at most one root. `random` tells it from a rival's.
 pub async fn erase(
     bucket: &dyn Bucket,
-    limits: &ErasureLimits,
+    shared: &SharedErasure,
     history: &History,
     shard: ShardId,
     starts: Starts<'_>,
@@ -76,7 +98,7 @@ pub async fn erase(
     let step = ErasureStep { shard, generation, number, through, skipped, replaces: None };
     let mut walk = Walk {
         bucket,
-        limits,
+        shared,
         history,
         starts,
         pass: &erasure.pass,
@@ -102,7 +124,7 @@ type Entry = (ObjectRef, Vec<Extent>);
 
 struct Walk<'a> {
     bucket: &'a dyn Bucket,
-    limits: &'a ErasureLimits,
+    shared: &'a SharedErasure,
     history: &'a History,
     starts: Starts<'a>,
     pass: &'a Spans,
@@ -114,10 +136,7 @@ struct Walk<'a> {
 impl Walk<'_> {
     /// `None` if nothing in or under the table was revised.
     async fn revise_table(&mut self, table: &Table) -> Result<Option<Table>, ReadFailure> {
-        let mut entries = table.by_object();
-        for (_, extents) in &mut entries {
-            extents.retain(|extent| !self.history.is_swept(extent));
-        }
+        let mut entries = self.unswept(table);
         let (mut outcomes, mut to_copy) = (Vec::new(), Vec::new());
         for (at, (object, live)) in entries.iter().enumerate() {
             if !self.is_due(object, live) {
@@ -154,6 +173,14 @@ impl Walk<'_> {
         Ok(is_revised.then(|| Table::of_objects(entries)))
     }
 
+    fn unswept(&self, table: &Table) -> Vec<Entry> {
+        let mut entries = table.by_object();
+        for (_, extents) in &mut entries {
+            extents.retain(|extent| !self.history.is_swept(extent));
+        }
+        entries
+    }
+
     fn is_due(&self, object: &ObjectRef, live: &[Extent]) -> bool {
         let places = live.iter().flat_map(|it| [Some(it.place), it.aborts.map(|it| it.place)]);
         let live_bytes: u64 = places.flatten().map(|place| u64::from(place.length)).sum();
@@ -161,7 +188,9 @@ impl Walk<'_> {
             object.key.kind.level() > 0 || live_bytes < object.contents.position.into();
         // A sweep will delete it sooner than a revision could take its place.
         let goes_anyway = live.iter().all(|extent| is_released(self.starts, extent));
-        self.pass.overlaps(object.key.range) && may_hold_more && !goes_anyway
+        self.pass.overlaps(object.key.range)
+            && (may_hold_more || self.shared.is_demanded(object))
+            && !goes_anyway
     }
 
     fn spend_on(&mut self, object: &ObjectRef) -> ControlFlow<()> {
@@ -183,15 +212,19 @@ impl Walk<'_> {
 
     async fn revise_index(&mut self, object: &ObjectRef) -> Result<Option<Entry>, ReadFailure> {
         self.spent_mib += MIB_PER_INDEX_OBJECT;
-        self.limits.wait_for(mib(object)).await;
+        self.shared.wait_for(mib(object)).await;
         let below = read_index(self.bucket, object).await?;
-        let Some(below) = self.revise_table(&below).await? else { return Ok(None) };
+        let below = match self.revise_table(&below).await? {
+            Some(revised) => revised,
+            None if self.shared.is_demanded(object) => Table::of_objects(self.unswept(&below)),
+            None => return Ok(None),
+        };
         self.upload(revise_index(self.history, object.key, &below, self.revision)).await.map(Some)
     }
 
     async fn revise_data(&self, (object, live): &Entry) -> Result<Entry, ReadFailure> {
-        let _memory = self.limits.memory.acquire_many(mib(object).min(MIB_AT_ONCE)).await;
-        self.limits.wait_for(mib(object)).await;
+        let _memory = self.shared.memory.acquire_many(mib(object).min(MIB_AT_ONCE)).await;
+        self.shared.wait_for(mib(object)).await;
         let revise = |bytes: Bytes| revise_data(object.key, &bytes, live, self.revision);
         self.upload(read_patiently(self.bucket, object.key, None, revise).await?).await
     }

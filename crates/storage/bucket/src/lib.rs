@@ -38,7 +38,7 @@ pub use client::{
     LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
     SMALL_GET_BYTES, UploadWindow, probe, retry,
 };
-pub use erasure::{Erased, ErasureLimits, erase};
+pub use erasure::{Erased, SharedErasure, erase};
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;

@@ -24,6 +24,9 @@ pub enum ObjectStatus {
     Named,
     /// It may yet be recorded, or belongs to a later generation, which alone may judge it.
     Pending,
+    /// An earlier generation made it in place of this object, which the history still names. That cluster
+    /// may go on to delete the named one, and replication may bring the deletion here.
+    Replaces(ObjectKey),
     Orphan,
     /// Another cluster made it.
     Foreign,
@@ -58,10 +61,14 @@ impl<'a> Judge<'a> {
             ObjectStatus::Foreign
         } else if self.may_be_recorded(key, incarnation) {
             ObjectStatus::Pending
-        } else if self.is_named(key).await? {
-            ObjectStatus::Named
         } else {
-            ObjectStatus::Orphan
+            match self.named_revision(key).await? {
+                Some(named) if named == *key => ObjectStatus::Named,
+                Some(named) if named < *key && key.revision.generation < self.generation => {
+                    ObjectStatus::Replaces(named)
+                }
+                _ => ObjectStatus::Orphan,
+            }
         })
     }
 
@@ -85,24 +92,24 @@ impl<'a> Judge<'a> {
     }
 
     /// Follows the one path down the index on which `key` could be.
-    async fn is_named(&mut self, key: &ObjectKey) -> Result<bool, ReadFailure> {
+    async fn named_revision(&mut self, key: &ObjectKey) -> Result<Option<ObjectKey>, ReadFailure> {
         let shard = key.range.shard;
         if self.history.checkpoint(shard).is_some_and(|newest| newest.key == *key)
             || self.history.checkpoint_bases(shard).iter().any(|base| base.key == *key)
             || self.history.superseded_checkpoints(shard).contains(key)
         {
-            return Ok(true);
+            return Ok(Some(*key));
         }
         let mut tables = self.history.roots(shard).iter().map(|root| &root.table);
         let table = tables.find(|table| table.objects().iter().any(|object| leads_to(object, key)));
         let mut next = table.and_then(|table| toward(&live_children(self.history, table), key));
         while let Some(Child { object, .. }) = next {
-            if object.key == *key {
-                return Ok(true);
+            if object.key.original() == key.original() {
+                return Ok(Some(object.key));
             }
             next = self.step_down(&object, key).await?;
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The live child of `index` that leads to `key`. Being listed there is not enough: a late PUT
@@ -139,9 +146,10 @@ fn toward(children: &[Child], key: &ObjectKey) -> Option<Child> {
     children.iter().find(|child| leads_to(&child.object, key)).copied()
 }
 
-/// Whether `object` is `key`, or the one index object of its level that could name it.
+/// Whether `object` is a revision of `key`, or the one index object of its level that could name it.
 pub(crate) fn leads_to(object: &ObjectRef, key: &ObjectKey) -> bool {
     let (outer, inner) = (object.key.range, key.range);
     let is_above = object.key.kind.level() > key.kind.level();
-    object.key == *key || (is_above && outer.from <= inner.from && inner.to <= outer.to)
+    object.key.original() == key.original()
+        || (is_above && outer.from <= inner.from && inner.to <= outer.to)
 }

@@ -42,8 +42,8 @@ pub async fn is_needed(
     };
     let mut next = history.roots(key.range.shard).iter().find_map(|root| toward(&root.table));
     while let Some(object) = next {
-        if object.key == *key {
-            return Ok(true);
+        if object.key.original() == key.original() {
+            return Ok(object.key == *key);
         }
         next = toward(&read_index(bucket, &object).await?);
         // Every step must go down a level, or the search could go round in circles.

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use weir_bucket::{ErasureLimits, erase};
+use weir_bucket::erase;
 use weir_catalog::Command;
 use weir_types::ShardId;
 
@@ -21,8 +21,7 @@ const SHARDS_AT_ONCE: usize = 4;
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     let Maintenance { broker, config, .. } = maintenance;
     let seed = !config.seed ^ broker.wall().unwrap_or_default().0 as u64;
-    let (limits, random) = (ErasureLimits::default(), StdRng::seed_from_u64(seed).into());
-    let eraser = Eraser { maintenance, limits, random };
+    let eraser = Eraser { maintenance, random: StdRng::seed_from_u64(seed).into() };
     loop {
         let result = eraser.erase_all().await;
         let wait = if result.is_ok() { config.chore_interval } else { config.orphan_interval };
@@ -32,7 +31,6 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
 
 struct Eraser<'a> {
     maintenance: &'a Maintenance<'a>,
-    limits: ErasureLimits,
     random: Mutex<StdRng>,
 }
 
@@ -59,7 +57,7 @@ impl Eraser<'_> {
 
     /// Returns whether it was recorded, and its pass goes on.
     async fn step(&self, shard: ShardId) -> Result<bool, Trouble> {
-        let Maintenance { bucket, broker, replacing_roots, .. } = self.maintenance;
+        let Maintenance { bucket, broker, erasure, replacing_roots, .. } = self.maintenance;
         let archived = self.maintenance.archived_catalog().await;
         let (history, generation) = (archived.history(), archived.generation());
         if history.erasure(shard).pass.is_empty() {
@@ -69,8 +67,7 @@ impl Eraser<'_> {
         self.maintenance.check_standing().await?;
         let starts = |partition| archived.start(partition);
         let random = self.random.lock().expect("no holder panics").next_u64();
-        let erased =
-            erase(*bucket, &self.limits, history, shard, &starts, generation, random).await?;
+        let erased = erase(*bucket, erasure, history, shard, &starts, generation, random).await?;
         if !self.maintenance.find(erased.uploaded).await? {
             return Ok(false);
         }

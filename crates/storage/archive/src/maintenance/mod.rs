@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::sleep;
-use weir_bucket::Bucket;
+use weir_bucket::{Bucket, SharedErasure};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::FANOUT;
 use weir_types::Generation;
@@ -79,12 +79,13 @@ pub async fn maintain(
     broker: Arc<dyn LocalBroker>,
     config: MaintenanceConfig,
 ) {
-    let (deleting, replacing_roots, horizon) = Default::default();
+    let (deleting, erasure, replacing_roots, horizon) = Default::default();
     let maintenance = Maintenance {
         bucket: &*bucket,
         broker: &*broker,
         config,
         deleting,
+        erasure,
         replacing_roots,
         horizon,
     };
@@ -106,6 +107,7 @@ struct Maintenance<'a> {
     config: MaintenanceConfig,
     /// The search for orphans reads index objects that deletion removes, so the two take turns.
     deleting: Mutex<()>,
+    erasure: SharedErasure,
     /// A fold holds this from its start, or steps of erasure could keep changing its inputs.
     replacing_roots: Mutex<()>,
     horizon: std::sync::Mutex<Option<Arc<Catalog>>>,

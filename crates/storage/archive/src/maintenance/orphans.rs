@@ -5,13 +5,14 @@
 //! at any time after it was given up. A pass over petabytes takes hours, so the catalog keeps its
 //! position, and neither an outage nor a change of leader sends it back to the start.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
 use weir_catalog::{Catalog, Command};
-use weir_index::{Kind, ObjectKey, RangeName, ReadFailure};
+use weir_index::{Kind, ObjectKey, RangeName, ReadFailure, Spans, Swept};
 
 use super::{Maintenance, Trouble};
 
@@ -82,12 +83,18 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
         });
         key.kind == Kind::Checkpoint && to < archived.recorded_end(shard) && was_needed
     };
-    let mut orphans = Vec::new();
+    let (mut orphans, mut at_risk) = (Vec::new(), BTreeMap::<_, Spans>::new());
     for page in listed.chunks(LISTING_PAGE) {
         for key in page.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
             let incarnation = archived.shard_incarnation(key.range.shard);
-            if !is_kept(&key)
-                && matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan)
+            if is_kept(&key) {
+                continue;
+            }
+            let status = judge.status(&key, incarnation).await?;
+            if let ObjectStatus::Replaces(named) = status {
+                maintenance.erasure.demand(named);
+                at_risk.entry(key.range.shard).or_default().add(key.range.from, key.range.to);
+            } else if status == ObjectStatus::Orphan
                 && (!may_be_replaced(&key) || was_orphan(earlier_judge.as_mut(), &key).await?)
             {
                 orphans.push(key);
@@ -95,6 +102,13 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
         }
         // A page takes milliseconds, and the thread is shared.
         yield_now().await;
+    }
+    // No earlier generation deletes a revision of this one's.
+    for (shard, spans) in at_risk.into_iter().filter(|_| archived.cluster_version().has_erasure()) {
+        let (reached, deleted, roots, checkpoints_through) = Default::default();
+        let swept =
+            Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(spans) };
+        maintenance.broker.propose(Command::Swept(swept)).await;
     }
     maintenance.delete(&archived, &[orphans]).await
 }

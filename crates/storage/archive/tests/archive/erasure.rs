@@ -352,6 +352,32 @@ async fn a_restore_loses_nothing_whichever_revisions_have_not_reached_the_copy()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_lost_clusters_erasure_takes_no_live_record_from_a_copy_that_replication_still_reaches()
+{
+    let (old, [kept, trimmed @ ..]) = backed_up().await;
+    let (before, mut replicated) =
+        (old.read(kept).await, BTreeSet::from_iter(old.keys("objects/")));
+    let has_arrived = old.bucket.keys().into_iter().filter(|key| !key.contains(".checkpoint"));
+    let new = crate::incomplete::restored(&copy(&old, has_arrived)).await;
+    let _maintenance = [old.maintenance(), new.maintenance()];
+    new.apply(Command::Resume).unwrap();
+    for tenth in 0..35 {
+        if let Some(&partition) = trimmed.get(tenth / 3) {
+            old.apply(Command::RaiseStart(vec![(partition, Offset(14))])).unwrap();
+        }
+        sleep(WINDOW / 10).await;
+        let now = BTreeSet::from_iter(old.keys("objects/"));
+        for key in now.symmetric_difference(&replicated) {
+            new.bucket.replace(key, old.bucket.peek(key));
+        }
+        replicated = now;
+    }
+    assert_tidy(&old).await;
+    assert!(new.read(kept).await == before);
+    assert_tidy(&new).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn rival_and_deposed_leaders_erase_all_that_is_released_and_nothing_else() {
     for seed in 0..20 {
         let catalog = Catalog::found(founding(1, 3, 1));
