@@ -23,13 +23,18 @@ and if none fits, the last keeps the replica. Only a leader of the catalog that 
 **Cost.** A newcomer on a short disk that was merely slow is passed over too, and its copy is begun again elsewhere. By reading, if that next disk is too short, the repair waits there, though the first might have done.
 The planner goes by the first words of a message, `quotas::SHORT_DISK`.
 
+**Two cases that were cured later.**
+
+- A repair did not take a spare in a more crowded rack, since one rack could then hold every copy of an acknowledged record. But a repair that has no other spare accepts that, so this one now does too.
+  Spreading then offers the replica to the short disk again, and the shard keeps three voters while it waits.
+- A step of spreading was never taken back, since it would be planned again. It now goes to another spare if that is a better place than the voter that leaves, by racks and then by counts. So every step still gains, and nothing flaps.
+
 **What is left.** No record is lost in any of these. Free or grow the disk.
 
-- A move of a shard that lacks no voter still waits, so the seed above still fails. If a step of spreading were taken back it would be planned again, and the replica would flap.
-- A spare in a more crowded rack is not taken, since one rack could then hold every copy of an acknowledged record.
+- A step of spreading still waits if no other spare would gain anything. The seed above was not run again.
 - By reading, a broker says nothing until its shards fill half of their room or the disk is full. One large log among small ones can be too much for its share before that.
 
-To mend the first and the last, heartbeats would have to carry each broker's room.
+To mend those, heartbeats would have to carry each broker's room.
 
 **Another seed that fails.** Seed 93000013 of the same plan is stuck before the cluster does without a broker, with this fix and without. It is none of the cases above: the lost broker
 has been replaced, and no replica is moving. Broker 2 already votes in two shards, and its disk is too short for their unsealed logs, so it stays out of sync while sealing is behind.
@@ -37,4 +42,4 @@ has been replaced, and no replica is moving. Broker 2 already votes in two shard
 so those shards have two current copies until the disk is freed or sealing catches up. No fix was tried, and the run was left as it is.
 
 **Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` failed before the fix. `a_repair_or_a_drain_tries_each_short_spare_once` shows that nothing flaps.
-`spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` are expected to fail.
+`spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` show the later cures.

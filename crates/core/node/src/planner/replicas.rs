@@ -182,9 +182,8 @@ impl<'a> Layout<'a> {
         !self.view.can_take_replica(spare, log.id) || !self.view.health.is_fit_to_lead(spare)
     }
 
-    /// Who may stand in for a newcomer that is stuck. A short disk may yet do, so for that it must
-    /// be in a rack that is no more crowded. Only a log that lacks a voter gets one: a step of
-    /// spreading would be planned again if it were undone.
+    /// Who may stand in for a newcomer that is stuck. If the log lacks a voter, anybody may. If not, it
+    /// must be a better place than the voter that leaves, or spreading would undo the step.
     fn second_choice(
         &self,
         log: &PlannedLog,
@@ -195,17 +194,16 @@ impl<'a> Layout<'a> {
         let stays = |&&it: &&BrokerId| {
             !self.health.gone.contains(&it) && !self.view.catalog.is_draining(it)
         };
-        if voters.iter().filter(stays).count() >= log.size {
-            return None;
-        }
-        let is_hopeless = !self.view.can_take_replica(short, log.id);
-        let rack_mates = |of| self.rack_mates(log, Some(short), of);
+        let lacks_a_voter = voters.iter().filter(stays).count() < log.size;
+        let crowding = |of| (self.rack_mates(log, Some(short), of), self.held(of));
+        let leaving = voters.iter().filter(|it| !log.wanted.contains(it));
+        let to_beat = leaving.map(|&it| crowding(it)).min();
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
         spares
             .filter(|&it| short_disks.may_fit(self.view, log.id, it))
             .filter(|&it| !self.is_doubtful(log, it))
-            .filter(|&it| is_hopeless || rack_mates(it) <= rack_mates(short))
-            .min_by_key(|&it| (rack_mates(it), self.held(it)))
+            .filter(|&it| lacks_a_voter || Some(crowding(it)) < to_beat)
+            .min_by_key(|&it| crowding(it))
     }
 
     /// Whether that log and those that the broker has would each fit in a share, with one more to share.

@@ -113,21 +113,30 @@ fn a_repair_chooses_again_if_its_spare_is_then_stalled_or_cut_off() {
 fn a_voter_that_lags_on_a_short_disk_is_not_passed_over() {
     let mut stage = with_spares_in(&[2, 1]);
     stage.down.insert(2);
-    assert_eq!(newcomers(&mut stage, &[1, 3]), [3]);
+    assert_eq!(newcomers(&mut stage, &[1, 3]), [3, 4]);
+    assert_eq!(stage.catalog.shards()[&ShardId(0)].replicas, [0, 1, 4].map(BrokerId));
 }
 
+/// With its three voters, the shard then waits for the short disk to spread over the racks again.
 #[test]
-#[should_panic(expected = "it waits for the short disk")] // A known issue.
 fn a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack() {
     let mut stage = with_spares_in(&[2, 1]);
     stage.down.insert(2);
-    assert_ne!(newcomers(&mut stage, &[3]), [3], "it waits for the short disk");
+    assert_eq!(newcomers(&mut stage, &[3]), [3, 4, 3]);
 }
 
 #[test]
-#[should_panic(expected = "it waits for the short disk")] // A known issue.
 fn spreading_passes_over_a_spare_with_a_short_disk() {
+    for short in [&[3][..], &[3, 4]] {
+        let mut stage = Stage::new(3, 2, 1);
+        (3..5).for_each(|broker| stage.join(broker, 2));
+        assert_eq!(newcomers(&mut stage, short), [3, 4]);
+    }
+}
+
+#[test]
+fn spreading_takes_no_second_choice_that_gains_nothing() {
     let mut stage = Stage::new(3, 2, 1);
-    (3..5).for_each(|broker| stage.join(broker, 2));
-    assert_ne!(newcomers(&mut stage, &[3]), [3], "it waits for the short disk");
+    (3..).zip([2, 0, 1]).for_each(|(broker, rack)| stage.join(broker, rack));
+    assert_eq!(newcomers(&mut stage, &[3]), [3]);
 }
