@@ -11,3 +11,16 @@
 **Test.** `test_a_leader_whose_reads_hang_gives_way`.
 
 **Cost.** None. Hung reads of a follower, or those for a follower that lags, are not timed. The test first waited for the seal too, but the ill broker's writes then stalled as well, and with a second broker dead that left no majority.
+
+## Its writes waited for a read too
+
+**Cause.** Between writes, the thread that writes empties sparse segments and merges short live ranges. Both read the disk.
+
+**Fix.** Those reads are made on another thread (`wal/disk/errands.rs`). The writer waits half a second for one, and otherwise puts that work off until the read has returned.
+The wait doubles each time that it runs out, so a disk that is merely slow is still tidied.
+
+**Test.** `test_a_shard_seals_though_its_majority_needs_a_broker_whose_reads_hang`.
+
+**Cost.** A thread is started for each such read, which was not measured.
+
+**What is left,** by reading. A write still waits for a read that it needs: once the log has no free segment, or when a new leader overwrites uncommitted entries.

@@ -261,7 +261,6 @@ def elect_a_leader_whose_reads_hang(start_cluster, tmp_path):
     return topic, switches, ill, well
 
 
-@pytest.mark.xfail(strict=False, reason="its writes come to wait for a read too")
 def test_a_shard_seals_though_its_majority_needs_a_broker_whose_reads_hang(start_cluster, tmp_path):
     topic, switches, ill, well = elect_a_leader_whose_reads_hang(start_cluster, tmp_path)
     with topic.writing(per_second=100):
@@ -278,7 +277,6 @@ def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):
         return shard["leader"] != ill.id or shard["unsealed_bytes"] == 0
 
     gives_way = holds_within(90, is_out_of_the_way)
-    # Its writes may come to wait for a read too, and the shard has no majority without it.
     (switches[ill.id] / "reads_hang").unlink()
     assert gives_way
     topic.check()

@@ -93,20 +93,37 @@ impl Volume {
         }
     }
 
-    /// For the thread that writes: some bytes of a stream that has a fragment at `from`, as the disk
-    /// holds them. `None` if the disk could not read one of them.
+    /// For the thread that writes: a read of some bytes of a stream that has a fragment at `from`, as the
+    /// disk holds them. It gives `None` if the disk could not read one of them.
     pub fn read_to_copy(
         &self,
         id: StreamId,
         from: u64,
         wanted: usize,
-    ) -> io::Result<Option<Bytes>> {
+    ) -> impl FnOnce() -> io::Result<Option<Bytes>> + Send + use<> {
         let segment_map = self.segment_map();
         let fragment = segment_map.next_fragments(id, from, wanted)[0];
-        let file = segment_map.segment(fragment.segment).and_then(|segment| segment.file.clone());
-        drop(segment_map);
-        let file = file.expect("a fragment lies in a file");
-        let (read, bad) = disk::read_and_list_bad_blocks(&*file, self.block, fragment.to_read())?;
+        let segment = segment_map.segment(fragment.segment);
+        let file = segment.and_then(|segment| Some((segment.file.clone()?, segment.reuses)));
+        let ((file, reuses), this) = (file.expect("a fragment lies in a file"), self.clone());
+        move || {
+            let (read, bad) =
+                disk::read_and_list_bad_blocks(&*file, this.block, fragment.to_read())?;
+            // The writer may have stopped waiting, and used the segment again.
+            let is_same =
+                this.segment_map().segment(fragment.segment).is_some_and(|it| it.reuses == reuses);
+            Ok(is_same.then(|| this.join_if_whole(id, from, fragment, read, &bad)).flatten())
+        }
+    }
+
+    fn join_if_whole(
+        &self,
+        id: StreamId,
+        from: u64,
+        fragment: Fragment,
+        read: Bytes,
+        bad: &[usize],
+    ) -> Option<Bytes> {
         // What lies between its frames is not its own, and may stay unreadable for good.
         let is_readable = |place: &Range<usize>| {
             bad.iter().all(|&at| at + self.block <= place.start || at >= place.end)
@@ -116,7 +133,7 @@ impl Volume {
                 let parts = self.parts(id, from, &fragment, &read).map(|(place, _)| place);
                 parts.filter(is_readable).map(|it| it.len()).sum::<usize>() == fragment.len as usize
             };
-        Ok(is_whole.then(|| self.join(id, from, &[fragment], &[read])))
+        is_whole.then(|| self.join(id, from, &[fragment], &[read]))
     }
 
     /// Like `read`, but for a parser, which can go on past bytes that are missing.

@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
+use super::errands::Errands;
 #[cfg(target_os = "linux")]
 use super::mark_file::erase_if_of_another_boot;
 use super::mark_file::open_own_file;
@@ -38,6 +39,7 @@ pub struct FileDisk {
     /// Only for a mark that could be rolled back with the log.
     witness: OnceLock<MarkWitness>,
     reads: Arc<ReadQueue>,
+    errands: Mutex<Errands>,
     most_segments: Option<usize>,
 }
 
@@ -89,6 +91,7 @@ impl FileDisk {
             lacks_mark,
             witness,
             reads,
+            errands: Mutex::default(),
             most_segments,
         })
     }
@@ -268,6 +271,10 @@ impl Disk for FileDisk {
 
     fn most_segments(&self) -> usize {
         self.most_segments.unwrap_or(usize::MAX)
+    }
+
+    fn read_unless_hung(&self, reads: Box<dyn FnOnce() + Send>) {
+        self.errands.lock().unwrap_or_else(PoisonError::into_inner).run(reads);
     }
 
     fn wait_for_space(&self) -> bool {

@@ -1,5 +1,6 @@
 //! All that the log needs of a disk, so that it runs unchanged on a simulated one.
 
+mod errands;
 mod file;
 mod mark_file;
 mod mark_witness;
@@ -49,6 +50,10 @@ pub trait Disk: Send + Sync {
         false
     }
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// While reads hang, this returns before these have ended, or drops them.
+    fn read_unless_hung(&self, reads: Box<dyn FnOnce() + Send>) {
+        reads();
+    }
     /// What was last stored, perhaps followed by older bytes. Empty if there is no mark.
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>>;
     /// The mark outlives the process, but not the machine.
@@ -88,6 +93,16 @@ pub trait DiskFile: Send + Sync {
 pub struct BlockRead<'a> {
     pub at: u64,
     pub buffer: &'a mut [u8],
+}
+
+/// For the thread that writes, if it can do without what `reads` returns. `None` while reads hang.
+pub fn unless_hung<T: Send + 'static>(
+    disk: &dyn Disk,
+    reads: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, outcome) = std::sync::mpsc::sync_channel(1);
+    disk.read_unless_hung(Box::new(move || _ = sender.send(reads())));
+    outcome.try_recv().ok()
 }
 
 /// Like [`read`] for each of the ranges, but it gives way to writes.

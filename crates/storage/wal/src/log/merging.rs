@@ -9,6 +9,7 @@ use weir_types::LogId;
 
 use super::{GrowingStream, Log};
 use crate::LogError;
+use crate::disk::unless_hung;
 use crate::format::live_range::LiveRange;
 use crate::format::manifest::ReplicaMetadata;
 
@@ -18,7 +19,7 @@ const FEW_LIVE_RANGES: usize = 4;
 const LARGEST_MERGE: u64 = 1 << 20;
 
 impl Log {
-    /// Merges the shortest pair of a replica that has too many. False if there was none to merge.
+    /// Merges the shortest pair of a replica that has too many. False if there was none, or reads hang.
     pub(super) fn merge_live_ranges(&mut self) -> Result<bool, LogError> {
         let crowded =
             self.writer.replicas().iter().filter(|it| it.1.live_ranges.len() > FEW_LIVE_RANGES);
@@ -29,7 +30,7 @@ impl Log {
         let Some(((_, place), log)) = pairs.min().filter(|&((bytes, _), _)| fits(bytes)) else {
             return Ok(false);
         };
-        self.merge(log, place).map(|()| true)
+        self.merge(log, place)
     }
 
     /// Its size, and the place of the first of the two.
@@ -42,18 +43,19 @@ impl Log {
         pairs.map(|(pair, place)| (pair.iter().map(LiveRange::bytes).sum(), place)).min()
     }
 
-    fn merge(&mut self, log: LogId, place: usize) -> Result<(), LogError> {
+    fn merge(&mut self, log: LogId, place: usize) -> Result<bool, LogError> {
         // Only what is durable can be read.
         self.writer.flush()?;
         let metadata = &self.writer.replicas()[&log];
         let (pair, mut entries) = (metadata.live_ranges[place..place + 2].to_vec(), Vec::new());
         for live_range in &pair {
             let from = live_range.first.max(metadata.base.index.next());
-            let read =
-                self.reader().read(log, from, live_range.last, usize::MAX).unwrap_or_default();
+            let (reader, last) = (self.reader(), live_range.last);
+            let read = move || reader.read(log, from, last, usize::MAX).unwrap_or_default();
+            let Some(read) = unless_hung(&*self.writer.disk, read) else { return Ok(false) };
             if read.last().is_none_or(|entry| entry.position.index < live_range.last) {
                 self.damaged.insert(live_range.stream);
-                return Ok(());
+                return Ok(true);
             }
             entries.extend(read);
         }
@@ -65,6 +67,6 @@ impl Log {
         self.writer.prepare()?;
         self.writer.metadata(log).live_ranges.splice(place..place + 2, [merged]);
         pair.iter().for_each(|live_range| self.writer.discard(live_range));
-        self.writer.flush()
+        self.writer.flush().map(|()| true)
     }
 }

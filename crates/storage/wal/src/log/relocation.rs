@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::LogError;
+use crate::disk::unless_hung;
 use crate::format::frame::{SegmentId, StreamId};
 use crate::segment_map::Segment;
 use crate::writer::SegmentWriter;
@@ -39,6 +40,15 @@ struct Evacuation {
     left: BTreeMap<StreamId, Range<u64>>,
 }
 
+enum Copied {
+    /// So many bytes were read.
+    Some(usize),
+    /// Nothing is left but bytes that the disk cannot read, which stay where they are.
+    All,
+    /// Reads hang. Only for a copy that can be put off.
+    Nothing,
+}
+
 impl Relocation {
     /// Restores the reserve. False if the log is too full for that.
     pub fn make_room(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
@@ -56,7 +66,7 @@ impl Relocation {
             let Some(mut sparsest) = Evacuation::sparsest(writer, size - size / 32) else {
                 return Ok(false);
             };
-            while sparsest.copy_fragment(writer)?.is_some() {}
+            while let Copied::Some(_) = sparsest.copy_fragment(writer, false)? {}
             writer.flush()?;
             let is_stuck = !writer.volume.segment_map().may_empty(sparsest.segment);
             if writer.free_bytes() <= before && !is_stuck {
@@ -85,7 +95,10 @@ impl Relocation {
         let Some(under_way) = &mut self.under_way else {
             return Ok(free < GROW_BELOW * size && writer.grow()?);
         };
-        let is_done = under_way.copy_a_little(writer)?;
+        let is_done = match under_way.copy_a_little(writer)? {
+            Copied::Nothing => return Ok(false),
+            copied => matches!(copied, Copied::All),
+        };
         if is_done {
             self.under_way = None;
         }
@@ -139,22 +152,27 @@ impl Evacuation {
         Some(Self { segment: id, reuses: *reuses, left: contents.clone() })
     }
 
-    /// Copies one step's worth. True if it found that nothing is left.
-    fn copy_a_little(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
+    /// Copies one step's worth.
+    fn copy_a_little(&mut self, writer: &mut SegmentWriter) -> Result<Copied, LogError> {
         let mut read = 0;
         for _ in 0..STEP_READS {
-            let Some(bytes) = self.copy_fragment(writer)? else { return Ok(true) };
-            read += bytes;
+            match self.copy_fragment(writer, true)? {
+                Copied::Some(bytes) => read += bytes,
+                end => return Ok(end),
+            }
             if read >= STEP_BYTES {
                 break;
             }
         }
-        Ok(false)
+        Ok(Copied::Some(read))
     }
 
-    /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end,
-    /// or at bytes that the disk cannot read, which stay where they are.
-    fn copy_fragment(&mut self, writer: &mut SegmentWriter) -> Result<Option<usize>, LogError> {
+    /// Copies the next fragment as it is, damage and all.
+    fn copy_fragment(
+        &mut self,
+        writer: &mut SegmentWriter,
+        can_be_put_off: bool,
+    ) -> Result<Copied, LogError> {
         while let Some(mut left) = self.left.first_entry() {
             let (stream, segment_map) = (*left.key(), writer.volume.segment_map());
             if segment_map.segment(self.segment).is_none_or(|segment| segment.reuses != self.reuses)
@@ -170,6 +188,8 @@ impl Evacuation {
                 continue;
             };
             let read = writer.volume.read_to_copy(stream, offset, STEP_BYTES);
+            let read = if can_be_put_off { unless_hung(&*writer.disk, read) } else { Some(read()) };
+            let Some(read) = read else { return Ok(Copied::Nothing) };
             let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
             let Some(bytes) = bytes else {
                 writer.volume.segment_map().could_not_empty(self.segment);
@@ -177,12 +197,12 @@ impl Evacuation {
             };
             left.get_mut().start = offset + bytes.len() as u64;
             writer.put(stream, offset, &bytes)?;
-            return Ok(Some(if fragment.several_frames {
+            return Ok(Copied::Some(if fragment.several_frames {
                 fragment.span as usize
             } else {
                 bytes.len()
             }));
         }
-        Ok(None)
+        Ok(Copied::All)
     }
 }

@@ -42,7 +42,7 @@ pub struct Resume {
 }
 
 pub struct SegmentWriter {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     pub volume: Volume,
     manifest: Manifest,
     encoder: ManifestEncoder,
