@@ -12,7 +12,9 @@ from chaos.plan import rack_of
 from chaos.probe import Router
 from chaos.relays import Relays
 from chaos.stage import Stage
-from cluster import claim_ports, wait_until
+from cluster import SMALL_LOG, claim_ports, wait_until
+from kits.single_links import between, relays_between, take_the_catalog_from
+from traffic import Topic
 
 TOPIC = "payments"
 
@@ -76,3 +78,47 @@ def test_a_leader_that_slept_through_an_abort_does_not_serve_its_records_as_comm
             wait_until(lambda: shard(other)["unsealed_bytes"] == 0, "a seal")
     wait_until(lambda: shard(other)["leader"] == sleeper.id, "the sleeper to lead again")
     assert first_key_at(sleeper, offset=1) == b"committed"
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(strict=False, reason="a leader whose catalog lags knows a transaction's fate only from a marker in the response")
+def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_fetch(start_cluster, ports):
+    cluster = start_cluster(brokers=5, shards=5, settings=SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"})
+    with relays_between(cluster, ports) as network:
+        status = cluster.status()
+        voters = set(status["catalog"]["replicas"])
+        shard = next(it for it in status["shards"] if voters & set(it["replicas"]) == {it["replicas"][0]})
+        leader, *heirs = (cluster.brokers[id] for id in shard["replicas"])
+        outsiders = [cluster.brokers[id] for id in voters - {leader.id}]
+        take_the_catalog_from(cluster, leader)
+        topic = Topic(cluster, TOPIC, partitions=5)
+        topic.keep_to_shard(shard)
+        teller = producer_at(leader)
+        teller.begin_transaction()
+        for _ in range(30):
+            teller.produce(TOPIC, bytes(100_000), key=b"committed", partition=topic.partitions[0])
+        teller.commit_transaction(120)
+        cluster.wait_sealed()
+        time.sleep(2)
+        writer = topic.producer()
+
+        def write():
+            topic.send(writer, 1)
+            topic.settle(writer)
+
+        write()
+        with network.cut([link for heir in heirs for link in between(heir, outsiders)]):
+            # One heir misses a few seals, and so is sent a snapshot. It then gets the longer log, and is elected.
+            with network.cut(between(heirs[0], [leader])):
+                for _ in range(4):
+                    write()
+                    time.sleep(1.5)
+                network.reset(heirs[0].id)
+            with network.cut(between(heirs[1], [leader])):
+                write()
+                leader.kill()
+            time.sleep(3)
+            with topic.consumer(**{"bootstrap.servers": heirs[0].kafka}) as reader:
+                reader.assign([TopicPartition(TOPIC, topic.partitions[0], 0)])
+                first = reader.poll(20)
+                assert first is not None and first.key() == b"committed"
