@@ -6,8 +6,10 @@
 
 **Cause.** The gates went by who was in sync with the leader, and by whom the asked broker heard.
 
-**Fix.** A log is not whole while two of its voters do not hear each other, which holds up `weir status --wait` and `/readyz?cluster`. A cut that lasts 10 s is a trouble. Plain `/readyz` still passes, since failing it would take two serving brokers out of service.
+**Fix.** A log is not whole while two of its voters do not hear each other, which holds up `weir status --wait` and `/readyz?cluster`. A cut that lasts 10 s is a trouble.
+Plain `/readyz` was at first left alone, since failing it would take two serving brokers out of service. But one is enough to hold up a tool that waits for all. So it now fails at the end with the higher id,
+once that reports the trouble, and unless the other end is out of sync and so unready already.
 
-**Test.** `test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers`.
+**Test.** `test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers` and `test_some_broker_is_not_ready_beside_a_cut_between_two_followers`.
 
-**Cost.** A rolling restart waits until the link is mended.
+**Cost.** A rolling restart waits until the link is mended. One broker that still serves is unready meanwhile, as it always was beside a cut from its leader. Plain `/readyz` passes in a cut's first 10 s.

@@ -333,7 +333,6 @@ def test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers(start_clust
         cluster.wait_for_all(lambda it: not it["troubles"], "the link to be back")
 
 
-@pytest.mark.xfail(strict=False, reason="plain `/readyz` ignores a cut, since both of its ends still serve clients")
 def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=SMALL)
 
@@ -346,5 +345,7 @@ def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_clust
         leader = cluster.leader()
         one, other = (it for it in cluster.brokers if it is not leader)
         with network.cut(between(one, [other])):
-            wait_until(lambda: "does not reach" in str(leader.status()["troubles"]), "the cut to be named")
-            assert any(map(refuses, cluster.brokers))
+            named = f"broker {other.id}: it does not reach broker {one.id}"
+            wait_until(lambda: named in str(leader.status()["troubles"]), "the cut to be named")
+            assert within(PATIENCE, lambda: list(filter(refuses, cluster.brokers)) in ([one], [other]))
+        wait_until(lambda: not any(map(refuses, cluster.brokers)), "every broker to be ready")

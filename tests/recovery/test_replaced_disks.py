@@ -202,6 +202,23 @@ def test_a_rebooted_broker_waits_for_a_missing_one_until_it_is_vouched_for(start
     topic.check()
 
 
+def test_a_vouch_for_an_empty_disk_is_refused(start_cluster):
+    cluster = start_cluster(shards=1, settings=LARGE_LOGS_ALONE)
+    topic = Topic(cluster)
+    topic.write(100)
+    _, emptied, missing = cluster.brokers
+    missing.kill()
+    emptied.kill()
+    emptied.wipe()
+    emptied.restart()
+    cluster.wait_for_trouble("broker 1: catalog")
+    assert "no copy to vouch for" in weir("vouch", f"--admin={emptied.admin}", succeeds=False)
+
+    missing.restart()
+    topic.write(100)
+    topic.check()
+
+
 def test_a_broker_that_merely_crashed_does_not_wait_for_a_missing_one(start_cluster):
     cluster = start_cluster(shards=1, settings=LARGE_LOGS_ALONE)
     topic = Topic(cluster)

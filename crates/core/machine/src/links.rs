@@ -46,6 +46,11 @@ impl Links<'_> {
         up().any(|a| up().any(|b| a < b && !self.hear_each_other(a, b)))
     }
 
+    /// What a broker reports of a cut that has lasted.
+    pub fn trouble_with(peer: BrokerId) -> String {
+        format!("it does not reach broker {peer}, though others do; check that link")
+    }
+
     /// What this broker is to report: whom it hears, and whom it reaches. It is among both.
     pub fn of_this_broker(self, me: BrokerId) -> (BTreeSet<BrokerId>, BTreeSet<BrokerId>) {
         let hearers = self.0.iter().filter(|(_, it)| it.hears.contains(&me)).map(|(&id, _)| id);

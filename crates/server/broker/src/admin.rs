@@ -15,7 +15,7 @@ use weir_archive::TransactionsInDoubt;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, REPLICAS, check_shard_count};
 use weir_log::Standing;
-use weir_node::{Event, Holding, Reply, Request, RevivalPlan};
+use weir_node::{Event, Holding, Links, Reply, Request, RevivalPlan, View};
 use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
@@ -124,11 +124,32 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
             let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();
             format!("catching up with {}", logs.join(", "))
         }
+        Some(own) if speaks_for_a_cut(&view, node.me, &own.troubles) => {
+            "it does not reach another voter of one of its logs".into()
+        }
         Some(_) if waits_for_others() => "some log is short of a replica".into(),
         Some(_) => return (StatusCode::OK, "ok\n".into()),
         None => "catching up with the catalog, or stopping".into(),
     };
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
+}
+
+/// A log with a cut between two followers would not outlive its leader. One unready broker is enough to
+/// hold up a restart: the end with the higher id, unless the other is out of sync, and so unready already.
+fn speaks_for_a_cut(view: &View, me: BrokerId, troubles: &[String]) -> bool {
+    let catalog = &view.catalog;
+    let shards = catalog.shards().iter();
+    let shards = shards.map(|(&id, it)| (LogId::Shard(id, it.incarnation), it.replicas.clone()));
+    let logs = shards.chain([(LogId::Catalog, Vec::from_iter(catalog.voters()))]);
+    let led = logs.filter_map(|(log, voters)| {
+        Some((voters, &view.logs.get(&log).filter(|it| it.leader.is_some())?.in_sync))
+    });
+    let lower = catalog.brokers().keys().filter(|&&peer| peer < me);
+    lower.filter(|&&peer| troubles.contains(&Links::trouble_with(peer))).any(|peer| {
+        let mut its_logs = led.clone().filter(|(voters, _)| voters.contains(peer));
+        its_logs.clone().any(|(voters, _)| voters.contains(&me))
+            && its_logs.all(|(_, in_sync)| in_sync.contains(peer))
+    })
 }
 
 /// With `?current` it shows every change that was made before it was asked for, or else fails.
@@ -211,10 +232,16 @@ async fn vouch(
     node.tell(Event::Vouch(log));
     let view = node.view();
     let holdings = view.brokers.get(&broker).into_iter().flat_map(|own| &own.holdings);
-    let refusals: Vec<_> = holdings
-        .filter(|&(&held, _)| log.is_none_or(|log| log == held))
+    let meant = holdings.filter(|&(&held, _)| log.is_none_or(|log| log == held));
+    if let (Some(log), None) = (log, meant.clone().next()) {
+        return (StatusCode::CONFLICT, nothing_to_vouch_for(broker, log));
+    }
+    // Beside a log that takes the vouch, one that has yet to be copied here is no failure.
+    let is_taken = meant.clone().any(|(_, it)| it.remains.standing == Standing::Unproven);
+    let refusals: Vec<_> = meant
         .filter_map(|(&log, Holding { remains, .. })| match remains.standing {
             _ if remains.is_damaged_voter(broker) => Some(refusal_to_vouch(broker, log)),
+            _ if remains.last.is_none() && !is_taken => Some(nothing_to_vouch_for(broker, log)),
             Standing::Unproven if remains.voters.iter().eq([&broker]) && !view.is_single_broker() => {
                 Some(format!(
                     "{log}: this disk names no other voter, so a vouch could overrule later ones; \
@@ -225,6 +252,13 @@ async fn vouch(
         })
         .collect();
     (if refusals.is_empty() { StatusCode::OK } else { StatusCode::CONFLICT }, refusals.join("\n"))
+}
+
+fn nothing_to_vouch_for(broker: BrokerId, log: LogId) -> String {
+    format!(
+        "{log}: broker {broker} has no copy to vouch for; start the brokers that have one, or see \
+         `weir status`"
+    )
 }
 
 fn refusal_to_vouch(broker: BrokerId, log: LogId) -> String {

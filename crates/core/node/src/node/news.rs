@@ -8,6 +8,7 @@ use weir_machine::disk_standing::Doubt;
 use weir_machine::duties::{Duty, Stopping};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::BrokerHeartbeat;
+use weir_machine::links::Links;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment, timing};
 
 use super::Node;
@@ -209,9 +210,7 @@ impl Node {
         let (me, links) = (self.config.me, self.peer_table.links());
         for peer in self.peer_table.cuts.lasting(now) {
             if !links.hear_each_other(me, peer) {
-                troubles.push(format!(
-                    "it does not reach broker {peer}, though others do; check that link"
-                ));
+                troubles.push(Links::trouble_with(peer));
             }
         }
         troubles.extend(self.revival_troubles());
