@@ -23,5 +23,15 @@ It hands its leads to any replica that knows more. If there is none and the cata
 
 **Cost.** From cluster version 4, such a denial is compared with every ACL, as such a removal already was. That was not measured.
 
-**What is left,** as a known issue. A broker hears who may have lost rights, and not which. So it still stops everybody if the allowance was for `User:*`, or if over 1,024 users had one: `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail.
-It is the lesser harm. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.
+## A revocation of what everybody was allowed
+
+**How it showed.** A broker hears who may have lost rights, and not which. So it still stopped everybody if the allowance was for `User:*`, or if over 1,024 users had one.
+
+**Fix.** Such a broker reads the catalog from the archive, which has every revocation that was acknowledged. Its connections may then do what both its own rules and the archive's allow (`kafka/newer_rules.rs`).
+The archive's rules grant nothing by themselves, since a new right may be meant for a newer topic of that name. A peer could have handed its rules over instead, but that needs a new message, and would wait for `weir upgrade finish`.
+
+**Test.** `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern`, which also shows that the denial is in force.
+
+**Cost.** The broker builds a second catalog for a moment, and keeps its users and ACLs.
+
+**What is left.** A connection is still held for only 2 s. So it is closed if the bucket is down or takes longer, or if the archive lacks the revocation. As at any broker that lacks newer rules, its client cannot log in there again.

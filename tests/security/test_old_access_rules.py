@@ -21,7 +21,9 @@ from kits.single_links import between, catalog_leader, relays_between, take_the_
 from secured import Secured
 from traffic import Topic
 
+FETCH = 1
 DELETE_TOPICS = 20
+TOPIC_AUTHORIZATION_FAILED = 29
 DELETE = (admin.AclOperation.DELETE, admin.ResourceType.TOPIC, "scans")
 WRITE = (admin.AclOperation.WRITE, admin.ResourceType.TOPIC, "scans")
 
@@ -317,18 +319,14 @@ def test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has
     miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
 
 
-HANGS_UP_ON_OTHERS = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
-    reason="its broker is told who may have lost rights, and not which",
-)
-
-
-@pytest.mark.parametrize(
-    "everybody_reads", [pytest.param(False, id="a new denial"), pytest.param(True, id="of what everybody was allowed", marks=HANGS_UP_ON_OTHERS)]
-)
+@pytest.mark.parametrize("everybody_reads", [False, True], ids=["a new denial", "of what everybody was allowed"])
 def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports, everybody_reads):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
+
+
+def is_denied(link, topic, request, error_at):
+    """`error_at` is the place of the only partition's error in the answer, less the topic's name."""
+    return struct.unpack_from(">h", ask(link, request), error_at + len(raw_kafka.string(topic))) == (TOPIC_AUTHORIZATION_FAILED,)
 
 
 def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
@@ -345,6 +343,9 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
         leaving, staying = [stack.enter_context(cluster.logged_in(lagging.kafka, it)) for it in [leaver, stayer]]
         administrator = cluster.login("admin", cluster.admin_password)
         as_admin = stack.enter_context(cluster.logged_in(informed.kafka, administrator))
+        asked = raw_kafka.string(topic) + struct.pack(">iiqi", 1, 0, 0, 1000)
+        fetch = raw_kafka.frame(FETCH, 4, struct.pack(">iiiib", -1, 0, 0, 1000, 0) + raw_groups.array([asked]))
+        assert not (everybody_reads and is_denied(staying, topic, fetch, 20))
 
         stack.enter_context(network.cut(between(lagging, voters)))
         delete(as_admin, leaver)
@@ -355,5 +356,9 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
 
         produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
+        if everybody_reads:
+            wait_until(lambda: "heeds the archive's users and ACLs" in lagging.log.read_text(), "it to read the archive")
         assert not answer_to(leaving, produce), "a deleted user is still answered"
         assert answer_to(staying, produce), "another user was hung up on"
+        if everybody_reads:
+            assert (is_denied(staying, topic, produce, 16), is_denied(staying, topic, fetch, 20)) == (False, True)

@@ -134,6 +134,14 @@ impl Acl {
     }
 }
 
+impl std::ops::BitAnd for Operations {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
 impl Operations {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(!0);

@@ -28,7 +28,9 @@ use crate::log_thread::LogThread;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::pools::Pools;
-use crate::security::{ClientTls, Expiries, hold_readiness, keep_passwords_open};
+use crate::security::{
+    ClientTls, Expiries, fetch_missed_rules, hold_readiness, keep_passwords_open,
+};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
@@ -332,6 +334,8 @@ impl<'a> Broker<'a> {
         ));
         if let Some(security) = self.security.clone() {
             let every = self.settings.tuning.chore_interval;
+            let (node, bucket) = (self.node.clone(), self.bucket.clone());
+            background.spawn(fetch_missed_rules(node, bucket, security.clone()));
             background.spawn(keep_passwords_open(self.node.clone(), security, every));
         }
         background.spawn(troubles::log(self.node.clone()));

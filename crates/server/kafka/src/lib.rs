@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `listener`, `login`, `guesses`, `connection`, `security`, `pass`, `closed` |
+//! | one client's socket | `listener`, `login`, `guesses`, `connection`, `security`, `pass`, `newer_rules`, `closed` |
 //! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
@@ -48,6 +48,7 @@ mod login;
 mod metadata;
 mod meters;
 mod names;
+mod newer_rules;
 mod offsets;
 mod pass;
 mod produce;

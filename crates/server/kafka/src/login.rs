@@ -84,7 +84,9 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
             Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
         }
     };
-    let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip(), incarnation)));
+    let pass = identity.zip(security).map(|(identity, security)| {
+        Box::new(Pass::new(identity, peer.ip(), incarnation, security.newer_rules.clone()))
+    });
     Ok(Arrival::new(stream, connection, peer, listener, pass, profile))
 }
 

@@ -4,13 +4,16 @@
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
+use std::ops::BitAnd;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_access::{Operation, Operations, Principal, Requester, Resource};
+use weir_access::{Access, Operation, Operations, Principal, Requester, Resource};
 use weir_catalog::{Catalog, Topic};
 use weir_types::{CatalogVersion, Incarnation, TopicId};
 
 use crate::Closed;
+use crate::newer_rules::NewerRules;
 
 /// Eight bytes each.
 const TOPICS_REMEMBERED: usize = 1024;
@@ -21,18 +24,25 @@ pub struct Pass {
     host: IpAddr,
     /// Of the catalog that let it in. A revival can take back users, and the count of changes.
     incarnation: Incarnation,
-    /// The version of the ACLs, and the last undeletion, at which the two fields below hold.
-    as_of: Cell<Option<(u64, CatalogVersion)>>,
+    newer_rules: Arc<NewerRules>,
+    /// The version of the ACLs, the last undeletion and the newer rules at which the two fields below hold.
+    as_of: Cell<Option<(u64, CatalogVersion, Option<CatalogVersion>)>>,
     user_exists: Cell<bool>,
     topics: RefCell<FxHashMap<TopicId, Operations>>,
 }
 
 impl Pass {
-    pub fn new(identity: Principal, host: IpAddr, incarnation: Incarnation) -> Self {
+    pub fn new(
+        identity: Principal,
+        host: IpAddr,
+        incarnation: Incarnation,
+        newer_rules: Arc<NewerRules>,
+    ) -> Self {
         Self {
             identity,
             host,
             incarnation,
+            newer_rules,
             as_of: Cell::new(None),
             user_exists: Cell::new(false),
             topics: RefCell::default(),
@@ -63,10 +73,10 @@ impl Pass {
     /// Deleting a stolen van's user must stop the connections that it already has.
     pub fn check_user(&self, catalog: &Catalog) -> Result<(), Closed> {
         self.check_incarnation(catalog)?;
-        let access = catalog.access();
-        let now = Some((access.version(), catalog.last_undeletion()));
+        let (access, newer) = (catalog.access(), self.newer_rules.beyond(catalog));
+        let now = Some((access.version(), catalog.last_undeletion(), newer.map(|it| it.version)));
         if self.as_of.replace(now) != now {
-            self.user_exists.set(self.identity.exists(access));
+            self.user_exists.set(self.by_all_rules(catalog, |it| self.identity.exists(it)));
             self.topics.borrow_mut().clear();
         }
         if self.user_exists.get() { Ok(()) } else { Err(Closed::UserDeleted) }
@@ -90,7 +100,24 @@ impl Pass {
     /// Kafka's rule for who may have a producer id.
     pub fn writes_somewhere(&self, catalog: &Catalog) -> bool {
         self.allows(catalog, Operation::IdempotentWrite, Resource::Cluster)
-            || catalog.access().writes_somewhere(&self.identity.user, self.host)
+            || self.by_all_rules(catalog, |it| it.writes_somewhere(self.user(), self.host))
+    }
+
+    pub fn revocations_known_through(&self, catalog: &Catalog) -> CatalogVersion {
+        self.newer_rules.known_through(catalog)
+    }
+
+    /// What both the catalog's rules and any newer ones grant.
+    fn by_all_rules<T: BitAnd<Output = T>>(
+        &self,
+        catalog: &Catalog,
+        grant: impl Fn(&Access) -> T,
+    ) -> T {
+        let own = grant(catalog.access());
+        match self.newer_rules.beyond(catalog) {
+            Some(newer) => own & grant(&newer.access),
+            None => own,
+        }
     }
 
     fn operations(
@@ -104,7 +131,8 @@ impl Pass {
         } else if self.identity.is_super {
             return Operations::ALL;
         }
-        let work_out = || catalog.access().operations(&self.identity.user, self.host, resource);
+        let work_out =
+            || self.by_all_rules(catalog, |it| it.operations(self.user(), self.host, resource));
         let Some(topic) = topic() else { return work_out() };
         let mut topics = self.topics.borrow_mut();
         if topics.len() > TOPICS_REMEMBERED {

@@ -21,6 +21,7 @@ use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
 use crate::guesses::Guesses;
+use crate::newer_rules::NewerRules;
 use crate::pass::Pass;
 
 const HASHES_AT_ONCE: usize = 2;
@@ -31,6 +32,7 @@ const AFTER_TOO_MANY_GUESSES: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Security {
     pub gate: Gate,
+    pub newer_rules: Arc<NewerRules>,
     hashers: Handle,
     turns: Arc<Semaphore>,
     guesses: Mutex<Guesses>,
@@ -45,7 +47,14 @@ impl Security {
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
     pub fn new(gate: Gate, hashers: Handle) -> Self {
         let (turns, guesses) = (Semaphore::new(HASHES_AT_ONCE), Guesses::new(Instant::now()));
-        Self { gate, hashers, turns: turns.into(), guesses: guesses.into(), is_alone: false.into() }
+        Self {
+            gate,
+            newer_rules: Arc::default(),
+            hashers,
+            turns: turns.into(),
+            guesses: guesses.into(),
+            is_alone: false.into(),
+        }
     }
 
     pub fn set_alone(&self, is_alone: bool) {
@@ -77,7 +86,7 @@ impl Security {
         let is_right = self.check(verifiers, password.into()).await.is_ok();
         self.pace(from, user, is_right).await;
         is_right
-            && Pass::new(identity, from, catalog.incarnation()).allows(
+            && Pass::new(identity, from, catalog.incarnation(), self.newer_rules.clone()).allows(
                 catalog,
                 Operation::Describe,
                 Resource::Cluster,

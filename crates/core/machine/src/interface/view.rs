@@ -411,9 +411,9 @@ impl View {
         self.own.access_rules
     }
 
-    /// Another broker has rules that this one lacks, and they may leave the user with fewer rights.
-    pub fn may_be_revoked(&self, user: &str) -> bool {
-        self.own.revocations.may_touch(user, self.catalog.version())
+    /// Another broker has rules that are newer than `known`, and they may leave the user with fewer rights.
+    pub fn may_be_revoked(&self, user: &str, known: CatalogVersion) -> bool {
+        self.own.revocations.may_touch(user, known)
     }
 
     /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then

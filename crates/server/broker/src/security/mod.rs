@@ -1,5 +1,6 @@
 //! Who gets in: the keys that come from the files that the settings name.
 
+mod archived_rules;
 mod certificate;
 mod relocking;
 mod solitude;
@@ -13,6 +14,7 @@ use tokio::runtime::Handle;
 use weir_access::{Gate, Secret};
 use weir_kafka::Security;
 
+pub(crate) use archived_rules::fetch_missed_rules;
 pub(crate) use certificate::{ClientTls, Expiries};
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
 pub(crate) use solitude::watch_solitude;

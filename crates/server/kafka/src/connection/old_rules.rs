@@ -38,7 +38,8 @@ impl OldRules {
         loop {
             let view = backend.view();
             let AccessRules::ReplacedBy(awaited) = view.access_rules() else { break };
-            if pass.user() == ADMIN || !view.may_be_revoked(pass.user()) {
+            let known = pass.revocations_known_through(&view.catalog);
+            if pass.user() == ADMIN || !view.may_be_revoked(pass.user(), known) {
                 break;
             }
             let wait = self.0.get_or_insert_with(|| {
