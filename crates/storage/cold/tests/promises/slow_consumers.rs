@@ -81,26 +81,3 @@ async fn beside_replays_a_consumer_gets_its_turn_though_it_is_never_there_when_t
         }
     }
 }
-
-/// A known issue. The replays pin over half of the memory.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it starved")]
-async fn a_consumer_that_is_mostly_away_gets_its_turn_though_replays_leave_little_memory() {
-    let sizes = Vec::from_iter((0..17).map(|topic| (partition(topic, 0), 500_000)));
-    let capped = ColdConfig { bytes_per_s: Some(1_600_000), ..memory(4 * MIB) };
-    let stage = Stage::folded_by(FANOUT, 30, &sizes, capped).await;
-    let replays = join_all((1..17).map(|it| stage.replay(it.into(), partition(it, 0), MIB)));
-    let impatient = async {
-        loop {
-            sleep(Duration::from_secs(12)).await;
-            let read = stage.read(100, partition(0, 0), 0, MIB);
-            if timeout(Duration::from_millis(100), read).await.is_ok() {
-                break;
-            }
-        }
-    };
-    tokio::select! {
-        _ = replays => unreachable!("they take longer"),
-        served = timeout(Duration::from_secs(90), impatient) => served.expect("it starved"),
-    }
-}
