@@ -258,7 +258,9 @@ async fn aborts_are_listed_in_the_order_in_which_a_reader_meets_them() {
         producer: weir_types::ProducerId(id),
         ..aborted(first, 70 + id)
     });
-    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 12).await;
+    let greeting = kafka_protocol::messages::ApiVersionsRequest::default();
+    client.call(&greeting.with_client_software_name(name("sarama")), 3).await;
+    client.send(&fetch(&[(0, 60)]).with_isolation_level(1), 11).await;
     fake.answer(fetched(Records::Tail(records.collect()), 80, aborts.into())).await;
     assert_eq!(read(&client.receive().await).2, [43, 61, 42, 41, 40]);
 }
