@@ -59,3 +59,19 @@ def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(
             # A client that is still there gets through by its retry.
             assert add_group() == 0
             wait_until(lambda: not first_partition(stalled.ask("TxnOffsetCommit", 3, **fields))["ErrorCode"], "the retry")
+
+
+@pytest.mark.xfail(strict=False, reason="KafkaJS gives a request up without closing its connection")
+def test_a_late_write_of_kafkajs_is_not_stored_in_its_next_transaction(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+        producer = started(topic.create())
+        as_kafkajs = {"TransactionalId": topic.name, "TransactionTimeoutMs": 60_000}
+        producer.take_identity(producer.ask(producer.coordinator, "InitProducerId", 1, **as_kafkajs))
+        with wire.Link(producer.leader()) as stalled:
+            stalled.ask("ApiVersions", 2)
+            assert (producer.add(), producer.end(commit=False), producer.add()) == (0, 0, 0)
+            before, sequence = producer.ends(), (*producer.identity.values(), 0)
+            batch = raw_kafka.batch(raw_kafka.record(b"aborted"), codec=TRANSACTIONAL_BATCH, sequence=sequence)
+            data = [{"Name": topic.name, "PartitionData": [{"Records": batch}]}]
+            stalled.ask("Produce", 7, TransactionalId=topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
+        assert producer.ends() == before, "it is stored"

@@ -5,7 +5,9 @@ import time
 
 import pytest
 
+import raw_kafka
 from cluster import wait_until, weir
+from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
 from topic import Topic, check_read_once, records_of, tool
@@ -106,3 +108,15 @@ def test_quotas_survive_a_restore(start_cluster):
     cluster.wait_sealed()
     lose_every_disk_and_restore(cluster)
     assert listed(cluster) == [{"entity": {"user": "backfill"}, "rates": {"producer_byte_rate": 1e6}}]
+
+
+@pytest.mark.xfail(strict=False, reason="a produce goes ahead after half of its timeout, whatever is owed")
+def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_rate(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    wire.create_topic(cluster.bootstrap, "scans")
+    quota(cluster, "set --for-each-user producer_byte_rate=10000")
+    data = [{"Name": "scans", "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(100_000)))}]}]
+    began = time.monotonic()
+    for _ in range(3):
+        wire.ask(cluster.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
+    assert time.monotonic() - began > 19
