@@ -73,6 +73,11 @@ impl Catalog {
         self.losses.keys().map(|&shard| u64::from(self.progress(shard).incarnation.0)).sum()
     }
 
+    /// The same, but 0 while [`Self::log_ends`] lacks one. So no transaction is aborted before its groups know why.
+    pub fn announced_losses(&self) -> u64 {
+        if self.log_ends().len() == self.log_ends.len() { self.shard_losses() } else { 0 }
+    }
+
     /// Where disasters have cut logs off, as far as that is archived. So the list only ever grows.
     pub fn log_ends(&self) -> &[LogEnd] {
         self.log_ends_through(self.archive.through)

@@ -392,7 +392,9 @@ impl Coordinator {
                 Route::Gone => false,
                 Route::Unknown => now < ending.since + GIVE_UP_ON_UNKNOWN_AFTER,
             });
-            by_shard.retain(|&(_, are_groups), _| !(are_groups && ending.do_groups_wait()));
+            let waiting = by_shard.extract_if(.., |it, _| it.1 && ending.do_groups_wait());
+            out.notes
+                .extend(waiting.map(|((to, _), _)| (to, Note::Committing(ending.key.clone()))));
             if ending.tried.replace(now).is_some() {
                 out.overdue.extend(by_shard.keys().map(|it| it.0));
             }

@@ -92,10 +92,14 @@ impl Fallbacks {
         let is_torn =
             |all: &BTreeMap<_, _>, group: &Arc<str>| !all.get(group).is_some_and(&is_whole);
         let older = self.older.extract_if(.., |group, _| is_torn(&self.older_outputs, group));
-        let older = Offsets::from_iter(older);
+        let mut older = Offsets::from_iter(older);
         let newer = self.newer.extract_if(.., |group, _| is_torn(&self.newer_outputs, group));
         let mut newer = Offsets::from_iter(newer);
         newer.extend(self.newer.extract_if(.., |group, _| older.contains_key(group)));
+        // Version 5 noted no offset there, which would leave the group to `auto.offset.reset`.
+        for was in older.values_mut().chain(newer.values_mut()).flat_map(BTreeMap::values_mut) {
+            was.get_or_insert_with(Committed::log_start);
+        }
         self.drop_spare_outputs();
         Self { older, newer, ..Self::default() }
     }

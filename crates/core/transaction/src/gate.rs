@@ -71,6 +71,8 @@ pub struct Gate<W> {
     /// The transactions that their coordinators have called open since the last disaster. `None` if there was none.
     vouched: Option<BTreeSet<TransactionKey>>,
     doubt_at: Moment,
+    /// Those that are committed, and whose groups have yet to get their markers.
+    committing: BTreeSet<TransactionKey>,
     /// Another leader had the markers from before.
     leads_since: Moment,
     /// When each producer's last marker came.
@@ -124,6 +126,7 @@ impl<W> Gate<W> {
             oldest,
             inquire_at,
             vouched: None,
+            committing: BTreeSet::new(),
             doubt_at: Moment::NEVER,
             leads_since: now,
             marked_at: BTreeMap::new(),
@@ -226,6 +229,14 @@ impl<W> Gate<W> {
         for held in self.lines.values_mut().flatten() {
             held.answer = held.answer.filter(Result::is_err);
         }
+    }
+
+    pub fn expect_commit(&mut self, key: TransactionKey) {
+        self.committing.insert(key);
+    }
+
+    pub fn expects_commit(&self, key: &TransactionKey) -> bool {
+        self.committing.contains(key)
     }
 
     pub fn vouch_for(&mut self, key: &TransactionKey) {
@@ -375,7 +386,7 @@ impl<W> Gate<W> {
             Moment::START
         } else if !self.lines.is_empty() {
             self.sweep_at
-        } else if !parts.is_empty() || !self.seen.is_empty() {
+        } else if !parts.is_empty() || !self.seen.is_empty() || !self.committing.is_empty() {
             self.inquire_at.min(self.doubt_at)
         } else {
             Moment::NEVER
@@ -407,6 +418,7 @@ impl<W> Gate<W> {
             open.entry(&part.key).or_default().push(participant.clone());
         }
         self.vouched.iter_mut().for_each(|all| all.retain(|key| open.contains_key(key)));
+        self.committing.retain(|key| open.contains_key(key));
         let seen = std::mem::take(&mut self.seen);
         for (key, participants) in open {
             let since = seen.get(key).copied();

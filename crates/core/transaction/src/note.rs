@@ -31,6 +31,8 @@ pub enum Note {
     Enlisted(QuestionId, Result<TransactionNumber, TransactionRefusal>),
     /// From the coordinator.
     Marker(Marker),
+    /// To a group, in place of a marker that waits for the partitions. Its old offsets must not be shown any more.
+    Committing(TransactionKey),
     /// These participants have no part in that transaction any more, and will never have one.
     /// If the marker had a proof, this also says how far the sender's log must be kept to have their records.
     Marked(TransactionKey, Vec<Participant>, Option<(Incarnation, LogIndex)>),

@@ -640,6 +640,7 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
     let broker = &mut two_shards().await;
     let mut producer = Producer::start(broker, "biller", EpochForEach).await;
     producer.write(broker, SCANS).await;
+    producer.commit_offset(broker, 1).await;
     broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
     // The archive stops at the hand-over, so the partition does not arrive.
     for turns in 0.. {
@@ -658,6 +659,9 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
     broker.written.clear();
     broker.run().await;
     assert!(broker.written.len() < 20, "{} writes in five seconds", broker.written.len());
+    let ask = GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller: None };
+    let reply = broker.ask(Request::Group(shard_of(broker, GROUP), ask.into())).await;
+    assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "an old offset: {reply:?}");
 
     broker.run_and_archive().await;
     broker.run().await;

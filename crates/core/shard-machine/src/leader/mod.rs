@@ -288,7 +288,10 @@ impl ShardLeader {
                         Body::Ends(answer_ends(*request, shard, turn.catalog)),
                     );
                 }
-                Reader::Group(ticket, call) if !can_read(&call.request, turn.catalog, shard) => {
+                Reader::Group(ticket, call)
+                    if !can_read(&call.request, turn.catalog, shard)
+                        || self.transactions.holds_back(&call.request, shard) =>
+                {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, call) => {

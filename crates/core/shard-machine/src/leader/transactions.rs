@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Catalog;
-use weir_group::{Commit, GroupRefusal, GroupReply, KnownTopics};
+use weir_group::{Commit, GroupRefusal, GroupReply, GroupRequest, KnownTopics};
 use weir_log::footprint;
 use weir_machine::interface::message::Body;
 use weir_machine::interface::outbox::ReplySlot;
@@ -192,6 +192,19 @@ impl TransactionLead {
         withdrawn
     }
 
+    /// Whether it asks for an offset that is committed, but still waits for its transaction's partitions.
+    pub fn holds_back(&self, request: &GroupRequest, shard: &Shard) -> bool {
+        let (group, among) = match request {
+            GroupRequest::FetchOffsets { group, partitions, .. } => (group, partitions.as_deref()),
+            GroupRequest::FetchOffsetsAfter { group, .. } => (group, None),
+            _ => return false,
+        };
+        let parts = shard.transactions().parts.of(&Participant::Group(group.as_str().into()));
+        let mut committed = parts.filter(|it| self.gate.expects_commit(&it.key));
+        committed
+            .any(|part| among.is_none_or(|all| all.iter().any(|it| part.offsets.contains_key(it))))
+    }
+
     /// Call before anything else in a turn.
     pub fn notice_disasters(&mut self, now: Moment, catalog: &Catalog, shard: &Shard) {
         let (ends, state) = (catalog.log_ends().len(), shard.transactions());
@@ -242,6 +255,7 @@ impl TransactionLead {
                 Note::Marked(key, all, written) => {
                     self.coordinator.marked(&key, &all, (from, written))
                 }
+                Note::Committing(key) => self.gate.expect_commit(key),
                 Note::Open(key) => self.gate.vouch_for(&key),
                 Note::Recall(key) => self.unasked.push(Question::Recall(from, key)),
                 Note::Recalled(key, is_committed) => {
@@ -314,7 +328,7 @@ impl TransactionLead {
             .filter(|_| takes > Takes::Nothing)
             .map(|(at, wall)| wall + (now - at));
         let (mut log, mut changes) = (
-            Log { time, takes, losses: turn.catalog.shard_losses(), raft, last: None },
+            Log { time, takes, losses: turn.catalog.announced_losses(), raft, last: None },
             std::mem::take(&mut self.changes),
         );
 
@@ -639,7 +653,7 @@ impl Routes for ByCatalog<'_> {
     }
 
     fn losses(&self) -> u64 {
-        self.0.shard_losses()
+        self.0.announced_losses()
     }
 
     fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {

@@ -56,6 +56,7 @@ impl Format for Note {
                 written_through: written.map(pack_place),
                 ..keyed(key, participants)
             }),
+            Self::Committing(key) => Kind::Committing(key.to_proto()),
             Self::Open(key) => Kind::Open(key.to_proto()),
             Self::Recall(key) => Kind::Recall(key.to_proto()),
             Self::Recalled(key, is_committed) => Kind::Recalled(note::Recalled {
@@ -93,6 +94,7 @@ impl Format for Note {
                 live(it.participants)?,
                 it.written_through.map(unpack_place).transpose()?,
             ),
+            Kind::Committing(it) => Self::Committing(live(it)?),
             Kind::Open(it) => Self::Open(live(it)?),
             Kind::Recall(it) => Self::Recall(live(it)?),
             Kind::Recalled(it) => Self::Recalled(required(it.key)?, it.is_committed),

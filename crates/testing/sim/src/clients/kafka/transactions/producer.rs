@@ -26,7 +26,7 @@ use weir_types::{
     Batch, Decision, Offset, PartitionId, ProducerEpoch, ProducerId, Sequence, TransactionProtocol,
 };
 
-use super::super::{Client, Connection};
+use super::super::{Client, Connection, Leader};
 use super::partitions;
 use crate::clients::admin::TRANSACTIONAL_TOPIC;
 use crate::clients::next_turn;
@@ -86,7 +86,7 @@ pub async fn write_plainly(world: Rc<World>) {
         let (to, padding) = (world.dice.pick(&all), Padding::default());
         let (id, batch) =
             world.oracle.borrow_mut().transactions.compose(None, to, world.wall(), padding);
-        produce(&Client::new(&world), None, id, to, &batch).await;
+        produce(&Client::new(&world), &mut None, None, id, to, &batch).await;
         world.rest(0..=500).await;
     }
 }
@@ -426,14 +426,15 @@ async fn write_until_answered(
         let (client, batch) = (client.clone(), batch.clone());
         spawn_local(async move {
             client.world.rest(0..=1000).await;
-            produce(&client, Some(application), id, to, &batch).await
+            produce(&client, &mut None, Some(application), id, to, &batch).await
         });
         // Or that is its only copy, and the producer gives up on it.
         world.dice.chance(0.7).then_some(())?;
     }
+    let mut kept = None;
     for attempt in 0..ATTEMPTS {
         world.rest(0..=20 * attempt as u64).await;
-        match produce(&client, Some(application), id, to, &batch).await {
+        match produce(&client, &mut kept, Some(application), id, to, &batch).await {
             _ if !client.is_current() => return None,
             Some(Ok(())) => return Some(()),
             Some(Err(code)) if !code.is_retriable() => return note_refusal(&world, code),
@@ -443,20 +444,22 @@ async fn write_until_answered(
     None
 }
 
-/// `None` if there is no answer.
+/// `None` if there is no answer. Like a stock client it has `kept` the connection of a leader that said to try again.
 async fn produce(
     client: &Client,
+    kept: &mut Option<Leader>,
     application: Option<Application>,
     id: WriteId,
     to: PartitionId,
     batch: &Batch,
 ) -> Option<Result<(), Code>> {
-    let mut leader = client.leader_of(to).await.filter(|_| client.is_current())?;
+    let leader = if kept.is_some() { kept.take() } else { client.leader_of(to).await };
+    let mut leader = leader.filter(|_| client.is_current())?;
     let records = Some(batch.bytes().clone());
     let partition =
         PartitionProduceData::default().with_index(to.index as i32).with_records(records);
     let topic = TopicProduceData::default()
-        .with_name(leader.topic)
+        .with_name(leader.topic.clone())
         .with_topic_id(leader.topic_id)
         .with_partition_data(vec![partition]);
     let request = ProduceRequest::default()
@@ -466,6 +469,7 @@ async fn produce(
     let is_classic = application.is_some_and(|it| it.protocol == TransactionProtocol::Classic);
     let response = leader.connection.ask(if is_classic { 11 } else { 13 }, &request).await?;
     let answer = &response.responses[0].partition_responses[0];
+    *kept = Some(leader).filter(|_| answer.error_code == Code::NotEnoughReplicas.code());
     if answer.error_code == 0 && client.is_current() {
         let base = Offset(answer.base_offset as u64);
         client.world.oracle.borrow_mut().transactions.acknowledged(id, base);
