@@ -297,6 +297,45 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A light producer's records fail beside others that obey its quota](a-light-producer-behind-a-long-line.md).
 - [A quota's refusal can reorder a producer that is not idempotent](a-refusal-that-reorders.md).
 - [A deletion that a stop cut short](a-deletion-that-a-stop-cut-short.md).
+- [A batch that was in flight when librdkafka gave up is stored twice](a-batch-in-flight-when-its-client-gives-up.md).
+- [A classic member's quiet partition lost its place through an undeletion](a-classic-members-quiet-partition.md).
+- [A clock that had drifted vouched for itself](a-clock-that-vouched-for-itself.md).
+- [A clock that was set right during a stop was not believed](a-clock-that-was-set-right-in-a-stop.md).
+- [`weir consume` trusted a broker that knew its catalog to be old](a-command-at-a-broker-that-knew-it-lagged.md).
+- [A member's last commit in a deleted topic was refused](a-commit-as-a-deleted-topic-is-given-up.md).
+- [After an interrupted growth, a single broker called its current disk old](a-growth-that-archived-ahead-of-its-disk.md).
+- [KafkaJS read aborted records after a key of four zero bytes](a-key-that-kafkajs-took-for-a-marker.md).
+- [A lapsed member's transaction gave a recreated topic the old offset](a-lapsed-members-transaction.md).
+- [A restore overlooked a missing object that an earlier era had folded](a-late-object-of-an-earlier-era.md).
+- [`weir consume --group --from end` skipped records between two runs](a-quiet-partition-under-weir-consume.md).
+- [A quota that only delays](a-quota-that-only-delays.md).
+- [A batch overtook a refusal that no shard had heard of](a-refusal-that-no-shard-heard-of.md).
+- [A restore that lost nothing repeated input](a-restore-that-lost-nothing-repeated-input.md).
+- [A revival left groups past their output](a-revival-left-groups-past-their-output.md).
+- [A search by time that outlasts its request](a-search-that-outlasts-its-request.md).
+- [A start that ended while it claimed its proof had spent it](a-start-that-ended-while-it-claimed.md).
+- [Retention could pass the start that was stored for a recreated topic](a-stored-start-that-retention-passed.md).
+- [InitProducerId ignored a new transaction timeout](a-timeout-that-was-not-taken.md).
+- [A trim by time deleted young records that had no date](a-trim-of-undated-records.md).
+- [A vouch for an empty disk said that it had worked](a-vouch-for-an-empty-disk.md).
+- [A write that was given up before an abort joined the next transaction](a-write-that-was-given-up-before-an-abort.md).
+- [An abort that needed a producer id](an-abort-that-needed-a-producer-id.md).
+- [A fetch got "no error, no records" beside a topic that was deleted meanwhile](an-empty-answer-beside-a-deleted-topic.md).
+- [Another user could fence a producer whose id was older than version 4](an-old-id-for-each-user.md).
+- [The lost cluster's deletions took a restored cluster's checkpoint](deletions-that-reach-a-restored-copy.md).
+- [Erasing records from an object that they share](erasure-by-revisions.md).
+- [Half a commit after a disaster](half-a-commit-after-a-disaster.md).
+- [Markers that a restore made up](markers-that-a-restore-made-up.md).
+- [Partly open: a broker that heard no other obeyed users who had been deleted](old-rules-at-a-broker-that-is-alone.md).
+- [Passwords reached the admin port in the clear, and guesses had no limit](passwords-in-the-clear-and-guesses.md).
+- [One old disk could not be read out after a restore](reading-out-one-old-disk.md).
+- [Replicas that cannot know that they were given up](replicas-that-cannot-know-they-were-given-up.md).
+- [An upgrade or a growth took users' rights to what they had deleted](rights-that-an-upgrade-forgot.md).
+- [Several users together took the groups' room](several-users-and-the-groups-room.md).
+- [A group skipped in the other partitions of a recreated topic](the-other-partitions-of-a-recreated-topic.md).
+- [A disaster undid commits and deletions although the bucket answered](what-a-disaster-undid-though-the-bucket-answered.md).
+- [Which tests an unplanned election upsets](tests-under-stalls.md).
+- [Fifty cases of earlier bugs failed on cluster version 5](the-cases-of-earlier-bugs.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).

@@ -3,7 +3,20 @@
 At 3e6cb107 the documents and this journal admitted 26 of them, some as known issues and some as limits. To call one a limit is no cure, so each was judged again at ef2148d1.
 That was done by reading the earlier attempts and the code. Nothing was built or run, so a cure that is named here may still fail.
 
-One is fixed, eight have no cure, and seventeen have a cure left to try for at least a part.
+One was fixed, eight had no cure, and seventeen had a cure left to try for at least a part. This is what has become of those seventeen:
+
+| items | outcome |
+|---|---|
+| 2, 3 | [Fixed](half-a-commit-after-a-disaster.md). |
+| 4 | [Groups are taken back](a-revival-left-groups-past-their-output.md), and [lost markers are worked out](markers-that-a-restore-made-up.md) where the checkpoints allow. |
+| 9 | [Fixed](a-restore-that-lost-nothing-repeated-input.md). |
+| 14, 15 | Fixed, as they say below. |
+| 16, 17 | [Fixed](erasure-by-revisions.md). |
+| 1, 12, 13 | Fixed in part. The rest is a known issue. |
+| 6 | [Fixed in part](what-a-disaster-undid-though-the-bucket-answered.md). A group's deletion and a shorter retention are still answered before they are archived. |
+| 7 | [Fixed in part](deletions-that-reach-a-restored-copy.md). |
+| 5 | [No cure keeps the other promises](replicas-that-cannot-know-they-were-given-up.md). |
+| 8, 10, 11 | Read again. Nothing was built. |
 
 ## Fixed since
 

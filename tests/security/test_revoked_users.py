@@ -218,6 +218,7 @@ def test_a_user_who_is_deleted_after_a_revival_loses_its_connections(tmp_path, l
             cluster.bucket.set_faults()
             survivor.restart()
             wait_until(lambda: (status_of(survivor) or {}).get("advice"), "the survivor's advice")
+            wait_until(lambda: survivor.status()["shards"], "the survivor to have replayed its catalog")
             revive(survivor, "--catalog", "--shard=0", *cluster.secret_flags)
             other.restart()
             join(cluster).login = survivor.login

@@ -361,7 +361,7 @@ async fn is_called_off(survivor: &Admin, target: Target, incarnation: Incarnatio
 impl Target {
     fn of(self, status: &Status) -> Result<(&LogStatus, Incarnation)> {
         let Some(id) = self.0 else { return Ok((&status.catalog, status.catalog_incarnation)) };
-        ensure!(status.has_catalog(), "{}", has_not_caught_up(status));
+        ensure!(!status.shards.is_empty(), "{}", has_not_caught_up(status));
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
         Ok((&shard.log, shard.incarnation))
     }

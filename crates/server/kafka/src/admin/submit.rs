@@ -39,11 +39,11 @@ pub(crate) async fn submit<B: Backend>(
         true => account.queue_mutations(&call.view().catalog, &decide()?),
         false => None,
     };
-    if let Some(ticket) = &ticket {
-        if !*call.turn_to_mutate.get_or_init(|| wait_for_turn(call, ticket, deadline)).await {
-            let message = "this client is above its controller_mutation_rate; ask again later";
-            return Err(Failure::new(Code::ThrottlingQuotaExceeded, message));
-        }
+    if let Some(ticket) = &ticket
+        && !*call.turn_to_mutate.get_or_init(|| wait_for_turn(call, ticket, deadline)).await
+    {
+        let message = "this client is above its controller_mutation_rate; ask again later";
+        return Err(Failure::new(Code::ThrottlingQuotaExceeded, message));
     }
     let result = offer(call, deadline, decide).await;
     if result.as_ref().err().is_none_or(|it| it.is_fate_unknown) {

@@ -232,9 +232,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         self.turn_began = Instant::now();
-        if self.wants_acks && self.wire.backend.has_just_paused() {
-            self.backlog.get_or_insert_with(Backlog::begin);
-        }
         if self.watched_socket().is_some_and(Kernel::has_hung_up) {
             return Poll::Ready(Ok(Pause::HungUp));
         }

@@ -242,18 +242,6 @@ async fn a_held_produce_whose_client_hangs_up_is_neither_stored_nor_charged_unle
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_produce_whose_client_hung_up_while_the_broker_was_paused_is_not_stored() {
-    let cluster = Cluster::with_quota(RATE).await;
-    let mut client = cluster.watched_client();
-    send(&mut client.0, 100).await;
-    cluster.fake.version_before_pause.set(Some(cluster.fake.view().catalog.version()));
-    drop(client.1);
-    client.0.send(&produce(&[("scans", 0, batch(100))]), 9).await;
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(cluster.fake.batches_taken.get(), 1);
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_held_produce_does_not_go_to_the_next_topic_of_its_name() {
     let Cluster { fake, brokers, .. } = Cluster::deep_in_debt().await;
     let recreate = async {

@@ -1,0 +1,16 @@
+# Which tests an unplanned election upsets
+
+**The problem.** A busy machine can stall a broker for long enough to cause an election. A test that assumes there is none then fails by chance.
+
+**Method.** At 4419f1ec the system tests ran once with a broker stopped for 0.5 to 0.8 s about every 4 s. The chaos runs and the expected failures were left out. 54 failed.
+
+**What was mended.**
+
+- About twenty waited for leads to come to rest, which they rightly never do while the stalls go on. `--stalls` now doubles the wait after each.
+- Nine failed because librdkafka's admin client went on asking a former coordinator. The observer now makes a new client.
+- kafka-go lost records, since its default is `acks=0`. It now writes with `acks=all`, and its default is tested on a single broker.
+- franz-go's program ended at an error after which the client joins again by itself. Four tests did not repeat a request, or did not wait for a stall to end.
+- One demanded a read from the bucket of a range that was still in memory. It now demands that the client's own fetch is served from the bucket.
+
+**What is left.** Some tests assert that there is no election, or that one connection gets no NOT_LEADER. Two count orphans, which a deposed leader leaves.
+Three demand that kafka-go's consumer repeats nothing, and two that a producer which gives up quickly does not fail. An election can still fail each of these.
