@@ -336,6 +336,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A disaster undid commits and deletions although the bucket answered](what-a-disaster-undid-though-the-bucket-answered.md).
 - [Which tests an unplanned election upsets](tests-under-stalls.md).
 - [Fifty cases of earlier bugs failed on cluster version 5](the-cases-of-earlier-bugs.md).
+- [An old offset after a commit](an-old-offset-after-a-commit.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
