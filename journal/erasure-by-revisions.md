@@ -51,3 +51,11 @@ If the lost cluster and its replication both go on after a restore from a copy, 
 So a restored cluster that sees the lost one's revision keeps it, and makes its own: `the_lost_clusters_erasure_takes_no_live_record_from_a_copy_that_replication_still_reaches`.
 It has one backup window for that. If it is stopped or still read-only for so long, or its search for orphans takes longer, the named object goes.
 Reads of it then fail. The live records stay in the bucket, in the lost cluster's revision, but a running cluster cannot yet take that for its own.
+
+## What the tester of this change found
+
+- **A second restore from a copy gave up records whose originals were there.** Only the last era's revisions were looked for. The oldest snapshot of any era now says which are recent.
+  The test is `a_second_restore_loses_nothing_though_the_first_eras_revisions_have_not_arrived`.
+- **Retention by size stopped in quiet partitions.** It remembered an extent in an object that erasure had replaced, and asked for it for ever. A missing object now has it look in the index again.
+  The test is `retention_by_size_goes_on_though_erasure_moves_the_extents_that_it_was_to_read`.
+- **One object that the bucket refused would have ended every step.** That was found by reading, and has no test. It is now skipped like a damaged one.

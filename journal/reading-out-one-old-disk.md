@@ -15,3 +15,6 @@ It leaves out aborted and open transactions unless it is asked for them, and fai
 `test_a_disk_is_read_out_without_aborted_or_open_transactions_unless_they_are_asked_for` is new.
 
 **Cost.** There is one more command. No format changed.
+
+**A mistake.** At first the command opened the log as a broker does, which writes a new manifest. The tester of this change ran it while a segment was still being copied, and that segment's records were lost for good.
+It now opens the files only for reading, and the first test checks that. Damage in the catalog's log makes it fail too, which has no test.

@@ -221,6 +221,14 @@ def test_one_old_disk_of_three_can_be_read_out_after_a_restore(start_cluster, tm
     read_out = ["read-out", topic.name, f"--config={cluster.dir}/broker-{found.id}.toml"]
     weir(*read_out, succeeds=False)
     found.kill()
+    # As if the disk were still being copied.
+    segment = min(found.data_dir.glob("segment-*"))
+    segment.rename(tmp_path / "segment")
+    changed_at = {file: file.stat().st_mtime_ns for file in found.data_dir.iterdir()}
+    subprocess.run([WEIR, *read_out], capture_output=True, timeout=300)
+    assert {file: file.stat().st_mtime_ns for file in found.data_dir.iterdir()} == changed_at
+    (tmp_path / "segment").rename(segment)
+
     records = [json.loads(line) for line in weir(*read_out).splitlines()]
     assert records == written and len(records) == 5
     assert [json.loads(line) for line in weir(*read_out, "--partition=0", "--from=3").splitlines()] == written[3:]

@@ -224,14 +224,15 @@ pub fn holds_log(settings: &Settings) -> Result<bool> {
     Ok(!recovered.is_empty())
 }
 
-/// The reader works for as long as the log is kept.
-pub fn open_to_read_out(settings: &Settings) -> Result<(Log, DiskReader)> {
+/// It writes nothing. No broker can start on the disk for as long as that is kept.
+pub fn open_to_read_out(settings: &Settings) -> Result<(FileDisk, DiskReader)> {
     let is_empty = "data_dir holds no cluster; give the old broker's own settings";
     ensure!(settings.data_dir.exists(), is_empty);
-    let (log, logs) = open_log(settings, BootId(rand::random()))?;
+    let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
+    let disk = disk.of_cluster(settings.bucket.place());
+    let (reader, logs) = Log::open_read_only(&disk, log_config(settings, BootId(rand::random())))?;
     ensure!(!logs.is_empty(), is_empty);
-    let reader = log.reader();
-    Ok((log, DiskReader { reader, logs }))
+    Ok((disk, DiskReader { reader, logs }))
 }
 
 pub(crate) fn open_log(
@@ -250,16 +251,20 @@ pub(crate) fn open_log(
     // The cluster's id is not known before the log is read.
     let disk = disk.of_cluster(settings.bucket.place());
     let disk = disk.with_most_segments(crate::descriptors::most_for_log());
-    let config = LogConfig {
+    let config = log_config(settings, boot_id);
+    Log::open_if(Arc::new(disk), config, |logs| {
+        crate::too_old::check_disk(&settings.data_dir, logs)
+    })
+}
+
+fn log_config(settings: &Settings, boot_id: BootId) -> LogConfig {
+    LogConfig {
         broker: BrokerId(settings.id),
         capacity: settings.log.capacity.0,
         boot_id,
         knows: settings.newest_version(),
         memory: settings.log_memory(),
-    };
-    Log::open_if(Arc::new(disk), config, |logs| {
-        crate::too_old::check_disk(&settings.data_dir, logs)
-    })
+    }
 }
 
 fn open_empty_log(settings: &Settings) -> Result<Log> {

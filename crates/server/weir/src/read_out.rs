@@ -65,7 +65,10 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("weir: left out {records} of open transactions, which --uncommitted prints");
     }
     let damaged = Vec::from_iter(damaged.iter().map(ToString::to_string)).join(", ");
-    ensure!(damaged.is_empty(), "this disk is damaged in {damaged}, so records may be missing");
+    ensure!(
+        damaged.is_empty(),
+        "this disk is damaged in {damaged}, so records may be missing or misnamed"
+    );
     Ok(())
 }
 

@@ -263,6 +263,7 @@ impl Stretch {
         if listed.len() < 2 || listed[0].0 <= YOUNG_ERA {
             listed.insert(0, ArchiveSegmentNumber::FIRST);
         }
+        let of_every_era = listed.clone();
         listed.retain(|&it| Era::of_segment(it) == Era::of_segment(last));
 
         let (mut snapshots, mut damage) = (Vec::new(), None);
@@ -288,7 +289,7 @@ impl Stretch {
             return Err(damage.expect("some snapshot was tried"));
         };
         let mut oldest = since.clone();
-        for &number in listed.iter().take_while(|it| !snapshots.contains(it)) {
+        for &number in of_every_era.iter().take_while(|it| !snapshots.contains(it)) {
             match read_start(archive, number).await {
                 Err(error) if is_absence(&error) || matches!(error, ArchiveError::TooOld(_)) => {}
                 catalog => {

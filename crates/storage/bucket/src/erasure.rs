@@ -91,7 +91,7 @@ pub async fn erase(
     starts: Starts<'_>,
     generation: Generation,
     random: u64,
-) -> Result<Erased, ReadFailure> {
+) -> Erased {
     let erasure = history.erasure(shard);
     let number = erasure.steps.saturating_add(1);
     let (through, skipped) = (LogIndex(u64::MAX), Spans::default());
@@ -111,12 +111,12 @@ pub async fn erase(
             walk.stop_at(root.name.range.from);
             break;
         }
-        if let Some(table) = walk.revise_table(&root.table).await? {
+        if let Some(table) = walk.revise_table(&root.table).await {
             let name = RootName { attempt: Attempt(random), ..root.name };
             walk.erased.step.replaces = Some((root.name, Root { name, table: Arc::new(table) }));
         }
     }
-    Ok(walk.erased)
+    walk.erased
 }
 
 /// An object, and its extents that have not been swept.
@@ -135,7 +135,7 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     /// `None` if nothing in or under the table was revised.
-    async fn revise_table(&mut self, table: &Table) -> Result<Option<Table>, ReadFailure> {
+    async fn revise_table(&mut self, table: &Table) -> Option<Table> {
         let mut entries = self.unswept(table);
         let (mut outcomes, mut to_copy) = (Vec::new(), Vec::new());
         for (at, (object, live)) in entries.iter().enumerate() {
@@ -161,8 +161,7 @@ impl Walk<'_> {
                     self.erased.uploaded.push(entry.0.key);
                     (entries[at], is_revised) = (entry, true);
                 }
-                Err(outage @ ReadFailure::Bucket(..)) => return Err(outage),
-                // One damaged object must not keep all the later ones from being erased.
+                // One object that is damaged or refused must not hold up all the later ones.
                 Err(damage) => {
                     let range = entries[at].0.key.range;
                     self.erased.step.skipped.add(range.from, range.to);
@@ -170,7 +169,7 @@ impl Walk<'_> {
                 }
             }
         }
-        Ok(is_revised.then(|| Table::of_objects(entries)))
+        is_revised.then(|| Table::of_objects(entries))
     }
 
     fn unswept(&self, table: &Table) -> Vec<Entry> {
@@ -214,7 +213,7 @@ impl Walk<'_> {
         self.spent_mib += MIB_PER_INDEX_OBJECT;
         self.shared.wait_for(mib(object)).await;
         let below = read_index(self.bucket, object).await?;
-        let below = match self.revise_table(&below).await? {
+        let below = match self.revise_table(&below).await {
             Some(revised) => revised,
             None if self.shared.is_demanded(object) => Table::of_objects(self.unswept(&below)),
             None => return Ok(None),

@@ -53,7 +53,9 @@ impl DiskReader {
         &self,
         mut visit: impl FnMut(PartitionId, BatchView, BatchFate) -> Result<(), E>,
     ) -> Result<Vec<LogId>, E> {
-        let mut damaged = Vec::new();
+        // An old catalog may give a topic's records another's name, or show some that were trimmed.
+        let is_sound = self.logs.get(&LogId::Catalog).is_some_and(|it| it.damage.is_empty());
+        let mut damaged = Vec::from_iter((!is_sound).then_some(LogId::Catalog));
         for &log in self.logs.keys().filter(|&&log| log != LogId::Catalog) {
             let mut markers: BTreeMap<(PartitionId, ProducerId, Offset), _> = BTreeMap::new();
             self.walk(log, |run, batch| {

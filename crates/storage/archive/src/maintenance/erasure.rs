@@ -67,7 +67,7 @@ impl Eraser<'_> {
         self.maintenance.check_standing().await?;
         let starts = |partition| archived.start(partition);
         let random = self.random.lock().expect("no holder panics").next_u64();
-        let erased = erase(*bucket, erasure, history, shard, &starts, generation, random).await?;
+        let erased = erase(*bucket, erasure, history, shard, &starts, generation, random).await;
         if !self.maintenance.find(erased.uploaded).await? {
             return Ok(false);
         }

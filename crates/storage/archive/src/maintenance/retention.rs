@@ -58,6 +58,7 @@ struct Look {
     retention: Retention,
     sealed_end: Offset,
     front: Front,
+    is_overtaken: bool,
 }
 
 impl Trimmer<'_> {
@@ -77,8 +78,7 @@ impl Trimmer<'_> {
         self.held_up(&catalog).map_or(Ok(()), |trouble| Err(trouble.into()))
     }
 
-    /// Retention removes only from the front, so it cannot pass a record from the future. That also
-    /// keeps the records of every partition that shares an object with those behind it.
+    /// Retention removes only from the front, so it cannot pass a record from the future.
     fn held_up(&self, catalog: &Catalog) -> Option<String> {
         // By a clock that is behind every record is from the future, and the advice is to delete it.
         let wall = self.maintenance.broker.latest_wall()?;
@@ -115,7 +115,10 @@ impl Trimmer<'_> {
         let look = |Due { partition, retention, start, sealed_end }| async move {
             let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
             let front = find_front(catalog.history(), index, partition, start, keep).await?;
-            Ok((partition, Look { at: Instant::now(), retention, sealed_end, front }))
+            Ok((
+                partition,
+                Look { at: Instant::now(), retention, sealed_end, front, is_overtaken: false },
+            ))
         };
         let due = self.due(catalog, wall);
         let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
@@ -163,9 +166,19 @@ impl Trimmer<'_> {
             self.last_read = Some(partition);
             match front {
                 Ok(front) => {
-                    self.looks.entry(partition).and_modify(|look| look.front = front);
+                    self.looks
+                        .entry(partition)
+                        .and_modify(|look| (look.front, look.is_overtaken) = (front, false));
                 }
-                Err(failure) => result = result.and(Err(failure)),
+                Err(failure) => {
+                    // Erasure may have moved this extent and the others, which only another look finds.
+                    if matches!(failure, ReadFailure::Missing(_)) {
+                        for look in self.looks.values_mut() {
+                            look.is_overtaken = look.front.unread_bytes().is_some();
+                        }
+                    }
+                    result = result.and(Err(failure));
+                }
             }
         }
         result
@@ -220,7 +233,9 @@ impl Look {
             None if self.front.unread_bytes().is_some() => self.has_rested(age),
             None => true,
         };
-        (self.retention.bytes.is_some() && has_grown) || self.retention.age.is_some_and(by_time)
+        self.is_overtaken
+            || (self.retention.bytes.is_some() && has_grown)
+            || self.retention.age.is_some_and(by_time)
     }
 
     fn has_rested(&self, age: Duration) -> bool {

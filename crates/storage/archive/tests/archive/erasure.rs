@@ -378,6 +378,42 @@ async fn the_lost_clusters_erasure_takes_no_live_record_from_a_copy_that_replica
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_restore_loses_nothing_though_the_first_eras_revisions_have_not_arrived() {
+    let (old, [kept, trimmed, _]) = backed_up().await;
+    let (before, maintenance) = (old.read(kept).await, old.maintenance());
+    old.apply(Command::RaiseStart(vec![(trimmed, Offset(14))])).unwrap();
+    sleep(WINDOW * 3 / 2).await;
+    drop(maintenance);
+    let restore = async |cluster: &Cluster, late: &str| {
+        let is_there = |key: &String| !key.contains(".checkpoint") && !key.contains(late);
+        let keys = cluster.bucket.keys().into_iter().filter(is_there);
+        crate::incomplete::restored(&copy(cluster, keys)).await
+    };
+    let first = restore(&old, "nothing").await;
+    assert_eq!(first.keys(".data-0.g").len(), 14);
+    assert!(restore(&first, ".data-0.g").await.read(kept).await == before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_by_size_goes_on_though_erasure_moves_the_extents_that_it_was_to_read() {
+    let mut cluster = Cluster::found(1);
+    cluster.batches_per_run = 4;
+    cluster.config.chore_interval = Duration::from_millis(100);
+    cluster.config.orphan_interval = Duration::from_millis(600);
+    let (topic, _maintenance) = (cluster.topic("scans", 300, &[FOR_EVER]), cluster.maintenance());
+    cluster.seal(SHARD, 1).await;
+    let (name, changes) = ("scans".into(), vec![("retention.bytes".into(), Some("1000".into()))]);
+    cluster
+        .apply(Command::AlterTopic { name, changes, replace: false, validate_only: false })
+        .unwrap();
+    cluster.apply(Command::RaiseStart(vec![(PartitionId::new(topic, 0), Offset(4))])).unwrap();
+    sleep(Duration::from_secs(60)).await;
+    for index in 1..300 {
+        assert_eq!(cluster.now().start(PartitionId::new(topic, index)), Some(Offset(3)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rival_and_deposed_leaders_erase_all_that_is_released_and_nothing_else() {
     for seed in 0..20 {
         let catalog = Catalog::found(founding(1, 3, 1));

@@ -6,6 +6,7 @@ mod mark_file;
 mod mark_witness;
 mod memory;
 mod read_limit;
+mod read_only;
 mod read_queue;
 mod reserving;
 
@@ -20,6 +21,7 @@ use weir_types::{BrokerId, DAMAGE};
 
 pub use self::file::FileDisk;
 pub use self::memory::{DiskImage, MemoryDisk};
+pub(crate) use self::read_only::ReadOnlyDisk;
 
 /// One data directory, and the mark that is kept for it somewhere else.
 pub trait Disk: Send + Sync {

@@ -73,7 +73,18 @@ impl Log {
         Self::open_if(disk, config, |_| Ok(()))
     }
 
-    /// Likewise, but leaves the log as it is if `check` refuses what it holds.
+    /// Finds what `open` would, but changes neither the disk nor its mark.
+    pub fn open_read_only(
+        disk: &crate::FileDisk,
+        config: LogConfig,
+    ) -> Result<(LogReader, BTreeMap<LogId, Recovered>), LogError> {
+        let disk = crate::disk::ReadOnlyDisk(disk);
+        let Recovery { volume, resume, replicas } = recovery::recover(&disk, &config)?;
+        volume.segment_map().replicas = resume.manifest.replicas;
+        Ok((LogReader::new(volume), replicas))
+    }
+
+    /// Like `open`, but leaves the log as it is if `check` refuses what it holds.
     pub fn open_if<E: From<LogError>>(
         disk: Arc<dyn Disk>,
         config: LogConfig,
