@@ -30,9 +30,10 @@ mod packed_extent;
 mod page;
 mod place;
 mod seal;
+mod spans;
 mod table;
 
-pub use erasure::{Erasure, ErasureStep, Spans, revise_data, revise_index};
+pub use erasure::{ErasureStep, revise_data, revise_index};
 pub use error::{BucketError, ReadFailure};
 pub use extent::{Aborts, Extent};
 pub use fold::{FANOUT, fold_roots, next_fold, unfold};
@@ -44,4 +45,5 @@ pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
 pub use page::{Page, live_children, open_index, open_page};
 pub use place::Place;
 pub use seal::{Fate, Pace, Progress, Seal, Upload, UploadListing};
+pub use spans::{Erasure, Spans};
 pub use table::Table;

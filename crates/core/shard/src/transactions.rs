@@ -3,29 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use weir_catalog::Catalog;
-use weir_index::ObjectRef;
 use weir_transaction::{DescribedProducer, Participant, Parts, Transactions, limits};
-use weir_types::{Aborted, Batch, LogEnd, LogIndex, Offset, PartitionId, ProducerEpoch};
+use weir_types::{Aborted, Batch, LogIndex, Offset, PartitionId, ProducerEpoch};
 
 use crate::Shard;
 use crate::packing::Packer;
-
-/// What has come between a shard's last checkpoint and its next log. Every replica finds the same.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Disaster {
-    /// The other shards have lost their ends too.
-    pub is_a_restore: bool,
-    /// Empty before cluster version 6.
-    pub ends: Vec<LogEnd>,
-}
-
-impl Disaster {
-    pub fn after(checkpoint: &ObjectRef, catalog: &Catalog) -> Self {
-        let ends = catalog.log_ends_before(checkpoint.key.range.shard).to_vec();
-        Self { is_a_restore: catalog.is_restored_since(checkpoint), ends }
-    }
-}
 
 /// An entry of these markers. They need no room in the proposal queue, and no row in the producers' table.
 pub fn pack_markers(markers: &[(PartitionId, Batch)]) -> Bytes {

@@ -2,14 +2,12 @@
 //!
 //! A note may be lost, repeated or delayed, or reach a later leader. Whoever waits for an answer asks again.
 
-use std::sync::Arc;
-
 use weir_types::{
-    Decision, Incarnation, LogIndex, ProducerEpoch, ShardId, Term, TransactionNumber,
-    TransactionRefusal, Transactor,
+    Decision, Incarnation, LogIndex, ShardId, Term, TransactionNumber, TransactionRefusal,
+    Transactor,
 };
 
-use crate::{Participant, Proof};
+use crate::{Participant, Proof, TransactionKey};
 
 /// All that one shard has for another in one turn.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,14 +51,6 @@ pub enum Note {
 pub struct QuestionId {
     pub term: Term,
     pub serial: u64,
-}
-
-/// Names one transaction.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TransactionKey {
-    pub id: Arc<str>,
-    pub number: TransactionNumber,
-    pub instance: ProducerEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

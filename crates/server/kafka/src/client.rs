@@ -12,18 +12,18 @@ use weir_types::{Offset, PartitionId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name};
 use crate::answered::Answered;
+use crate::behind_refusals::BehindRefusals;
 use crate::dating::Dating;
 use crate::fetcher::{Backlog, Redirects, Session};
 use crate::frame::Frame;
+use crate::last_heard::LastHeard;
 use crate::pass::Pass;
-use crate::produce::BehindRefusals;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::forgotten_ids::Readmission;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
 use crate::quirks::unheard_coordinators::VainLookups;
-use crate::transactions::last_heard::LastHeard;
 use crate::unsent::Unsent;
 use crate::{ConnectionId, Listener};
 

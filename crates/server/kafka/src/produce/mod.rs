@@ -8,7 +8,6 @@
 //!
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
-mod behind_refusals;
 mod inflating;
 mod lists;
 mod recent_topics;
@@ -34,7 +33,6 @@ use weir_types::{
     Sequence, Timestamp, TopicId, TransactionProtocol, prefetch, prefetch_whole,
 };
 
-pub use self::behind_refusals::BehindRefusals;
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
 use self::lists::Lists;
 pub use self::lists::SpareLists;
@@ -42,6 +40,7 @@ pub use self::recent_topics::RecentTopics;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::accounts::Usage;
+use crate::behind_refusals::BehindRefusals;
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::codec::Malformed;

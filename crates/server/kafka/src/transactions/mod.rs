@@ -4,7 +4,6 @@
 //! Invariant: no request reaches a shard unless the broker offers transactions, and its user may use the id.
 
 pub mod describe;
-pub mod last_heard;
 pub mod newest_connections;
 pub mod offsets;
 pub mod producer;
