@@ -24,13 +24,14 @@ pub struct NodeClient {
     /// There may be something for a machine to do.
     pub work: Notify,
     new_view: Notify,
-    started: Instant,
     state: Mutex<State>,
 }
 
 struct State {
     mailboxes: Mailboxes,
     view: Arc<View>,
+    /// What the process's clock showed at its last turn, and when. As in a broker, the router shares that clock.
+    clock: (Moment, Instant),
     /// `None` once the process has ended.
     router: Option<Router<Requester>>,
 }
@@ -72,8 +73,13 @@ impl NodeClient {
         // As in a broker, a client may come before the first view's shards have started.
         let shards = view.catalog.shards().keys().map(|&shard| (shard, Vec::new())).collect();
         let mailboxes = Mailboxes { node: Vec::new(), shards };
-        let state = State { mailboxes, view, router }.into();
-        Self { work: Notify::new(), new_view: Notify::new(), started: Instant::now(), state }
+        let state =
+            State { mailboxes, view, clock: (Moment::START, Instant::now()), router }.into();
+        Self { work: Notify::new(), new_view: Notify::new(), state }
+    }
+
+    pub fn set_clock(&self, now: Moment) {
+        self.state().clock = (now, Instant::now());
     }
 
     pub fn tell(&self, envelope: impl Into<Envelope>) {
@@ -150,8 +156,10 @@ impl NodeClient {
     }
 
     fn with_router(&self, act: impl FnOnce(Moment, &View, &mut Router<Requester>)) {
-        let State { mailboxes, view, router: Some(router) } = &mut *self.state() else { return };
-        act(Moment::START + self.started.elapsed(), view, router);
+        let State { mailboxes, view, clock, router: Some(router) } = &mut *self.state() else {
+            return;
+        };
+        act(clock.0 + clock.1.elapsed(), view, router);
         if router.has_mail() {
             let has_mailbox = |shard| mailboxes.shards.contains_key(shard);
             assert!(view.catalog.shards().keys().all(has_mailbox), "P8: a request may be lost");
