@@ -275,7 +275,9 @@ fn a_stand_in_holds_open_just_the_transactions_whose_markers_are_not_restored() 
         for &offset in recalled {
             let mut bytes = sealed[offset].bytes().to_vec();
             stamp(&mut bytes, Offset(offset as u64), LeaderEpoch(1));
-            stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap());
+            let batch = BatchView::first_of(&bytes).unwrap();
+            stand_in.recall_transaction(SCANS, batch, |offset| offset);
+            stand_in.recall(SCANS, batch);
         }
         let ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
         assert_eq!(ledger.transactions.parts.open_from(SCANS), Some(Offset(open_from)));
