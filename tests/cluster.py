@@ -146,6 +146,14 @@ class Broker(Process):
     def status(self):
         return json.loads(http(f"{self.admin}/v1/status", headers=self.login))
 
+    def let_its_port_open(self):
+        """That happens a moment after it has caught up, unless the test has moved the port."""
+        host, port = self.kafka.rsplit(":", 1)
+        for _ in range(100):
+            with contextlib.suppress(ConnectionRefusedError):
+                return socket.create_connection((host, int(port))).close()
+            time.sleep(0.02)
+
     def wipe(self):
         shutil.rmtree(self.data_dir)
 
@@ -314,6 +322,9 @@ class Cluster:
             )
 
         self.wait_for_all(in_sync, "every broker to serve, every shard to have a leader and every replica to be in sync")
+        for broker in self.brokers:
+            if broker.child and not broker.paused:
+                broker.let_its_port_open()
 
     def wait_sealed(self):
         """Waits until all that has been acknowledged is in the bucket."""
