@@ -202,8 +202,9 @@ impl Output {
                 Effect::Tell(term, event) => {
                     tracing::info!(%log, %term, "{event}");
                     if let RaftEvent::Transferring { to, why } = event {
-                        let quota = replica.smallest_quota();
-                        self.outbox.transfer = Some(Transfer { log, term, to, why, quota });
+                        let (quota, fullness) = (replica.smallest_quota(), replica.fullness());
+                        self.outbox.transfer =
+                            Some(Transfer { log, term, to, why, quota, fullness });
                     }
                 }
             }

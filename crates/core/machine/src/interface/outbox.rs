@@ -40,6 +40,8 @@ pub struct Transfer {
     pub why: TransferReason,
     /// What the log could grow to until then.
     pub quota: u64,
+    /// The share of that which was in use.
+    pub fullness: f64,
 }
 
 /// Changes for the log, to be made durable in order, and after those of earlier flushes.

@@ -10,6 +10,7 @@ pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 pub(crate) mod revival;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -28,8 +29,8 @@ use weir_machine::output::Output;
 use weir_machine::{quotas, voters};
 use weir_raft::Replica;
 use weir_types::{
-    BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
-    Ticket, format,
+    BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId,
+    Term, Ticket, format,
 };
 
 use self::borrowing::Borrowing;
@@ -83,6 +84,8 @@ pub(crate) struct CatalogCopy {
     knows: ClusterVersion,
     /// What this broker has proposed for others, in the term that it leads.
     taken: Taken,
+    /// Each shard's last seal that found no room. To wait until it is sent again would leave the archive idle.
+    waiting_seals: BTreeMap<ShardId, Forwarded>,
     decoding: Decoding,
     /// The next checkpoint is its own, from its disk or a revival, and nothing works without it.
     starts_its_log: bool,
@@ -162,6 +165,7 @@ impl CatalogCopy {
             me: config.me,
             knows: config.info.knows,
             taken: Taken::default(),
+            waiting_seals: BTreeMap::new(),
             decoding: Decoding::default(),
             starts_its_log: true,
             checkpoint: Bytes::new(),
@@ -312,7 +316,10 @@ impl CatalogCopy {
         let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
-        let due: Vec<_> = self.proposals.due(now, reported).collect();
+        let mut due: Vec<_> = self.proposals.due(now, reported).collect();
+        if leader == self.me && !self.waiting_seals.is_empty() && self.has_room_for_a_seal() {
+            due.extend(std::mem::take(&mut self.waiting_seals).into_values());
+        }
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
             if leader == self.me {
@@ -335,7 +342,7 @@ impl CatalogCopy {
     /// Proposes a command if we lead its term. If not, its origin will send it again.
     pub fn take(&mut self, forwarded: Forwarded) {
         let is_new = !self.taken.may_contain(&forwarded);
-        let Forwarded { term, id, entry, .. } = forwarded;
+        let Forwarded { term, id, entry, .. } = forwarded.clone();
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
             return;
@@ -344,7 +351,10 @@ impl CatalogCopy {
         let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
         let has_voters = voters::are_enough_for_writes(&self.replica, &self.catalog);
         let is_welcome = match &command {
-            Command::Seal(_) => self.has_room_for_a_seal(),
+            Command::Seal(seal) if !self.has_room_for_a_seal() => {
+                self.waiting_seals.insert(seal.range.shard, forwarded);
+                false
+            }
             any if self.holds_changes && any.can_wait() => false,
             any if any.is_client_write() && !has_voters => false,
             Command::Requested { .. } => {

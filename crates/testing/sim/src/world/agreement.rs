@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use weir_catalog::Catalog;
 use weir_node::job::{BlockingJob, Done, Finished};
 use weir_types::{BrokerId, LogId, Position};
 
@@ -16,8 +17,9 @@ pub struct Agreement {
     states: RefCell<BTreeMap<Place, (BrokerId, u64)>>,
 }
 
-/// A log's seed has no position.
-type Place = (LogId, Option<Position>);
+/// A log's seed has no position. The flag marks a single broker's catalog: a growth replaces that log by
+/// another, whose positions begin again.
+type Place = (LogId, bool, Option<Position>);
 
 impl Agreement {
     /// A restart seldom comes at just the wrong time, so each checkpoint is also read back at once.
@@ -41,7 +43,10 @@ impl Agreement {
         let mut hasher = DefaultHasher::new();
         state.hash(&mut hasher);
         let own = hasher.finish();
-        let (first, theirs) = *self.states.borrow_mut().entry((*log, at)).or_insert((broker, own));
+        let is_single =
+            *log == LogId::Catalog && Catalog::decode(state).is_ok_and(|it| it.is_single());
+        let place = (*log, is_single, at);
+        let (first, theirs) = *self.states.borrow_mut().entry(place).or_insert((broker, own));
         assert!(own == theirs, "I1: brokers {first} and {broker} differ in {log} at {at:?}");
     }
 }
