@@ -27,6 +27,9 @@ use crate::config::LEADER_BACKLOG_BYTES;
 use crate::raft_core::RaftCore;
 use crate::{RaftEvent, ReadRound, TransferReason};
 
+/// Each seal empties the log for a moment. A lead that went back to a short disk then would soon leave it again.
+const FULLNESS_COUNTS_FOR: Duration = Duration::from_secs(30);
+
 /// The entry was not taken, and never will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica does not lead its log, or cannot take an entry just now")]
@@ -39,6 +42,8 @@ pub(crate) struct LeaderState {
     commit_notice: CommitNotice,
     /// How far replication has come while entries have been waiting, and since when.
     waiting_at: Option<(LogIndex, Moment)>,
+    /// The most that the log has lately held, and when.
+    fullest: (u64, Moment),
     transfer: Option<LeadershipTransfer>,
     membership_queries: MembershipQueries,
     read_index_requests: ReadIndexRequests,
@@ -58,6 +63,7 @@ impl LeaderState {
             heartbeat_at: now,
             commit_notice: CommitNotice { last: first, grew_at: Moment::START, due: now },
             waiting_at: None,
+            fullest: (0, Moment::START),
             transfer: None,
             membership_queries: MembershipQueries::default(),
             read_index_requests: ReadIndexRequests::default(),
@@ -165,6 +171,10 @@ impl LeaderState {
 
     /// Returns when to look again.
     pub fn run(&mut self, raft: &mut RaftCore) -> Moment {
+        let used = raft.store().space.used();
+        if used >= self.fullest.0 || raft.now - self.fullest.1 > FULLNESS_COUNTS_FOR {
+            self.fullest = (used, raft.now);
+        }
         if raft.now >= self.heartbeat_at {
             self.heartbeat_at = raft.now.next_tick(raft.config.timing.heartbeat);
             self.replication.send_heartbeats(raft);
@@ -271,7 +281,7 @@ impl LeaderState {
     }
 
     pub fn has_a_shorter_disk(&self, raft: &RaftCore, voter: BrokerId) -> bool {
-        transfer::has_a_shorter_disk(raft, self.followers(), voter)
+        transfer::has_a_shorter_disk(raft, self.followers(), voter, self.fullest.0)
     }
 
     pub fn quota_for_the_log(&self, raft: &RaftCore) -> u64 {

@@ -141,10 +141,18 @@ pub(super) fn transferee_if_short_of_disk(
 
 /// Whether this voter might transfer leadership again for a short disk. That the majority needs it
 /// here says nothing, as it may reach voters that this leader cannot.
-pub(super) fn has_a_shorter_disk(raft: &RaftCore, followers: &Followers, voter: BrokerId) -> bool {
+pub(super) fn has_a_shorter_disk(
+    raft: &RaftCore,
+    followers: &Followers,
+    voter: BrokerId,
+    lately_used: u64,
+) -> bool {
     let configured = quota::smallest_configured(raft, followers, raft.store().voters());
     let own = raft.store().space.quota.available.min(configured);
-    followers.get(voter).is_some_and(|it| is_shorter(raft, it.report.available, own))
+    let would_have_left =
+        |available: u64| lately_used > available / 3 * 2 && available < own - own / 16;
+    let available = followers.get(voter).map(|it| it.report.available);
+    available.is_some_and(|it| is_shorter(raft, it, own) || would_have_left(it))
 }
 
 /// It leaves a margin beside [`transferee_if_short_of_disk`], so that no lead goes back and forth.
