@@ -4,6 +4,7 @@ P8: "A shard with a majority and a bucket always drains". Here the leader's disk
 every read. Both followers have good copies.
 """
 
+import contextlib
 import itertools
 import os
 import re
@@ -267,6 +268,32 @@ def test_a_shard_seals_though_its_majority_needs_a_broker_whose_reads_hang(start
         seals = holds_within(45, lambda: (it := well.status()["shards"][0])["leader"] == well.id and it["unsealed_bytes"] < 5e6)
         (switches[ill.id] / "reads_hang").unlink()
     assert seals
+
+
+@pytest.mark.xfail(strict=False, reason="freeing a segment waits for a read")
+def test_a_shard_goes_on_though_a_broker_whose_reads_hang_has_used_every_segment(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings={"log.capacity": "64MiB", "seal.interval": "1s"})
+    switches = preload_faults(cluster, tmp_path)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.wait_in_sync()
+    well = cluster.leader()
+    ill, dead = (it for it in cluster.brokers if it is not well)
+    produce = raw_kafka.produce_frame(topic.name, 0, raw_kafka.batch(raw_kafka.record(os.urandom(500_000))))
+
+    def takes_a_record(broker):
+        with contextlib.suppress(OSError), raw_kafka.connect(broker.kafka) as link:
+            link.settimeout(5)
+            link.sendall(produce)
+            answer = raw_kafka.receive(link.makefile("rb"))
+            return answer and raw_kafka.produce_error(topic.name, answer) == 0
+
+    dead.kill()
+    (switches[ill.id] / "reads_hang").touch()
+    goes_on = all(holds_within(20, lambda: takes_a_record(well) or takes_a_record(ill)) for _ in range(400))
+    (switches[ill.id] / "reads_hang").unlink()
+    wait_until(lambda: takes_a_record(well) or takes_a_record(ill), "a record to be taken once reads return")
+    assert goes_on, "the shard stopped"
 
 
 def test_a_leader_whose_reads_hang_gives_way(start_cluster, tmp_path):

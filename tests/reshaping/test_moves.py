@@ -87,6 +87,27 @@ def test_a_partition_moves_over_a_slow_bucket(start_cluster):
     topic.check()
 
 
+@pytest.mark.xfail(strict=False, reason="a freeze needs four round trips to the bucket")
+def test_a_move_over_a_slow_bucket_pauses_its_partition_for_two_seconds_at_most(start_cluster):
+    cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
+    topic = Topic(cluster, TOPIC, partitions=1)
+    topic.write(100)
+    cluster.wait_in_sync()
+    (before,) = shards_of(cluster)
+    cluster.bucket.set_faults(latency_ms={"p50": 900, "p99": 900})
+    move(cluster, 0, 1 - before, "--no-wait")
+    taken_at, has_moved = [], False
+    while not has_moved:
+        has_moved = shards_of(cluster) == [1 - before]
+        wait_until(lambda: any(raw_kafka.probe(it, topic) == 0 for it in cluster.brokers), "a record to be taken")
+        taken_at.append(time.monotonic())
+        pause = taken_at[-1] - taken_at[-2:][0]
+        # The half second is for the probes themselves.
+        assert pause < 2.5, f"it paused for {pause:.1f} s"
+        assert taken_at[-1] - taken_at[0] < 240, "it never moved"
+        time.sleep(0.05)
+
+
 def test_partitions_move_by_themselves_until_the_load_is_even_and_then_stay(start_cluster):
     settings = {"balance.after": "3s", "balance.above": "10kB"}
     # One broker leads two of the four shards, and so starts with 1.5 times the mean.

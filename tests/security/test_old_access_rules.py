@@ -324,6 +324,29 @@ def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
 
 
+@pytest.mark.xfail(strict=False, reason="the archive's rules are waited for only 2 s")
+def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slow(tmp_path, ports):
+    with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        stayer = cluster.add_user(("WRITE", "TOPIC", topic))
+        network = stack.enter_context(relays_between(cluster, ports))
+        voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
+        lagging, informed = [it for it in cluster.brokers if it not in voters]
+        staying = stack.enter_context(cluster.logged_in(lagging.kafka, stayer))
+        as_admin = stack.enter_context(cluster.logged_in(informed.kafka, cluster.login("admin", cluster.admin_password)))
+
+        cluster.bucket.set_faults(latency_ms={"p50": 2500, "p99": 2500})
+        stack.enter_context(network.cut(between(lagging, voters)))
+        deny_reading(as_admin, ["*"])
+        for voter in voters[1:]:
+            voter.kill()
+        wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
+        wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the denial")
+
+        produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
+        assert not holds_within(10, lambda: not answer_to(staying, produce)), "another user was hung up on"
+
+
 def is_denied(link, topic, request, error_at):
     """`error_at` is the place of the only partition's error in the answer, less the topic's name."""
     return struct.unpack_from(">h", ask(link, request), error_at + len(raw_kafka.string(topic))) == (TOPIC_AUTHORIZATION_FAILED,)

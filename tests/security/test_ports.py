@@ -452,6 +452,23 @@ def test_guesses_on_many_connections_are_slowed_down_and_lock_nobody_out(own_clu
         assert 0 < sum(list(refusals)[::2]) <= 51 + (10 + 20 / 3) * (time.monotonic() - began)
 
 
+def is_guess_refused(cluster, user):
+    with contextlib.suppress(OSError), cluster.tls(cluster.brokers[0].kafka) as link:
+        link.sendall(frame(SASL_HANDSHAKE, 1, string("PLAIN")) + frame(SASL_AUTHENTICATE, 0, sized(b"\0%s\0guess" % user)))
+        return b"wrong user name or password" in read_to_end(link)
+    return False
+
+
+@pytest.mark.xfail(strict=False, reason="each connection gets an answer in 3 s, however many there are")
+def test_more_connections_make_no_more_guesses(own_cluster):
+    began = time.monotonic()
+    with ThreadPoolExecutor(100) as guessers:
+        refused = sum(guessers.map(lambda user: is_guess_refused(own_cluster, user), [b"ops"] * 600))
+    seconds = time.monotonic() - began
+    # This is what twenty connections are held to.
+    assert refused <= 51 + (10 + 20 / 3) * seconds, f"too many guesses: {refused} in {seconds:.0f} s"
+
+
 def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):
     assert "All is well" in weir("status", "--wait", f"--dir={cluster.dir}").stdout
     status = ["status", "--wait", f"--admin={cluster.brokers[0].admin}"]

@@ -9,8 +9,11 @@ import re
 import shutil
 import signal
 import subprocess
+import time
+from contextlib import closing
 
 import pytest
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, wait_until, weir
 from kits.old_disks import holds_within
@@ -178,3 +181,34 @@ def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(
     for broker in lost, survivor:
         broker.pid = broker.pid if broker.running() else None
     assert not has_ended
+
+
+@pytest.mark.xfail(strict=False, reason="transactions of version 5 have not noted where their output is")
+def test_a_revival_that_loses_nothing_just_after_the_upgrade_takes_no_group_back(start_cluster):
+    settings = {"log.capacity": "256MiB", "seal.interval": "60s", "producers.transactions": "true"}
+    cluster = start_cluster("--set=tuning.newest_version=5", shards=2, settings=settings)
+    for broker in cluster.brokers:
+        restart(broker, NEW)
+    source, output = Topic(cluster, partitions=1), Topic(cluster, "copies", partitions=1)
+    source.write(100)
+    client = {"bootstrap.servers": cluster.bootstrap}
+    producer = Producer(client | {"transactional.id": "copier"})
+    producer.init_transactions(60)
+    with closing(Consumer(client | {"group.id": "copiers"})) as consumer:
+        for copied in range(1, 11):
+            producer.begin_transaction()
+            producer.produce(output.name, b"a copy")
+            producer.send_offsets_to_transaction([TopicPartition(source.name, 0, copied)], consumer.consumer_group_metadata(), 60)
+            producer.commit_transaction(60)
+    finish(cluster)
+    # The cluster is idle for long enough that every replica has all of it.
+    time.sleep(5)
+    cluster.wait_in_sync()
+
+    survivor, *lost = cluster.brokers
+    replace_disks(*lost)
+    follow_the_advice(survivor)
+    cluster.wait_in_sync()
+    with closing(Consumer(client | {"group.id": "copiers"})) as consumer:
+        (position,) = consumer.committed([TopicPartition(source.name, 0)], 60)
+    assert position.offset == 10, f"the group went back to {position.offset}"

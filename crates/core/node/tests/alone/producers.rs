@@ -119,6 +119,28 @@ async fn a_full_table_forgets_no_leaders_batches_and_its_heaviest_user_waits_bef
     assert_eq!(write(&mut broker, "flood", 11_999..12_000, leaders).await, Ok(()));
 }
 
+/// A known issue, so it is expected to fail. Each leader makes every busy row larger.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known producers wait")]
+async fn known_producers_go_on_however_often_the_leader_changes() {
+    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    assert_eq!(admitted(&mut broker, "flood", 0..12_000).await, 12_000);
+    for first in 1..16 {
+        broker = broker.restart_with(8 * CAPACITY, BootId(2 + first as u64)).await;
+        assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)));
+        let batch = |id| {
+            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+            let batch =
+                BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+            (SCANS, batch.sent_by(UserKey::of(b"flood")))
+        };
+        let reply = broker.ask(Request::Produce((0..12_000).map(batch).collect())).await;
+        let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+        let waits = results.contains(&Err(Refusal::TooManyProducers));
+        assert!(!waits, "known producers wait after {first} changes of leader");
+    }
+}
+
 #[tokio::test]
 async fn a_late_retry_is_known_while_there_is_room_and_an_idle_shard_writes_nothing_for_that() {
     let mut broker = Broker::found().await;
