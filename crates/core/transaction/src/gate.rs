@@ -277,12 +277,13 @@ impl<W> Gate<W> {
 
     /// Likewise, for one that was sent at any time `since`. A producer commits only once all its writes are answered.
     ///
-    /// KafkaJS gives a write up without hanging up, so to refuse it would show nothing.
+    /// KafkaJS gives a write up without hanging up, so to refuse it would show nothing. And only the aborts
+    /// that this leader has seen count, since sarama has no retry to spare after a change of leader.
     pub fn may_have_aborted_since(&self, of: &Transactor, since: Moment) -> bool {
         let producer = of.instance.producer;
         of.protocol == TransactionProtocol::Classic
             && producer.pipelining() != Pipelining::ReusesSequences
-            && since < *self.aborted_at.get(&producer).unwrap_or(&self.leads_since)
+            && self.aborted_at.get(&producer).is_some_and(|&at| since < at)
     }
 
     /// Gives these writes back.

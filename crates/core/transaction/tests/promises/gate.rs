@@ -182,3 +182,26 @@ fn a_quiet_coordinator_aborts_what_is_open_once_another_shard_has_lost_records()
     });
     assert_eq!(changes, [vec![], vec![(Change::Abort { id, number }, Asker::Nobody)]]);
 }
+
+/// Whether a leader of one second doubts a classic write that may be two seconds old.
+fn doubts_an_old_write(has_seen_an_abort: bool) -> bool {
+    let now = Moment::START + Duration::from_secs(1);
+    let mut gate = Gate::<char>::new(now, TERM);
+    if has_seen_an_abort {
+        gate.marker_came(now, &key(1), weir_types::Decision::Abort);
+    }
+    let TransactionKey { id, instance, .. } = key(1);
+    let from = Transactor { id, instance, protocol: TransactionProtocol::Classic };
+    gate.may_have_aborted_since(&from, Moment::START)
+}
+
+#[test]
+fn an_abort_costs_a_classic_producer_a_retry_but_a_change_of_leader_does_not() {
+    assert_eq!([true, false].map(doubts_an_old_write), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "only the former leader saw the abort")]
+fn a_write_that_was_given_up_under_the_former_leader_is_refused() {
+    assert!(doubts_an_old_write(false), "only the former leader saw the abort");
+}

@@ -414,7 +414,11 @@ impl<B: Backend> Producing<B> {
             wire.config.waiting_users.note(client.user());
         }
         if self.request.transactional.is_some() {
-            let refused = self.request.writes().zip(&results).filter(|(_, it)| it.is_err());
+            let refused = self
+                .request
+                .writes()
+                .zip(&results)
+                .filter(|(_, it)| matches!(it, Err(Refusal::Transaction(_))));
             refused.for_each(|(write, _)| client.producer.last_heard.note_refused(write));
         }
         let has_failed = || {
