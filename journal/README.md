@@ -340,6 +340,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A lead went back to a short disk whenever its log was empty](a-lead-that-went-home-at-every-seal.md).
 - [A seal that found no room waited until it was sent again](a-seal-that-waited-for-its-resend.md).
 - [Two checks of the simulator were wrong](two-checks-of-the-simulator-that-were-wrong.md).
+- [Tests that had been loosened](tests-that-had-been-loosened.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).

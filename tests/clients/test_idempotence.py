@@ -224,18 +224,19 @@ def test_a_producer_carries_on_after_a_restore(start_cluster, client):
 
 
 @pytest.mark.weir_only
-def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster):
+@pytest.mark.parametrize(("fleet", "partitions", "rows"), [(50, 5, 100), (20, 50, 200)])
+def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster, fleet, partitions, rows):
     """Stock partitioners take each van to every partition, so most of its batches wait for others to age."""
-    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | FORGETFUL | {"tuning.max_producers": 200})
-    topic = traffic.Topic(cluster, partitions=50, record_size=100)
-    vans = [topic.producer() for _ in range(20)]
+    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | FORGETFUL | {"tuning.max_producers": rows})
+    topic = traffic.Topic(cluster, partitions=partitions, record_size=100)
+    vans = [topic.producer() for _ in range(fleet)]
     for _ in range(3):
         for van in vans:
             topic.send(van, 100)
         for van in vans:
             topic.settle(van)
     assert topic.read() == topic.acknowledged and topic.count() == topic.sent
-    assert unknown_producers(cluster) > 20 * 50
+    assert unknown_producers(cluster) > fleet * partitions
 
 
 @pytest.mark.weir_only

@@ -57,6 +57,7 @@ def test_a_broker_that_limps_is_named_leads_nothing_and_leads_again_once_it_is_w
             wait_until(lambda: not {victim.id, None} & {*leaders(witness)}, "others to lead")
             topic.wait_for_progress()
         wait_until(lambda: victim.id in leaders(witness), "the victim to lead again")
+        cluster.wait_for_all(lambda status: f"broker {victim.id} limps" not in str(status["troubles"]), "the complaint to end")
     topic.check()
 
 

@@ -34,23 +34,41 @@ BATCH_BYTES = 4000
 HISTORY_BATCHES = 1000
 REPLAYED_BATCHES = 600
 HANG_S = 120
+CHECKSUM = slice(17, 21)
 
 
 def write_a_round(connection):
-    """One batch for each partition. One that is sent again may be stored twice."""
+    """One batch for each partition. One that is sent again may be stored twice.
+
+    Returns each batch's checksum, by its topic, partition and acknowledged offset.
+    """
     parts = []
     for topic, index in REPLAYED_PARTITIONS:
         start = random.randrange(len(NOISE) - BATCH_BYTES)
         value = NOISE[start : start + BATCH_BYTES] + f"{topic}/{index}".encode()
         parts.append((topic, index, wire.batch(wire.record(value))))
 
-    def is_written():
+    def acknowledgements():
         connection.send_produce(parts)
-        errors = {result.error for result in connection.receive_produce()} - {0}
+        results = connection.receive_produce()
+        errors = {result.error for result in results} - {0}
         assert errors <= RETRIABLE
-        return not errors
+        return not errors and results
 
-    wait_until(is_written, "a round of batches to be taken")
+    results = wait_until(acknowledgements, "a round of batches to be taken")
+    return {(topic, index, result.base): data[CHECKSUM] for (topic, index, data), result in zip(parts, results, strict=True)}
+
+
+def assert_are_stored(cluster, acknowledged):
+    connection, stored = wire.Connection(cluster.brokers[0].kafka), {}
+
+    def read_from(topic, index, offset):
+        batches = wire.batches(connection.fetch(topic, index, offset).records)
+        stored.update({(topic, index, batch.base): batch.data[CHECKSUM] for batch in batches})
+        return stored.get((topic, index, offset))
+
+    for place, checksum in sorted(acknowledged.items()):
+        assert (stored.get(place) or wait_until(lambda: read_from(*place), f"the batch at {place}")) == checksum, place
 
 
 def start_with_history_in_a_slow_bucket(start_cluster, memory):
@@ -92,7 +110,7 @@ class Replay:
             for batch in itertools.islice(wire.batches(part.records), REPLAYED_BATCHES - self.counts[index]):
                 assert batch.base == self.start + self.counts[index]
                 assert batch.data.endswith(f"{topic}/{index}\0".encode())
-                assert crc32c(batch.data[21:]) == int.from_bytes(batch.data[17:21], "big")
+                assert crc32c(batch.data[21:]) == int.from_bytes(batch.data[CHECKSUM], "big")
                 self.counts[index] += 1
 
 
@@ -145,12 +163,12 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
 def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluster):
     cluster = start_with_history_in_a_slow_bucket(start_cluster, 32 * MB)
     (broker,) = cluster.brokers
-    stop, held = threading.Event(), []
+    stop, held, acknowledged = threading.Event(), [], {}
 
     def produce():
         connection, due = wire.Connection(broker.kafka), time.monotonic()
         while not stop.wait(due - time.monotonic()):
-            write_a_round(connection)
+            acknowledged.update(write_a_round(connection))
             due += len(REPLAYED_PARTITIONS) * BATCH_BYTES / (16 * MB)
 
     def watch_memory():
@@ -166,6 +184,9 @@ def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluste
             stop.set()
     [job.result() for job in jobs]
     assert 0 < max(held) <= 32 * MB
+    assert acknowledged
+    cluster.bucket.set_faults()
+    assert_are_stored(cluster, acknowledged)
 
 
 STARVATION_WATCHED_FOR = 30
