@@ -23,7 +23,7 @@ from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
 from kits.single_links import relays_between, settle
 from kits.restores import lose_every_disk_and_restore
-from stock import CLIENTS, JAVA_CLIENT, LIBRDKAFKA
+from stock import BUILT, CLIENTS, JAVA_CLIENT, LIBRDKAFKA, SMALL_JVM
 from survivors import replace_disks, revive
 from topic import PARTITIONS, Topic
 
@@ -126,6 +126,23 @@ def test_a_new_producer_fences_the_old_one_and_aborts_its_transaction(topic, cli
     zombie.tell({"end": "commit"})
     assert zombie.exit_code() != 0
     wait_for_exactly(committed, topic)
+
+
+def commit_ahead_of_the_last(keys, topic):
+    classpath = subprocess.check_output([ROOT / "scripts/kafka", "classpath"], text=True).strip()
+    java = ["java", *SMALL_JVM.split(), "-cp", f"{BUILT}:{classpath}"]
+    subprocess.run([*java, "OvertakingCommit", topic.bootstrap, topic.name, *keys], check=True, timeout=400)
+    return wait_until(lambda: keys_in(topic), "the commit's marker")
+
+
+@pytest.mark.weir_only
+def test_java_outlives_a_commit_that_overtakes_all_its_records(topic):
+    assert commit_ahead_of_the_last(["only"], topic) == ["only"]
+
+
+@pytest.mark.xfail(strict=False, reason="Java sends the commit first, and Kafka commits without the record too")
+def test_a_commit_that_overtakes_javas_last_record_still_has_it(topic):
+    assert commit_ahead_of_the_last(["same", "same"], topic) == ["same", "same"]
 
 
 def test_a_transaction_that_is_left_open_times_out_and_lets_readers_through(topic):

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_group::Split;
-use weir_types::TransactionRefusal::{Concurrent, Full, InvalidId, InvalidTimeout, OnAnotherShard};
+use weir_types::TransactionRefusal::{
+    Concurrent, Full, InvalidId, InvalidState, InvalidTimeout, OnAnotherShard,
+};
 use weir_types::{
     Decision, Incarnation, LogIndex, Moment, ShardId, Ticket, Timestamp, TransactionNumber,
     TransactionProtocol, Transactor,
@@ -47,6 +49,8 @@ pub struct Coordinator {
     stirred: BTreeSet<Arc<str>>,
     /// Those who wait for an id's transactions to end.
     held: BTreeMap<Arc<str>, Vec<Held>>,
+    /// The ids whose last change was a commit that is to be sent again.
+    too_early: BTreeSet<Arc<str>>,
     /// The ledger's, at the last poll.
     losses: u64,
     sweep_at: Moment,
@@ -113,6 +117,7 @@ impl Coordinator {
             ending,
             stirred,
             held,
+            too_early: BTreeSet::new(),
             losses,
             sweep_at,
             expire_at,
@@ -247,7 +252,17 @@ impl Coordinator {
         let id = change.id().expect("it is a coordinator's change").clone();
         self.stirred.insert(id.clone());
         let until = if let Asker::Client(_, until) = asker { until } else { now + REPEAT_AFTER };
+        let is_repeat = self.too_early.remove(&id);
         let then = match (change, outcome) {
+            // Java's commit can overtake the writes that would open its transaction. Its retry comes after them.
+            (change, Err(InvalidState))
+                if is_a_commit_under_kip_890(&change)
+                    && !self.open.contains_key(&id)
+                    && !is_repeat =>
+            {
+                self.too_early.insert(id);
+                return tell(asker, Err(Concurrent), &change, out);
+            }
             (change, Err(Concurrent)) if now < until => Then::Propose(change),
             // Its predecessor's offsets and records must be settled before it reads them.
             (Change::Init(_), Ok((instance, _))) => {
@@ -478,6 +493,11 @@ impl Read {
             Self::Verify(..) | Self::Inquire(..) => None,
         }
     }
+}
+
+fn is_a_commit_under_kip_890(change: &Change) -> bool {
+    matches!(change, Change::End { transactor, decision: Decision::Commit, .. }
+        if transactor.protocol == TransactionProtocol::EpochForEach)
 }
 
 fn tell(asker: Asker, outcome: Outcome, change: &Change, out: &mut Outbox) {

@@ -11,7 +11,7 @@ use weir_node::*;
 use weir_transaction::*;
 use weir_types::Decision::{Abort, Commit as Committing};
 use weir_types::TransactionProtocol::{Classic, EpochForEach};
-use weir_types::TransactionRefusal::{Fenced, InvalidState, Unavailable};
+use weir_types::TransactionRefusal::{Concurrent, Fenced, InvalidState, Unavailable};
 use weir_types::*;
 
 use crate::broker::*;
@@ -279,6 +279,21 @@ async fn a_write_that_comes_after_its_transaction_has_ended_is_refused() {
         assert_eq!(late.clone().end(broker, Committing).await, Err(refusal));
         assert_eq!(late.end(broker, Abort).await, Ok(()), "a repeat gets the same answer");
         assert_eq!(late.me, producer.me);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_overtakes_its_first_write_is_asked_for_again() {
+    let broker = &mut Broker::found().await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    for _ in 0..2 {
+        assert_eq!(producer.end(broker, Committing).await, Err(Concurrent));
+        producer.write(broker, SCANS).await;
+        assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    }
+    assert_eq!(visible(broker, SCANS, 0).await, [0, 2]);
+    for refusal in [Concurrent, InvalidState] {
+        assert_eq!(producer.end(broker, Committing).await, Err(refusal));
     }
 }
 
