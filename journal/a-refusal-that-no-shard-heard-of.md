@@ -8,7 +8,7 @@
 An unknown topic, a wrong checksum and a clock in doubt are refused in the same place.
 
 **Fix.** [A quota refuses nothing](a-quota-that-only-delays.md) any more. After any other such refusal, the connection refuses the batches that continue the refused one, until their producer goes back.
-A shard also refuses a batch unqueued if its partition has just moved or returned. That is not covered. It would have to befall the first batch and spare the second, two or three times in a row.
+A shard also refuses a batch unqueued if its partition has just moved or returned. That was [covered later](refusals-that-only-the-connection-hears.md). It would have to befall the first batch and spare the second, two or three times in a row.
 
 **Test.** `a_batch_that_came_before_its_topic_excuses_the_next`.
 

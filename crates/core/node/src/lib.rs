@@ -58,5 +58,5 @@ pub use weir_machine::{
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{
-    Appended, Excuses, RETRY_WINDOW, Records, Refusal, RefusedBatch, SealRules, Slices,
+    Appended, Excuses, RETRY_WINDOW, Records, Refusal, RefusedBatch, SealRules, Slices, precedes,
 };

@@ -54,6 +54,7 @@ pub use command::ShardCommand;
 pub use delta::delta_of;
 pub use disaster::Disaster;
 pub use gaps::excuses::{Excuses, RefusedBatch};
+pub use gaps::precedes;
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};

@@ -1,44 +1,101 @@
-//! Keeps a batch from overtaking one that was refused before it reached its shard.
+//! Keeps a batch from overtaking one that was refused before a ledger judged it.
 //!
-//! The shard never hears of such a refusal. If it does not know the producer, it may take the later batch for the
-//! oldest and store it. librdkafka then reports the refused one as delivered.
+//! A ledger that does not know the producer refuses the later batch once. If that comes again, the ledger takes it
+//! for the oldest and stores it. librdkafka then reports the earlier one as delivered. Many stages can refuse a
+//! batch, and only its connection hears them all.
 //!
-//! Invariant (I2): the batches that follow a refused one on its connection are refused too, until the producer goes back.
+//! Invariant (I2): once a connection has refused a producer's batch, or heard that the partition does not know that
+//! producer, its batches go to the node one at a time. None goes that is ahead of the last refused one. That ends
+//! when one of them has its final answer.
+//!
+//! Nothing is forgotten for want of room. The notes count among the connection's tables, so it is closed instead (I5).
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
+use weir_node::precedes;
 use weir_types::{Pipelining, Sequence};
 
-/// A connection remembers refusals for so many partitions, and then forgets all (I5).
-const MOST: usize = 1 << 12;
+/// The topic is in the client's words.
+type Partition<'a> = (&'a [u8], i32);
 
-/// The epoch and sequence number that would follow, by a hash of topic, partition and producer.
+/// By a hash of topic, partition and producer.
 #[derive(Default)]
-pub struct BehindRefusals(RefCell<HashMap<u64, (i16, i32)>>);
+pub struct BehindRefusals(RefCell<HashMap<u64, Latest>>);
+
+struct Latest {
+    epoch: i16,
+    first: i32,
+    /// Otherwise it is at the node.
+    is_refused: bool,
+}
+
+/// What the node has said of a batch.
+#[derive(Clone, Copy)]
+pub(super) enum Verdict {
+    UnknownProducer,
+    Retry,
+    Final,
+}
 
 impl BehindRefusals {
-    pub(super) fn note(&self, partition: (&[u8], i32), batch: Sequence, records: u32) {
-        let all = &mut *self.0.borrow_mut();
-        if all.len() >= MOST {
-            all.clear();
-        }
-        if batch.producer.pipelining() == Pipelining::Several {
-            let next = batch.first.wrapping_add_unsigned(records) & i32::MAX;
-            all.insert(all.hasher().hash_one((partition, batch.producer)), (batch.epoch, next));
-        }
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    /// Whether the batch cannot be judged until the one before it is answered.
+    pub(super) fn awaits_an_answer(&self, to: Partition, batch: Sequence) -> bool {
+        self.0.borrow().get(&self.key(to, batch)).is_some_and(|it| !it.is_refused)
     }
 
     #[inline]
-    pub(super) fn holds_back(&self, partition: (&[u8], i32), batch: Sequence) -> bool {
-        let all = &mut *self.0.borrow_mut();
-        !all.is_empty()
-            && all.remove(&all.hasher().hash_one((partition, batch.producer)))
-                == Some((batch.epoch, batch.first))
+    pub(super) fn holds_back(&self, to: Partition, batch: Sequence) -> bool {
+        let is_ahead = |it: &Latest| it.epoch == batch.epoch && precedes(it.first, batch.first);
+        !self.is_empty() && self.0.borrow().get(&self.key(to, batch)).is_some_and(is_ahead)
+    }
+
+    pub(super) fn note_refused(&self, to: Partition, batch: Sequence) {
+        let (key, Sequence { producer, epoch, first }) = (self.key(to, batch), batch);
+        if producer.pipelining() == Pipelining::Several {
+            self.0.borrow_mut().insert(key, Latest { epoch, first, is_refused: true });
+        }
+    }
+
+    pub(super) fn note_submitted(&self, to: Partition, batch: Sequence) {
+        let (key, Sequence { epoch, first, .. }) = (self.key(to, batch), batch);
+        if let Some(latest) = self.0.borrow_mut().get_mut(&key) {
+            *latest = Latest { epoch, first, is_refused: false };
+        }
+    }
+
+    pub(super) fn note_answered(&self, to: Partition, batch: Sequence, verdict: Verdict) {
+        let (key, mut all) = (self.key(to, batch), self.0.borrow_mut());
+        match (all.get_mut(&key), verdict) {
+            (None, Verdict::UnknownProducer) => {
+                drop(all);
+                self.note_refused(to, batch);
+            }
+            (None, _) => {}
+            // It was at the node before the note was made.
+            (Some(it), _)
+                if it.is_refused || (it.epoch, it.first) != (batch.epoch, batch.first) => {}
+            (Some(it), Verdict::UnknownProducer | Verdict::Retry) => it.is_refused = true,
+            (Some(_), Verdict::Final) => {
+                all.remove(&key);
+                if all.is_empty() {
+                    all.shrink_to_fit();
+                }
+            }
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.borrow().capacity() * size_of::<(u64, (i16, i32))>()
+        self.0.borrow().capacity() * size_of::<(u64, Latest)>()
+    }
+
+    fn key(&self, to: Partition, batch: Sequence) -> u64 {
+        self.0.borrow().hasher().hash_one((to, batch.producer))
     }
 }

@@ -23,6 +23,6 @@ pub(crate) fn wrapped(sequence: i32) -> i32 {
 }
 
 /// Whether one sequence number comes before another, by the shorter way round.
-pub(crate) fn precedes(one: i32, other: i32) -> bool {
+pub fn precedes(one: i32, other: i32) -> bool {
     wrapped(one.wrapping_sub(other)) > i32::MAX / 2
 }

@@ -311,6 +311,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         if self.throttled.is_none()
             && !self.machine.waits_for_a_flow()
+            && self.checking.as_ref().is_some_and(|it| !it.awaits_an_answer(self.client))
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over)?;
@@ -392,6 +393,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let account = self.client.account();
         let standing = account.standing(Direction::Writing);
         if self.throttled.is_none()
+            && !checking.awaits_an_answer(self.client)
             && checking.advance(self.wire, self.client, turn_is_over)
             && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, standing)
         {

@@ -26,7 +26,7 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{TimestampType, Topic};
 use weir_group::KnownTopics;
-use weir_node::{Refusal, Reply, Request, View, WriteAge};
+use weir_node::{Appended, Refusal, Reply, Request, View, WriteAge};
 use weir_types::timing::clients;
 use weir_types::{
     BadBatch, Batch, BatchRules, BatchView, ClusterVersion, Flow, PartitionId, ProducerEpoch,
@@ -40,7 +40,7 @@ pub use self::recent_topics::RecentTopics;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::accounts::Usage;
-use crate::behind_refusals::BehindRefusals;
+use crate::behind_refusals::{BehindRefusals, Verdict};
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::codec::Malformed;
@@ -96,6 +96,8 @@ struct Produce {
     is_wall_in_doubt: bool,
     /// Some batch of it is.
     is_from_kafkajs: bool,
+    /// Its answer may have changed the connection's notes of refusals.
+    is_noted: bool,
     /// The places of a part and of a record for which its batch was refused, in order.
     bad_records: Vec<(usize, u32)>,
 }
@@ -169,6 +171,7 @@ impl Checking {
             wall: None,
             is_wall_in_doubt: false,
             is_from_kafkajs: false,
+            is_noted: false,
             bad_records: Vec::new(),
         };
         let next_topic = view.catalog.next_topic_id();
@@ -232,6 +235,17 @@ impl Checking {
             }
         }
         true
+    }
+
+    /// Whether it may not advance until an earlier request of its connection is answered.
+    #[inline]
+    pub fn awaits_an_answer(&self, client: &Client) -> bool {
+        let (request, behind) = (&self.request, &client.producer.behind_refusals);
+        !behind.is_empty()
+            && request.lists.parts.iter().any(|part| {
+                part.sequence
+                    .is_some_and(|it| behind.awaits_an_answer(request.partition_of(part), it))
+            })
     }
 
     /// Whether another thread has one of its batches.
@@ -354,8 +368,9 @@ impl Checking {
     ) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
         valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
-        if valid.len() < request.lists.parts.len() {
-            request.note_refusals(&client.producer.behind_refusals);
+        let behind = &client.producer.behind_refusals;
+        if valid.len() < request.lists.parts.len() || !behind.is_empty() {
+            request.note_submitted(behind);
         }
         let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
         let last_heard = &client.producer.last_heard;
@@ -391,6 +406,7 @@ impl<B: Backend> Producing<B> {
     /// Whether its connection keeps a note of what becomes of it.
     pub fn is_remembered(&self) -> bool {
         self.request.is_from_kafkajs
+            || self.request.is_noted
             || self.request.lists.parts.iter().any(|it| it.validity.is_err())
     }
 
@@ -410,6 +426,10 @@ impl<B: Backend> Producing<B> {
             None => Vec::new(),
         };
         self.request.count(&results, &mut wire.meters.tally());
+        let behind = &client.producer.behind_refusals;
+        if !behind.is_empty() || results.contains(&Err(Refusal::UnknownProducer)) {
+            self.request.note_answered(behind, &results);
+        }
         if results.contains(&Err(Refusal::TooManyProducers)) {
             wire.config.waiting_users.note(client.user());
         }
@@ -436,18 +456,36 @@ impl<B: Backend> Producing<B> {
 
 impl Produce {
     #[cold]
-    fn note_refusals(&self, behind: &BehindRefusals) {
+    fn note_submitted(&self, behind: &BehindRefusals) {
         for part in &self.lists.parts {
-            if let (Err(unfit), Some(sequence)) = (part.validity, part.sequence)
-                && codes::unfit(unfit).0.is_retriable()
-            {
-                behind.note(
-                    (part.topic.of(&self.lists.topics), part.index),
-                    sequence,
-                    part.records,
-                );
+            let Some(sequence) = part.sequence else { continue };
+            match part.validity {
+                Ok(_) => behind.note_submitted(self.partition_of(part), sequence),
+                Err(unfit) if codes::unfit(unfit).0.is_retriable() => {
+                    behind.note_refused(self.partition_of(part), sequence)
+                }
+                Err(_) => {}
             }
         }
+    }
+
+    #[cold]
+    fn note_answered(&mut self, behind: &BehindRefusals, results: &[Result<Appended, Refusal>]) {
+        self.is_noted = true;
+        for (part, &result) in self.lists.parts.iter().filter(|it| it.validity.is_ok()).zip(results)
+        {
+            let Some(sequence) = part.sequence else { continue };
+            let verdict = match result {
+                Err(Refusal::UnknownProducer) => Verdict::UnknownProducer,
+                Err(refusal) if codes::produce(refusal).0.is_retriable() => Verdict::Retry,
+                _ => Verdict::Final,
+            };
+            behind.note_answered(self.partition_of(part), sequence, verdict);
+        }
+    }
+
+    fn partition_of(&self, part: &Part) -> (&[u8], i32) {
+        (part.topic.of(&self.lists.topics), part.index)
     }
 
     /// What a retry of each valid batch has in common with it.

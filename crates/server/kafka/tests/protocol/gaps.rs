@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use weir_node::Refusal::{self, *};
-use weir_node::Reply;
-use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp};
+use weir_node::{Appended, Reply};
+use weir_types::{BatchBuilder, Offset, ProducerId, Sequence, Timestamp};
 
 use crate::client::{Client, produce};
 use crate::fake::Fake;
@@ -45,12 +45,63 @@ impl Producer {
         self.fake.answer(Reply::Produced(vec![Err(refusal)])).await;
         self.code().await
     }
+
+    /// The next answer asks for a retry, though the node has given none.
+    async fn is_held_back(&mut self) -> bool {
+        tokio::time::timeout(Duration::from_secs(1), self.code()).await == Ok(RETRY)
+    }
+}
+
+/// The ledger would take the second attempt at the later batch for proof that no earlier one is left.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_batch_of_an_unknown_producer_passes_a_refused_one_twice_whoever_refused_that() {
+    for refusal in [NotLeader, UnknownPartition, LogFull, FateUnknown, UnknownProducer] {
+        let mut producer = Producer::new();
+        producer.hears(0, refusal).await;
+        if refusal != UnknownProducer {
+            producer.hears(2, UnknownProducer).await;
+        }
+        for _ in 0..3 {
+            for first in [0, 2, 4, 6, 8] {
+                producer.send(first).await;
+            }
+            producer.fake.answer(Reply::Produced(vec![Err(refusal)])).await;
+            producer.code().await;
+            for _ in 0..4 {
+                assert!(producer.is_held_back().await, "after {refusal:?}");
+            }
+        }
+        for first in [0, 2] {
+            producer.send(first).await;
+        }
+        for base in [0, 2].map(Offset) {
+            let stored = Appended { base, start: Offset(0), earlier_by: 0 };
+            producer.fake.answer(Reply::Produced(vec![Ok(stored)])).await;
+            assert_eq!(producer.code().await, 0);
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_refusal_holds_back_every_later_batch_beside_thousands_of_other_refusals() {
+    for (others, first) in [(0, 4), (5000, 2)] {
+        let mut producer = Producer { topic: "late", ..Producer::new() };
+        for index in 0..=others {
+            producer.index = index;
+            producer.send(0).await;
+            assert_eq!(producer.code().await, 3);
+        }
+        producer.fake.create("late", &[]);
+        producer.index = 0;
+        producer.send(first).await;
+        assert!(producer.is_held_back().await, "{first} beside {others}");
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn batches_behind_a_refused_one_are_asked_to_retry() {
     let of_leaders = [NotLeader, NoMajority, CatchingUp, FateUnknown, Overtaking];
-    for refusal in of_leaders.into_iter().chain([LogFull, QueueFull, ReadOnly, UnknownProducer]) {
+    for refusal in of_leaders.into_iter().chain([LogFull, QueueFull, ReadOnly]) {
         let mut producer = Producer::new();
         producer.hears(0, refusal).await;
         for first in [2, 4, 6, 8] {
