@@ -18,7 +18,7 @@ from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
 from kits.old_disks import first_acknowledgement, holds_within, kill_at_once, troubles_of
 from kits.restores import HOLE, QUICK, assert_continues_past, ends, lose_every_disk_and_restore
-from relay import Relay
+from relay import Relay, Tap
 from survivors import follow_the_advice, printed_command, replace_disks
 from traffic import Topic
 
@@ -99,6 +99,32 @@ def test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answer
     kill_at_once(*(it for it in cluster.brokers if it.pid))
     cluster.bucket.kill()
     cluster.bucket.restart()
+    assert "with 0 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
+
+
+def test_a_deletion_waits_for_the_archive_though_an_attempt_at_archiving_has_failed(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    cluster.wait_sealed()
+    with Tap(cluster.bucket.url) as tap:
+        kill_at_once(*cluster.brokers)
+        for broker in cluster.brokers:
+            broker.command.append(tap.flag)
+            broker.restart()
+        cluster.wait_in_sync()
+        refusal = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n"
+        tap.handle = lambda request: refusal if re.match(rb"PUT \S*/archive/slots/", request) else tap.deliver(request)
+        topic.write(10)
+        cluster.wait_for_all(lambda status: "archive:" in str(status["troubles"]), "archiving to fail")
+
+        broker = cluster.brokers[0]
+        with ThreadPoolExecutor() as pool:
+            answer = pool.submit(ask, broker.kafka, "DeleteTopics", 1, TopicNames=[topic.name], TimeoutMs=30000)
+            assert not holds_within(3, answer.done), f"answered before it was archived: {answer.result()}"
+            tap.handle = None
+            assert answer.result()["Responses"][0]["ErrorCode"] == 0
+        kill_at_once(*cluster.brokers)
     assert "with 0 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
 
 
@@ -232,6 +258,22 @@ def test_one_old_disk_of_three_can_be_read_out_after_a_restore(start_cluster, tm
     records = [json.loads(line) for line in weir(*read_out).splitlines()]
     assert records == written and len(records) == 5
     assert [json.loads(line) for line in weir(*read_out, "--partition=0", "--from=3").splitlines()] == written[3:]
+
+
+def test_reading_out_fails_if_the_last_write_is_damaged_and_the_mark_is_gone(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"seal.interval": "1h"})
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(5)
+    last = b"the last record " * 1000
+    assert first_acknowledgement([broker], topic.name, 0, last, seconds=60) is not None
+    broker.kill()
+    cluster.lose_marks(broker)
+    read_out = ["read-out", f"--config={cluster.dir}/broker-0.toml"]
+    assert "the last record" in weir(*read_out)
+
+    for segment in broker.data_dir.glob("segment-*"):
+        segment.write_bytes(segment.read_bytes().replace(b"the last record", b"the lost record"))
+    assert "damaged" in weir(*read_out, succeeds=False)
 
 
 @pytest.mark.parametrize("stop", ["kill", "pause"])

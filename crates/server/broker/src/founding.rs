@@ -230,9 +230,10 @@ pub fn open_to_read_out(settings: &Settings) -> Result<(FileDisk, DiskReader)> {
     ensure!(settings.data_dir.exists(), is_empty);
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
     let disk = disk.of_cluster(settings.bucket.place());
-    let (reader, logs) = Log::open_read_only(&disk, log_config(settings, BootId(rand::random())))?;
+    let config = log_config(settings, BootId(rand::random()));
+    let (reader, logs, may_lack_its_end) = Log::open_read_only(&disk, config)?;
     ensure!(!logs.is_empty(), is_empty);
-    Ok((disk, DiskReader { reader, logs }))
+    Ok((disk, DiskReader { reader, logs, may_lack_its_end }))
 }
 
 pub(crate) fn open_log(

@@ -69,6 +69,11 @@ pub fn run(args: Args) -> Result<()> {
         damaged.is_empty(),
         "this disk is damaged in {damaged}, so records may be missing or misnamed"
     );
+    ensure!(
+        !disk.may_lack_its_end,
+        "this disk's last writes are torn, damaged or gone, so its newest records may be missing; \
+         read out another disk too, if one is left"
+    );
     Ok(())
 }
 

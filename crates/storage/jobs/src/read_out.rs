@@ -18,6 +18,7 @@ use crate::blocking::read_up_to_damage;
 pub struct DiskReader {
     pub reader: LogReader,
     pub logs: BTreeMap<LogId, Recovered>,
+    pub may_lack_its_end: bool,
 }
 
 /// What became of a batch's transaction. A batch that is in none counts as committed.

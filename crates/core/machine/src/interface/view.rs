@@ -428,11 +428,10 @@ impl View {
         self.catalog_leader() == Some(me) && self.own.fitness.may(Duty::Seal).is_ok()
     }
 
-    /// Whether some broker has the bucket, and none has trouble with the archive. An election changes neither.
+    /// Whether some broker has the bucket. An election does not change that, and nor does an attempt at
+    /// archiving that has failed, since the next follows at once.
     pub fn is_archiving(&self) -> bool {
-        let mut troubles = self.brokers.values().flat_map(|it| &it.troubles);
         self.brokers.values().any(|it| it.bucket.is_in_reach)
-            && !troubles.any(|it| it.starts_with("archive:"))
     }
 
     /// Whether another of the catalog's voters has found what this broker wrote, or none could (I13).

@@ -73,15 +73,18 @@ impl Log {
         Self::open_if(disk, config, |_| Ok(()))
     }
 
-    /// Finds what `open` would, but changes neither the disk nor its mark.
+    /// Finds what `open` would, but changes neither the disk nor its mark. Also returns whether there is
+    /// a sign of later writes, which cannot be read.
     pub fn open_read_only(
         disk: &crate::FileDisk,
         config: LogConfig,
-    ) -> Result<(LogReader, BTreeMap<LogId, Recovered>), LogError> {
+    ) -> Result<(LogReader, BTreeMap<LogId, Recovered>, bool), LogError> {
         let disk = crate::disk::ReadOnlyDisk(disk);
-        let Recovery { volume, resume, replicas } = recovery::recover(&disk, &config)?;
+        let recovery = recovery::recover(&disk, &config)?;
+        let may_lack_its_end = recovery.may_lack_its_end();
+        let Recovery { volume, resume, replicas, .. } = recovery;
         volume.segment_map().replicas = resume.manifest.replicas;
-        Ok((LogReader::new(volume), replicas))
+        Ok((LogReader::new(volume), replicas, may_lack_its_end))
     }
 
     /// Like `open`, but leaves the log as it is if `check` refuses what it holds.
@@ -90,7 +93,7 @@ impl Log {
         config: LogConfig,
         check: impl FnOnce(&BTreeMap<LogId, Recovered>) -> Result<(), E>,
     ) -> Result<(Self, BTreeMap<LogId, Recovered>), E> {
-        let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
+        let Recovery { volume, resume, replicas, .. } = recovery::recover(&*disk, &config)?;
         check(&replicas)?;
         let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
         // What it has open already may be full, and must stay usable.

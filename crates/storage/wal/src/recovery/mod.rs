@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use weir_log::{Checkpoint, Damage, Provenance, Recovered};
+use weir_log::{Checkpoint, Damage, Provenance, Recovered, Standing};
 use weir_types::format::decode;
 use weir_types::{BrokerId, ClusterVersion, LogId};
 
@@ -34,6 +34,18 @@ pub struct Recovery {
     pub volume: Volume,
     pub resume: Resume,
     pub replicas: BTreeMap<LogId, Recovered>,
+    /// The mark shows that nothing after the newest whole write was durable.
+    is_marked: bool,
+    broken: Vec<WriteNumber>,
+}
+
+impl Recovery {
+    /// Without the mark, a last write that was torn looks like one that was durable and is damaged.
+    pub fn may_lack_its_end(&self) -> bool {
+        let is_bad = |(segment, at)| last_write::is_unreadable(&self.volume, segment, at);
+        self.replicas.values().any(|it| it.standing == Standing::Incomplete)
+            || (!self.is_marked && (!self.broken.is_empty() || self.resume.end.is_some_and(is_bad)))
+    }
 }
 
 pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError> {
@@ -51,7 +63,8 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let Some(mut newest) = newest else {
         volume.segment_map().note_what_was_not_found(|_| false);
         let manifest = Manifest { boot_id: config.boot_id, ..Manifest::default() };
-        return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
+        let resume = Resume { manifest, number, end: None };
+        return Ok(Recovery { volume, resume, replicas, is_marked: false, broken });
     };
 
     let refuse_if_too_new = |manifest: &Manifest| {
@@ -65,7 +78,9 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
 
     let mark = Mark::load(disk, config.broker)?;
     let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
-    if let Some(mark) = mark.filter(bears) {
+    let mark = mark.filter(bears);
+    let is_marked = mark.as_ref().is_some_and(|mark| is_level_with(mark, &newest));
+    if let Some(mark) = mark {
         let damaged = last_write::damaged(&volume, &written, &newest, &mark);
         newest = damaged.map_err(unreadable)?.unwrap_or(newest);
         refuse_if_too_new(&newest.manifest)?;
@@ -88,7 +103,12 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     });
     let manifest = Manifest { boot_id: config.boot_id, previous: newest.name, ..newest.manifest };
     let resume = Resume { manifest, number, end: Some((newest.segment, newest.end)) };
-    Ok(Recovery { volume, resume, replicas })
+    Ok(Recovery { volume, resume, replicas, is_marked, broken })
+}
+
+/// The disk is level with the mark, or one write ahead of it: the process merely ended.
+fn is_level_with(mark: &Mark, newest: &NewestWrite) -> bool {
+    [newest.name, newest.manifest.previous].contains(&mark.write)
 }
 
 /// Holds the newest write against the mark, and notes in each replica's metadata what that shows
@@ -99,9 +119,7 @@ fn hold_against(
     disk: &dyn Disk,
     identity: &DiskIdentity,
 ) -> Result<(), LogError> {
-    // The disk is level with the mark, or one write ahead of it: the process merely ended.
-    let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
-    if is_current {
+    if is_level_with(mark, newest) {
         newest.manifest.claimant = mark.claimant;
         // The stop's last write may never have landed. A later boot's write says for itself.
         let stop = mark.clean_stop.filter(|stop| stop.boot_id == newest.name.boot_id);
