@@ -24,6 +24,8 @@ WEIR = os.path.abspath(os.environ.get("WEIR_BIN", ROOT / "target/release/weir"))
 
 # A log lays out its first segments ahead of need: over 700 MB a cluster at the default capacity.
 SMALL_LOG = {"log.capacity": "512MiB"}
+# The faults of the slowest bucket over which everything must work.
+SLOWEST_BUCKET = {"latency_ms": {"p50": 2000, "p99": 2000}}
 
 PORTS_PER_CLUSTER = 101
 # Linux hands 32768 to 60999 to outgoing connections, one of which could take the port of a broker that

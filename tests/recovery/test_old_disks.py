@@ -6,7 +6,7 @@ import time
 import pytest
 from confluent_kafka.admin import NewTopic
 
-from cluster import wait_until, weir
+from cluster import SLOWEST_BUCKET, wait_until, weir
 from kits import any_request as wire
 from kits.old_disks import (
     LOGS_ALONE,
@@ -99,6 +99,25 @@ def test_a_cluster_that_is_put_back_to_a_backup_reuses_no_sealed_offset(start_cl
     # It has had all the time that it needs to look at the bucket.
     holds_within(10, lambda: "old cop" in troubles_of(cluster.brokers[0]))
     assert_reuses_no_offset(cluster.brokers, topic, seconds=10)
+
+
+def test_old_disks_serve_nobody_while_a_slow_bucket_is_being_asked(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.wait_sealed()
+    images = [image_of(it, tmp_path / f"image-{it.id}") for it in cluster.brokers]
+    topic.write(900)
+    cluster.wait_sealed()
+
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    cluster.bucket.set_faults(**SLOWEST_BUCKET)
+    for broker, image in zip(cluster.brokers, images):
+        put_back(broker, image)
+    for broker in cluster.brokers:
+        broker.restart()
+    assert_reuses_no_offset(cluster.brokers, topic, seconds=12)
 
 
 def test_old_disks_that_have_their_marks_stop_once_they_have_seen_the_bucket(start_cluster, tmp_path):

@@ -14,7 +14,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import SLOWEST_BUCKET, wait_until, weir
 from kits.founding_by_hand import Site, comes_true
 from kits.old_disks import (
     LOGS_ALONE,
@@ -76,7 +76,8 @@ def test_a_volume_of_another_cluster_harms_no_other_broker(start_cluster, tmp_pa
     Topic(cluster, "newer").write(100)
 
 
-def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cluster, tmp_path):
+@pytest.mark.parametrize("faults", [{}, SLOWEST_BUCKET], ids=["quick bucket", "slow bucket"])
+def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cluster, tmp_path, faults):
     cluster = start_cluster(shards=1, settings=QUICK_SEALS)
     topic = Topic(cluster)
     topic.write(100)
@@ -91,6 +92,7 @@ def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cl
 
     # The survivor is the first to greet it.
     kill_at_once(*cluster.brokers)
+    cluster.bucket.set_faults(**faults)
     empty.wipe()
     newer_disk = survivor.data_dir.rename(tmp_path / "newer")
     put_back(survivor, old_disk)

@@ -13,7 +13,7 @@ from confluent_kafka import admin
 
 import raw_groups
 import raw_kafka
-from cluster import WEIR, basic_login, http, wait_until, weir
+from cluster import SLOWEST_BUCKET, WEIR, basic_login, http, wait_until, weir
 from kits.hostile_user import SETTINGS, ask
 from kits.old_disks import LOGS_ALONE, holds_within
 from kits.operating import comes_true, operate
@@ -324,27 +324,13 @@ def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
 
 
-@pytest.mark.xfail(strict=False, reason="the archive's rules are waited for only 2 s")
 def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slow(tmp_path, ports):
-    with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
-        topic = cluster.start().create_topic(1)
-        stayer = cluster.add_user(("WRITE", "TOPIC", topic))
-        network = stack.enter_context(relays_between(cluster, ports))
-        voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
-        lagging, informed = [it for it in cluster.brokers if it not in voters]
-        staying = stack.enter_context(cluster.logged_in(lagging.kafka, stayer))
-        as_admin = stack.enter_context(cluster.logged_in(informed.kafka, cluster.login("admin", cluster.admin_password)))
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, **SLOWEST_BUCKET)
 
-        cluster.bucket.set_faults(latency_ms={"p50": 2500, "p99": 2500})
-        stack.enter_context(network.cut(between(lagging, voters)))
-        deny_reading(as_admin, ["*"])
-        for voter in voters[1:]:
-            voter.kill()
-        wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
-        wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the denial")
 
-        produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
-        assert not holds_within(10, lambda: not answer_to(staying, produce)), "another user was hung up on"
+@pytest.mark.xfail(strict=False, reason="only the bucket can tell it the rules that it has missed")
+def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_down(tmp_path, ports):
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, down=True)
 
 
 def is_denied(link, topic, request, error_at):
@@ -352,7 +338,7 @@ def is_denied(link, topic, request, error_at):
     return struct.unpack_from(">h", ask(link, request), error_at + len(raw_kafka.string(topic))) == (TOPIC_AUTHORIZATION_FAILED,)
 
 
-def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of_the_bucket):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
         if everybody_reads:
@@ -372,6 +358,7 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
 
         stack.enter_context(network.cut(between(lagging, voters)))
         delete(as_admin, leaver)
+        cluster.bucket.set_faults(**faults_of_the_bucket)
         deny_reading(as_admin, denied)
         for voter in voters[1:]:
             voter.kill()
@@ -379,9 +366,9 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
 
         produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
-        if everybody_reads:
-            wait_until(lambda: "heeds the archive's users and ACLs" in lagging.log.read_text(), "it to read the archive")
-        assert not answer_to(leaving, produce), "a deleted user is still answered"
-        assert answer_to(staying, produce), "another user was hung up on"
+        with ThreadPoolExecutor() as pool:
+            to_the_leaver, to_the_stayer = pool.map(lambda link: answer_to(link, produce), [leaving, staying])
+        assert not to_the_leaver, "a deleted user is still answered"
+        assert to_the_stayer and answer_to(staying, produce), "another user was hung up on"
         if everybody_reads:
             assert (is_denied(staying, topic, produce, 16), is_denied(staying, topic, fetch, 20)) == (False, True)

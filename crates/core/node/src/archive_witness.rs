@@ -20,6 +20,8 @@ use weir_machine::output::Output;
 use weir_types::{BrokerId, ClusterId, Generation, Incarnation, LogIndex, Moment, ShardId, format};
 
 const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
+/// From its first answer to anything. The question takes three requests in a row, and any may be hedged.
+const WAITS_FOR_A_SLOW_BUCKET: Duration = Duration::from_secs(20);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) enum ArchiveWitness {
@@ -28,6 +30,7 @@ pub(crate) enum ArchiveWitness {
         /// `None` until it has first been asked.
         awaited_until: Option<Moment>,
         has_failed: bool,
+        was_in_reach: bool,
     },
     /// The archive ends with this segment, which the catalog's copy lacks.
     Objects(Box<ArchiveSegment>),
@@ -46,6 +49,7 @@ impl ArchiveWitness {
             ask_at: Moment::START,
             awaited_until: has_proof.then_some(Moment::START),
             has_failed: false,
+            was_in_reach: false,
         }
     }
 
@@ -53,6 +57,16 @@ impl ArchiveWitness {
     pub fn stop_waiting(&mut self) {
         if let Self::Unheard { awaited_until, .. } = self {
             *awaited_until = Some(Moment::START);
+        }
+    }
+
+    /// The bucket answers. A wait that has ended does not begin again.
+    pub fn expect_an_answer(&mut self, now: Moment) {
+        if let Self::Unheard { awaited_until: Some(until), was_in_reach, .. } = self
+            && now < *until
+            && !std::mem::replace(was_in_reach, true)
+        {
+            *until = now + WAITS_FOR_A_SLOW_BUCKET;
         }
     }
 
@@ -73,7 +87,7 @@ impl ArchiveWitness {
         now: Moment,
         newest: Result<Option<Box<ArchiveSegment>>, ArchiveError>,
     ) {
-        let Self::Unheard { ask_at, awaited_until, has_failed } = self else { return };
+        let Self::Unheard { ask_at, awaited_until, has_failed, .. } = self else { return };
         *has_failed = newest.is_err();
         match newest {
             Ok(newest) => *self = newest.map_or(Self::Satisfied, Self::Objects),

@@ -4,12 +4,20 @@
 //! exposes an empty bucket, another cluster's, and an old copy. A copy that was made since the last
 //! segment looks like the original, and only the other brokers can tell the two apart.
 
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Founding};
 use weir_index::BucketError;
 use weir_types::{CatalogVersion, ClusterId, Generation};
 
-use crate::store::Archive;
+use crate::store::{Archive, SNAPSHOTS};
+
+/// How long [`owner_unless_down`] waits for a bucket that fails, that is silent, and that answers.
+const WAITS_THROUGH_ERRORS: Duration = Duration::from_secs(2);
+const WAITS_THROUGH_SILENCE: Duration = Duration::from_secs(8);
+const WAITS_FOR_A_SLOW_BUCKET: Duration = Duration::from_secs(20);
 
 /// Fails unless the bucket holds all that `catalog` knows to be archived. It may hold more.
 pub async fn check_holds_archive(
@@ -78,4 +86,19 @@ pub async fn owner(bucket: &dyn Bucket) -> Result<Option<(ClusterId, Generation)
         .newest_segment()
         .await?
         .map(|it| (it.founding.cluster, it.generation)))
+}
+
+/// [`owner`], for a caller that must go on without the bucket. One more request tells slow from down.
+pub async fn owner_unless_down(bucket: &dyn Bucket) -> Option<(ClusterId, Generation)> {
+    let is_down = async {
+        let sign_of_life = timeout(WAITS_THROUGH_SILENCE, bucket.list(SNAPSHOTS, None));
+        if let (Ok(Ok(_)), ()) = futures::join!(sign_of_life, sleep(WAITS_THROUGH_ERRORS)) {
+            sleep(WAITS_FOR_A_SLOW_BUCKET).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        owner = owner(bucket) => owner.ok().flatten(),
+        () = is_down => None,
+    }
 }

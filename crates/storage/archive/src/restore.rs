@@ -82,6 +82,23 @@ pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveErr
     Ok(read_catalog(Archive::find(bucket).await?).await?.0)
 }
 
+/// Likewise, or `own` if that is newer. It reads only the segments that `own` lacks, if they are still kept.
+pub async fn archived_catalog_from(
+    bucket: &dyn Bucket,
+    own: &Catalog,
+) -> Result<Catalog, ArchiveError> {
+    let (archive, mut catalog) = (Archive::of(bucket, own.founding()), own.clone());
+    let caught_up = async {
+        catch_up(archive, &mut catalog).await?;
+        archive.check_never_pruned(own.archive_end().next_segment).await
+    };
+    match caught_up.await {
+        Ok(()) => Ok(catalog),
+        Err(error @ ArchiveError::Bucket(_)) => Err(error),
+        Err(_) => archived_catalog(bucket).await,
+    }
+}
+
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
 pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
     let mut catalog = archived_catalog(bucket).await?;

@@ -18,7 +18,7 @@ use weir_types::format::{Format, decode_versioned, encode_versioned};
 use weir_types::{ClusterId, ClusterVersion, Medium, crc32c};
 
 const SEGMENTS: &str = "archive/slots/";
-const SNAPSHOTS: &str = "archive/snapshots/";
+pub(crate) const SNAPSHOTS: &str = "archive/snapshots/";
 const NOTICES: &str = "archive/notices/";
 const INTENTS: &str = "archive/intents/";
 

@@ -53,6 +53,9 @@ impl Node {
     /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
     pub(super) fn hear_witnesses(&mut self, now: Moment) {
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
+        if self.bucket_check.is_in_reach(now) {
+            self.copy.witness.expect_an_answer(now);
+        }
         if self.copy.witness.objects() && self.copy.may_only_lag {
             let is_led = self.copy.replica.leader().is_some();
             self.copy.sealed_ends.poll(now, is_led, &mut self.out);

@@ -13,12 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
-use tokio::time::timeout;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
 use weir_types::{ClusterId, Generation};
 
-const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(2);
 const ANSWER_LASTS: Duration = Duration::from_secs(1);
 /// If only another cluster's brokers call for this long, the mistake may be in the bucket's settings.
 /// The broker then joins them, and its check of the bucket tells the operator.
@@ -30,22 +28,22 @@ type Owner = (ClusterId, Generation);
 /// What the bucket has to say about the peers of a broker with an empty disk.
 pub(super) struct Referee {
     bucket: Arc<S3Bucket>,
-    first_asked: Cell<Option<Instant>>,
+    first_answered: Cell<Option<Instant>>,
     answer: Mutex<Option<(Instant, Option<Owner>)>>,
 }
 
 impl Referee {
     pub fn new(bucket: Arc<S3Bucket>) -> Self {
-        Self { bucket, first_asked: Cell::default(), answer: Mutex::default() }
+        Self { bucket, first_answered: Cell::default(), answer: Mutex::default() }
     }
 
     /// Why this broker should not take the lineage.
     pub async fn objection(&self, theirs: Lineage) -> Option<&'static str> {
-        let first_asked = self.first_asked.get().unwrap_or_else(Instant::now);
-        self.first_asked.set(Some(first_asked));
         let (cluster, generation) = self.owner().await?;
+        let first_answered = self.first_answered.get().unwrap_or_else(Instant::now);
+        self.first_answered.set(Some(first_answered));
         let is_stranger = cluster != theirs.cluster;
-        if is_stranger && first_asked.elapsed() > WAITS_FOR_THE_BUCKETS_CLUSTER {
+        if is_stranger && first_answered.elapsed() > WAITS_FOR_THE_BUCKETS_CLUSTER {
             return None;
         }
         // A bucket that is a copy may lack a later generation.
@@ -56,8 +54,7 @@ impl Referee {
     async fn owner(&self) -> Option<Owner> {
         let mut answer = self.answer.lock().await;
         if answer.is_none_or(|(at, _)| at.elapsed() > ANSWER_LASTS) {
-            let asked = timeout(WAITS_FOR_THE_BUCKET, weir_archive::owner(&*self.bucket)).await;
-            let owner = asked.ok().and_then(|it| it.ok()).flatten();
+            let owner = weir_archive::owner_unless_down(&*self.bucket).await;
             *answer = Some((Instant::now(), owner.or(answer.and_then(|(_, known)| known))));
         }
         answer.and_then(|(_, owner)| owner)

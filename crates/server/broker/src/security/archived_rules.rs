@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use weir_access::EVERY;
-use weir_archive::archived_catalog;
+use weir_archive::archived_catalog_from;
 use weir_bucket::Bucket;
 use weir_kafka::Security;
 use weir_node::{AccessRules, View};
@@ -32,7 +32,8 @@ pub(crate) async fn fetch_missed_rules(
         node.wait_for(doubts_everybody).await;
         sleep(wait).await;
         if doubts_everybody(&node.view()) {
-            match archived_catalog(&*bucket).await {
+            let own = node.view().catalog.clone();
+            match archived_catalog_from(&*bucket, &own).await {
                 Ok(archived) => security.newer_rules.offer(&node.view().catalog, &archived),
                 Err(error) => tracing::warn!(%error, "cannot read the archive's users and ACLs"),
             }

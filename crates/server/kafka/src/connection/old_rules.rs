@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
-use weir_access::ADMIN;
+use weir_access::{ADMIN, EVERY};
 use weir_node::AccessRules;
 use weir_types::CatalogVersion;
 
@@ -15,6 +15,9 @@ use crate::pass::Pass;
 use crate::{Backend, Closed};
 
 const WAIT_FOR_NEW_RULES: Duration = Duration::from_secs(2);
+/// Where everybody is in doubt, the broker reads the archive's rules. A client that is hung up on could
+/// not log in again.
+const WAIT_FOR_THE_ARCHIVE: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -23,7 +26,7 @@ pub struct OldRules(Option<Box<Wait>>);
 struct Wait {
     /// Only for those that were known of at first, since the rules may never stop changing.
     awaited: CatalogVersion,
-    deadline: Instant,
+    since: Instant,
     pause: Pin<Box<Sleep>>,
 }
 
@@ -43,13 +46,15 @@ impl OldRules {
                 break;
             }
             let wait = self.0.get_or_insert_with(|| {
-                let (deadline, pause) =
-                    (Instant::now() + WAIT_FOR_NEW_RULES, Box::pin(sleep(LOOK_EVERY)));
-                Box::new(Wait { awaited, deadline, pause })
+                Box::new(Wait { awaited, since: Instant::now(), pause: Box::pin(sleep(LOOK_EVERY)) })
             });
+            let needs_the_archive = view.may_be_revoked(EVERY, known)
+                && view.is_archiving()
+                && !view.is_left_with_old_rules();
+            let patience = if needs_the_archive { WAIT_FOR_THE_ARCHIVE } else { WAIT_FOR_NEW_RULES };
             if view.catalog.version() >= wait.awaited {
                 break;
-            } else if Instant::now() >= wait.deadline {
+            } else if wait.since.elapsed() >= patience {
                 return Poll::Ready(Err(Closed::Behind));
             }
             ready!(wait.pause.as_mut().poll(cx));
