@@ -13,3 +13,15 @@ once that reports the trouble, and unless the other end is out of sync and so un
 **Test.** `test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers` and `test_some_broker_is_not_ready_beside_a_cut_between_two_followers`.
 
 **Cost.** A rolling restart waits until the link is mended. One broker that still serves is unready meanwhile, as it always was beside a cut from its leader. Plain `/readyz` passes in a cut's first 10 s.
+
+## Where an end of the cut led a shard
+
+**Found by** the independent tester of that fix. With three shards on three brokers, plain `/readyz` still passed everywhere.
+
+**Cause.** The higher end left it to the lower, which was out of sync. But that one heard no leader of the shard, and a log without a leader makes nobody unready.
+
+**Fix.** That exception is gone. The end with more cuts speaks, or else the one with the higher id. So one badly connected broker does not make all its peers unready.
+
+**Test.** `test_some_broker_is_not_ready_beside_a_cut_between_two_followers[3]`.
+
+**Cost.** If the other end is unready for a reason of its own, both are.

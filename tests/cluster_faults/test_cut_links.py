@@ -333,10 +333,7 @@ def test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers(start_clust
         cluster.wait_for_all(lambda it: not it["troubles"], "the link to be back")
 
 
-BOTH_ENDS_LEAD = pytest.mark.xfail(strict=False, reason="an end that knows no leader of a shard is out of sync, and yet ready")
-
-
-@pytest.mark.parametrize("shards", [1, pytest.param(3, marks=BOTH_ENDS_LEAD)])
+@pytest.mark.parametrize("shards", [1, 3])
 def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_cluster, ports, shards):
     cluster = start_cluster(shards=shards, settings=SMALL)
 

@@ -16,7 +16,7 @@ import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, wait_until, weir
-from kits.old_disks import holds_within
+from kits.old_disks import holds_within, troubles_of
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -150,7 +150,6 @@ def test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_t
     topic.check()
 
 
-@pytest.mark.xfail(strict=False, reason="a broker ends when any of its peers speaks a version that it does not know")
 def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(start_cluster, tmp_path):
     fifth = "--set=tuning.newest_version=5"
     cluster = start_cluster(fifth, shards=1, settings=SMALL_LOG)
@@ -177,10 +176,11 @@ def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(
     shutil.move(tmp_path / "kept", returning.data_dir)
     returning.command = upgraded
     returning.restart()
-    has_ended = holds_within(10, lambda: not lost.running() and not survivor.running())
+    has_ended = holds_within(10, lambda: not (lost.running() and survivor.running()))
     for broker in lost, survivor:
         broker.pid = broker.pid if broker.running() else None
     assert not has_ended
+    wait_until(lambda: "does not know this disk's cluster version" in troubles_of(returning), "it to say why it is alone")
 
 
 @pytest.mark.xfail(strict=False, reason="transactions of version 5 have not noted where their output is")

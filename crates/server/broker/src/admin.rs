@@ -134,21 +134,20 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
 }
 
-/// A log with a cut between two followers would not outlive its leader. One unready broker is enough to
-/// hold up a restart: the end with the higher id, unless the other is out of sync, and so unready already.
+/// A log with a cut between two of its voters would not outlive the third. One unready broker is enough
+/// to hold up a restart: the end that has more cuts, or else the higher id. An end may count too few of
+/// the other's cuts, but not too many, so at least one speaks.
 fn speaks_for_a_cut(view: &View, me: BrokerId, troubles: &[String]) -> bool {
     let catalog = &view.catalog;
-    let shards = catalog.shards().iter();
-    let shards = shards.map(|(&id, it)| (LogId::Shard(id, it.incarnation), it.replicas.clone()));
-    let logs = shards.chain([(LogId::Catalog, Vec::from_iter(catalog.voters()))]);
-    let led = logs.filter_map(|(log, voters)| {
-        Some((voters, &view.logs.get(&log).filter(|it| it.leader.is_some())?.in_sync))
-    });
-    let lower = catalog.brokers().keys().filter(|&&peer| peer < me);
-    lower.filter(|&&peer| troubles.contains(&Links::trouble_with(peer))).any(|peer| {
-        let mut its_logs = led.clone().filter(|(voters, _)| voters.contains(peer));
-        its_logs.clone().any(|(voters, _)| voters.contains(&me))
-            && its_logs.all(|(_, in_sync)| in_sync.contains(peer))
+    let peers = catalog.brokers().keys().copied();
+    let cut_from = Vec::from_iter(peers.filter(|&it| troubles.contains(&Links::trouble_with(it))));
+    cut_from.iter().any(|&peer| {
+        let trouble = Links::trouble_with(peer);
+        let its_cuts = view.brokers.values().filter(|it| it.troubles.contains(&trouble)).count();
+        let shards = catalog.shards().values().map(|it| it.replicas.clone());
+        let mut logs = shards.chain([Vec::from_iter(catalog.voters())]);
+        (cut_from.len(), me) > (its_cuts, peer)
+            && logs.any(|voters| voters.contains(&me) && voters.contains(&peer))
     })
 }
 

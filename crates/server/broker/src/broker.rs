@@ -297,6 +297,7 @@ impl<'a> Broker<'a> {
             quota_reports,
             address: self.config.info.peer.clone(),
             build: self.config.info.build.clone(),
+            knows: self.config.info.knows,
             boot_id: self.config.boot_id,
             join: self.settings.join.iter().map(ToString::to_string).collect(),
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),

@@ -40,10 +40,13 @@ pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};
 pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
-pub use ownership::{check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down};
+pub use ownership::{
+    check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,
+};
 pub use restore::{
-    archived_catalog, archived_catalog_from, bare_claim, check_not_lately_running, check_not_running, check_unused,
-    claim_unused, prepare_claim, rehearse_restore, restore, restore_if_unchanged,
+    archived_catalog, archived_catalog_from, bare_claim, check_not_lately_running,
+    check_not_running, check_unused, claim_unused, prepare_claim, rehearse_restore, restore,
+    restore_if_unchanged,
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use stand_ins::check_has_checkpoints;

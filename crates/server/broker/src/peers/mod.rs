@@ -37,7 +37,7 @@ use tokio::time::sleep;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
 use weir_node::{Body, Envelope, Event, PeerMessage, View};
-use weir_types::{BootId, BrokerId, CatalogVersion};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion};
 
 pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
@@ -66,6 +66,7 @@ pub(crate) struct Peers {
 struct Shared {
     address: String,
     build: String,
+    knows: ClusterVersion,
     boot_id: BootId,
     /// A broker with an empty disk takes that of the first peer that the referee allows.
     lineage: Cell<Option<Lineage>>,
@@ -96,6 +97,7 @@ struct Peer {
 pub(crate) struct PeersConfig {
     pub address: String,
     pub build: String,
+    pub knows: ClusterVersion,
     pub boot_id: BootId,
     /// Addresses at which to ask for the other brokers.
     pub join: Vec<String>,
@@ -113,6 +115,7 @@ impl Peers {
         let PeersConfig {
             address,
             build,
+            knows,
             boot_id,
             join,
             trust,
@@ -126,6 +129,7 @@ impl Peers {
         let shared = Shared {
             address,
             build,
+            knows,
             boot_id,
             lineage: Cell::default(),
             referee: Referee::new(bucket),
@@ -210,7 +214,7 @@ impl Peers {
             others,
             incumbents: self.incumbents(),
             build: Some(self.shared.build.clone()),
-            knows: Some(weir_types::ClusterVersion::NEWEST),
+            knows: Some(self.shared.knows),
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -219,6 +223,7 @@ impl Peers {
         }
         self.admit(&theirs).await?;
         self.refuse_unreleased_build(&theirs)?;
+        self.spare_an_older_build(&theirs)?;
         self.refuse_duplicates(&ours, &theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, Source::Itself);
@@ -252,6 +257,20 @@ impl Peers {
             return Ok(());
         };
         Err(self.refuse(format!("the broker at {} {complaint}", theirs.process.address)))
+    }
+
+    /// Any message of a version that it does not know would end that peer. This disk may be one that a
+    /// revival gave up, and the upgrade with it. So it says nothing until it has caught up with its cluster.
+    fn spare_an_older_build(&self, theirs: &Greeting) -> io::Result<()> {
+        let view = self.shared.node.view();
+        if view.caught_up || theirs.knows.unwrap_or(ClusterVersion::OLDEST) >= view.own.version {
+            return Ok(());
+        }
+        Err(self.refuse(format!(
+            "broker {} runs a build that does not know this disk's cluster version {}; run the new \
+             build there. If a revival gave this disk up, start this broker on an empty one instead",
+            theirs.broker, view.own.version
+        )))
     }
 
     fn refuse(&self, trouble: String) -> io::Error {

@@ -46,12 +46,17 @@ impl OldRules {
                 break;
             }
             let wait = self.0.get_or_insert_with(|| {
-                Box::new(Wait { awaited, since: Instant::now(), pause: Box::pin(sleep(LOOK_EVERY)) })
+                Box::new(Wait {
+                    awaited,
+                    since: Instant::now(),
+                    pause: Box::pin(sleep(LOOK_EVERY)),
+                })
             });
             let needs_the_archive = view.may_be_revoked(EVERY, known)
                 && view.is_archiving()
                 && !view.is_left_with_old_rules();
-            let patience = if needs_the_archive { WAIT_FOR_THE_ARCHIVE } else { WAIT_FOR_NEW_RULES };
+            let patience =
+                if needs_the_archive { WAIT_FOR_THE_ARCHIVE } else { WAIT_FOR_NEW_RULES };
             if view.catalog.version() >= wait.awaited {
                 break;
             } else if wait.since.elapsed() >= patience {
