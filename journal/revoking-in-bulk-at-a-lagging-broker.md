@@ -34,4 +34,15 @@ The archive's rules grant nothing by themselves, since a new right may be meant 
 
 **Cost.** The broker builds a second catalog for a moment, and keeps its users and ACLs.
 
-**What is left.** A connection is still held for only 2 s. So it is closed if the bucket is down or takes longer, or if the archive lacks the revocation. As at any broker that lacks newer rules, its client cannot log in there again.
+## Over a slow bucket
+
+**Cause.** A connection was held for only 2 s. And the broker read the whole archive, which takes six requests in a row, and up to 32 more for the segments since the last snapshot.
+
+**Fix.** It replays only the segments that its own catalog lacks, which takes two requests. Connections wait up to 20 s for that, while some broker has the bucket and the others do not reach the catalog either.
+
+**Test.** `test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slow`. Its first form passed without the fix, since its denial met nobody's allowance and so was not wide.
+The test over a quick bucket no longer waits for the archive to be read before it produces.
+
+**Cost.** If the archive lacks the revocation, clients are sent to another broker after 20 s rather than 2.
+
+**What is left.** A connection is closed if the bucket is down (`test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_down`), or if the archive lacks the revocation. As at any broker that lacks newer rules, its client cannot log in there again.

@@ -266,7 +266,7 @@ def test_reading_out_fails_if_the_last_write_is_damaged_and_the_mark_is_gone(sta
     topic.write(5)
     last = b"the last record " * 1000
     assert first_acknowledgement([broker], topic.name, 0, last, seconds=60) is not None
-    broker.kill()
+    kill_at_once(broker)
     cluster.lose_marks(broker)
     read_out = ["read-out", f"--config={cluster.dir}/broker-0.toml"]
     assert "the last record" in weir(*read_out)

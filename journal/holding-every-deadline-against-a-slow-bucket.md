@@ -1,0 +1,18 @@
+# Holding every deadline against a slow bucket
+
+Everything must work over a bucket with a p99 of 2 s, and over one that takes 2 s for every request. So each deadline that waits for the bucket was read, and its requests in a row were counted.
+
+| what waits | for how long | requests in a row | verdict |
+|---|---|---|---|
+| A disk without a proof, for the archive's end | 5 s | 3 | [It reused offsets](old-disks-over-a-slow-bucket.md). |
+| An empty disk, for the archive's owner | 2 s | 3 | [It joined the wrong cluster](an-empty-disk-over-a-slow-bucket.md). |
+| A connection, for a missed revocation | 2 s | 6 and more | [It was closed](revoking-in-bulk-at-a-lagging-broker.md). |
+| A deletion, for the archive | 12 s | 6 at most | That is just enough, but [any trouble ended it](a-failed-attempt-at-archiving-ended-the-wait.md). |
+| The catalog's leader, for another voter to find a segment | 6 s | 1 | Enough. It tries again. |
+| A broker, for a sign of the bucket | 10 s | 2, after a pause of 4 s | Enough. |
+| A restore, for its roll call | 15 s | 3, and a pause of 4 s | Enough. |
+| A clean stop, for its proof | 5 s | 2 | Enough at a steady 2 s. A slower answer leaves things as a crash does, and Docker allows no more. |
+| A start, for its claim of that proof | 12 s | about 5 | Enough. |
+| Maintenance, for a new peer's marker | 20 s | 1 | Enough. |
+| A cold read | 20 s | 1 | Enough. |
+| A start at version 4, for its check of the archive | 5 s | 6 and more | It passes unchecked, and `weir upgrade finish` checks again. |
