@@ -42,7 +42,7 @@ A move, a restore or a smaller `memory` can overfill a table. Nothing was then f
 | A user with only a few rows is always admitted. | The sketch bounds that only if "few" is about 1,000 rows of eight million, which is three keyed producers. |
 | Only the rows of users who have few count against the last eighth. | Chosen. It needs no state, and it bounds the table at an eighth above what came unasked. |
 
-If the excess itself belongs to many small users, they all wait, as they do when they fill a table by themselves.
+If the excess itself belongs to many small users, they all waited, as they do when they fill a table by themselves. [The smallest no longer do](small-users-at-an-overfilled-table.md).
 
 ## Moves
 

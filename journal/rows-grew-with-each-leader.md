@@ -15,3 +15,7 @@ The offsets of 32 leaders' batches cannot be kept in the room of three. So the o
 **Tests.** `a_full_table_forgets_no_leaders_batches_and_its_heaviest_user_waits_before_it_outgrows_the_log`, `a_row_keeps_a_batch_once_however_many_leaders_it_was_among_the_last_five_under`.
 
 **Cost.** Known producers can wait for up to the retry window. By arithmetic that takes four changes of leader in ten minutes if the table is full and every row gets five batches under each, and a dozen if each gets one.
+
+**A second reader** looked for a way to end that wait, and found none within a bounded table. A leader cannot know which answers of its predecessor arrived, since Java goes on without them. So any row may need any leader's five offsets.
+To forget them gives the retry error 45, at which Java starts a new epoch and stores the batch twice. To answer 46 gives no offset, and acknowledges other records under the same numbers.
+Either trades a wait for a wrong answer. Only the search of the log and the bucket would do, and it is still not built. The status no longer says that only new producers wait.

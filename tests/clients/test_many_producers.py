@@ -214,7 +214,6 @@ def test_a_cut_uploads_only_the_rows_that_changed_and_a_restore_knows_them_all(s
     assert offsets(range(10_006)) == list(range(10_006))
 
 
-@pytest.mark.xfail(strict=False, reason="the reserve for small users is used up by other small users")
 def test_a_small_users_new_producer_is_admitted_to_a_table_that_small_users_have_overfilled(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB"})
     (broker,) = cluster.brokers

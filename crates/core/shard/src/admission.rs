@@ -36,13 +36,13 @@ pub struct Admission<'a> {
     pub promised: usize,
     /// The time that the entry is to bear.
     pub now: Uptime,
-    /// The rows of the users who have few. Counted only when they matter.
-    light_rows: Option<usize>,
+    /// The rows that count against each of the [`reserves`]. Counted only when they matter.
+    light_rows: Vec<usize>,
 }
 
 impl<'a> Admission<'a> {
     pub fn new(shard: &'a Shard, most: TableLimits, promised: usize, now: Uptime) -> Self {
-        Self { shard, most, promised, now, light_rows: None }
+        Self { shard, most, promised, now, light_rows: Vec::new() }
     }
 
     /// A producer that has a row is held back only from enlarging it, once very many leaders have come and gone
@@ -76,7 +76,7 @@ impl<'a> Admission<'a> {
             } else if !is_heavy || !self.shard.would_grow_a_row(to, sequence) {
                 return true;
             } else if weight >= self.most.earlier_weight
-                || own > share_of_the_reserve(0, self.most.rows)
+                || own > share_of_a_reserve(0, self.most.rows / (SHARE + 1))
             {
                 return false;
             }
@@ -87,11 +87,16 @@ impl<'a> Admission<'a> {
 
     fn is_within_share(&mut self, own: usize, rows: usize) -> bool {
         let (census, most) = (self.shard.census(), self.most.rows);
-        own < share(rows, most) || {
-            let few = share_of_the_reserve(0, most);
-            let light = self.light_rows.get_or_insert_with(|| census.rows_of_users_with_up_to(few));
-            own < share_of_the_reserve(*light + self.promised, most)
-        }
+        let mut open_to_it =
+            reserves(most).take_while(|&it| own < share_of_a_reserve(0, it)).enumerate();
+        own < share(rows, most)
+            || open_to_it.any(|(place, reserve)| {
+                if place == self.light_rows.len() {
+                    self.light_rows
+                        .push(census.rows_of_users_with_up_to(share_of_a_reserve(0, reserve)));
+                }
+                own < share_of_a_reserve(self.light_rows[place] + self.promised, reserve)
+            })
     }
 }
 
@@ -104,8 +109,15 @@ fn share(rows: usize, most: usize) -> usize {
 
 /// A move, a restore or a smaller limit can overfill a table with rows that nobody admitted. The users who
 /// have few keep their eighth all the same, so only their own rows count against it.
-fn share_of_the_reserve(light_rows: usize, most: usize) -> usize {
-    (most / (SHARE + 1)).saturating_sub(light_rows).div_ceil(SHARE + 1)
+///
+/// They may be the ones who overfilled it. So those who have a quarter as many have a quarter as much again, and so
+/// on. Together that is less than a sixth of the table.
+fn reserves(most: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(most / (SHARE + 1)), |it| Some(it / 4)).take_while(|&it| it > 0)
+}
+
+fn share_of_a_reserve(light_rows: usize, reserve: usize) -> usize {
+    reserve.saturating_sub(light_rows).div_ceil(SHARE + 1)
 }
 
 /// How many rows a partition may bring. Until a table is crowded, its own may all be past their window.

@@ -17,7 +17,7 @@ pub(crate) async fn report(node: NodeHandle, waiting: WaitingUsers) {
         let users = Vec::from_iter(waiting.take().iter().map(|user| format!("{user:?}")));
         let trouble = (!users.is_empty()).then(|| {
             format!(
-                "new ones of {} wait, since each has its share of a shard's table; \
+                "some of those of {} wait, since a shard's table has no more room for them; \
                  make those clients keep their producers, or raise memory and log.capacity",
                 users.join(", ")
             )

@@ -320,6 +320,26 @@ async fn a_table_that_a_move_has_overfilled_still_admits_a_user_who_has_few_rows
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_small_users_have_overfilled_admits_smaller_ones_within_a_bound() {
+    // A smaller log then shrinks the table to 16,384 rows.
+    let mut broker = Broker::found_with(64 * CAPACITY).await;
+    let rows_of = |user: u64, count| user << 20..(user << 20) + count;
+    for user in 0..100 {
+        broker.turns_to_answer(first_batches(&format!("team {user}"), rows_of(user, 200))).await;
+    }
+    let mut all = 0;
+    for leader in 1..4 {
+        broker = broker.restart_with(8 * CAPACITY, BootId(2 + leader)).await;
+        assert_eq!(admitted(&mut broker, "team 0", 200..210).await, 0);
+        assert_eq!(admitted(&mut broker, "vans", 500..550).await, 50);
+        for user in leader * 100..leader * 100 + 25 {
+            all += admitted(&mut broker, &format!("flood {user}"), rows_of(user, 300)).await;
+        }
+    }
+    assert!(all < 16_384 / 16, "{all}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_that_the_targets_table_cannot_hold_is_refused_before_its_partition_pauses() {
     let (mut broker, _) = two_tables(11_000).await;
     let (to, view) = (ShardId(1), broker.view.clone().unwrap());
