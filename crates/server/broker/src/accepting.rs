@@ -78,7 +78,6 @@ impl Acceptor {
         files: usize,
     ) -> Self {
         let kept_for_logins = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
-        let grace = |logins| (GRACE_PER_LOGIN * logins as u32).max(LEAST_GRACE);
         let clients = ConnectionSlots::new(files - kept_for_logins, |_| Duration::ZERO);
         counts.set_limit(clients.limit);
         Self {
@@ -86,7 +85,7 @@ impl Acceptor {
             accepted: AtomicU64::new(0),
             security,
             files: Arc::new(Semaphore::new(files)),
-            unauthenticated: ConnectionSlots::new(MOST_UNAUTHENTICATED, grace),
+            unauthenticated: slots_for_logins(),
             clients,
             counts,
             threads,
@@ -267,5 +266,37 @@ impl Acceptor {
                 self.node.tell(Event::Alarm("connections", (!was_raised).then_some(advice)));
             }
         }
+    }
+}
+
+/// Where files are short the house is small, and its grace may be less than a slow link's round trip.
+/// So some logins always have that of a full house.
+fn slots_for_logins() -> ConnectionSlots {
+    let grace = |logins| (GRACE_PER_LOGIN * logins as u32).max(LEAST_GRACE);
+    ConnectionSlots::new(MOST_UNAUTHENTICATED, grace).sheltering_for(grace(MOST_UNAUTHENTICATED))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_storm_over_slow_links_gets_through_the_few_files_that_clients_leave() {
+        let (slots, files) = (slots_for_logins(), Arc::new(Semaphore::new(500)));
+        let (logged_in, began) = (Arc::new(AtomicU64::new(0)), Instant::now());
+        for van in (0..).take_while(|_| began.elapsed().as_secs() < 30) {
+            let file = slots.make_room_in(&files).await;
+            let mut slot = slots.take(ConnectionId(van), van.to_string(), None, file).await;
+            let (advanced, logged_in) = (slot.last_heard.clone(), logged_in.clone());
+            let login = async move {
+                for _ in 0..4 {
+                    sleep(Duration::from_millis(600)).await;
+                    advanced.is_now();
+                }
+                Ok(logged_in.fetch_add(1, Relaxed))
+            };
+            tokio::spawn(async move { slot.during(login).await });
+        }
+        assert!(logged_in.load(Relaxed) >= 1400, "{logged_in:?}");
     }
 }

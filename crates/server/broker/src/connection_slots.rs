@@ -21,6 +21,10 @@ pub(crate) struct ConnectionSlots {
     pub limit: usize,
     /// Among so many, nobody is put out who has been idle for less. The newcomer waits instead.
     grace: fn(usize) -> Duration,
+    /// A quarter of them have this much grace at least, so that some get through however many come.
+    shelter: Duration,
+    /// Each of those holds a reference to this, and that counts them.
+    sheltered: Arc<()>,
     free: Arc<Semaphore>,
     occupants: Mutex<Occupants>,
     evictions: AtomicU64,
@@ -42,6 +46,7 @@ struct Occupant {
     user: Weak<User>,
     last_heard: LastHeard,
     identity: Option<Principal>,
+    is_sheltered: bool,
     /// Dropping this ends the connection, and so does sending another reason than eviction.
     stay: oneshot::Sender<Closed>,
     must_reset: Arc<AtomicBool>,
@@ -54,6 +59,7 @@ pub(crate) struct ConnectionSlot {
     pub must_reset: Arc<AtomicBool>,
     evicted: oneshot::Receiver<Closed>,
     _user: Arc<User>,
+    _shelter: Option<Arc<()>>,
     _permit: OwnedSemaphorePermit,
     file: OwnedSemaphorePermit,
 }
@@ -65,7 +71,12 @@ pub(crate) struct LastHeard(Arc<AtomicU64>);
 impl ConnectionSlots {
     pub fn new(limit: usize, grace: fn(usize) -> Duration) -> Self {
         let free = Arc::new(Semaphore::new(limit));
-        Self { limit, grace, free, occupants: Mutex::default(), evictions: AtomicU64::new(0) }
+        let (shelter, sheltered, occupants, evictions) = Default::default();
+        Self { limit, grace, shelter, sheltered, free, occupants, evictions }
+    }
+
+    pub fn sheltering_for(self, shelter: Duration) -> Self {
+        Self { shelter, ..self }
     }
 
     pub fn evictions(&self) -> u64 {
@@ -95,7 +106,10 @@ impl ConnectionSlots {
             *largest_user = known.clone();
         }
         let must_reset = Arc::<AtomicBool>::default();
+        let is_sheltered =
+            !self.shelter.is_zero() && Arc::strong_count(&self.sheltered) <= self.in_use() / 4;
         let occupant = Occupant {
+            is_sheltered,
             user: known.clone(),
             identity,
             last_heard: last_heard.clone(),
@@ -103,7 +117,15 @@ impl ConnectionSlots {
             must_reset: must_reset.clone(),
         };
         by_idleness.insert((last_heard.get(), id), occupant);
-        ConnectionSlot { last_heard, must_reset, evicted, _user: user, _permit: permit, file }
+        ConnectionSlot {
+            last_heard,
+            must_reset,
+            evicted,
+            _user: user,
+            _shelter: is_sheltered.then(|| self.sheltered.clone()),
+            _permit: permit,
+            file,
+        }
     }
 
     /// Resets every connection.
@@ -150,8 +172,11 @@ impl ConnectionSlots {
         let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
         let Occupants { by_idleness, largest_user, .. } = &mut *occupants;
         let only_of = Some(&*largest_user).filter(|user| self.is_over_half(user));
-        let may_go = |occupant: &Occupant| only_of.is_none_or(|user| user.ptr_eq(&occupant.user));
         let (began, mut from) = (uptime(), (Duration::ZERO, ConnectionId(0)));
+        let may_go = |it: &Occupant| {
+            only_of.is_none_or(|user| user.ptr_eq(&it.user))
+                && (!it.is_sheltered || it.last_heard.get() + self.shelter <= began)
+        };
         let grace = (self.grace)(self.in_use());
         while let Some((&next, _)) = by_idleness.range(from..).find(|(_, it)| may_go(it)) {
             let ((filed_at, id), occupant) = by_idleness.remove_entry(&next).expect("it was found");
