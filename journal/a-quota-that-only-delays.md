@@ -32,3 +32,6 @@ A first version ended the shared time whenever the socket was empty. Four librdk
 `a_fetch_far_above_its_quota_gets_an_empty_answer_in_time_and_keeps_its_session`, `the_topics_of_a_request_go_together_and_an_old_version_is_neither_refused_nor_late`.
 
 **Cost.** Producers that have over 15 s of their quota in flight get more than the rate: up to about 350 kB/s for each connection, or more if they name a short timeout.
+
+**A second reader** confirmed the choice. To stop reading a connection after its answer, as Kafka does, is a hold by another name, because the requests in the socket time out all the same.
+So the rate can hold at any number of clients only if a produce is refused or given up, and each of those has lost, repeated or reordered records here.

@@ -10,7 +10,7 @@ use weir_group::CorrelationIds;
 use weir_node::View;
 use weir_types::{Offset, PartitionId, UserKey, prefetch_whole};
 
-use crate::accounts::{Account, Accounts, Name};
+use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::answered::Answered;
 use crate::behind_refusals::BehindRefusals;
 use crate::dating::Dating;
@@ -76,6 +76,7 @@ pub struct FetcherState {
     /// An offset that it has been asking this follower for in vain, and since when.
     pub unserved: Cell<Option<(PartitionId, Offset, Instant)>>,
     pub backlog: RefCell<Backlog>,
+    pub place_in_line: PlaceInLine,
     pub redirects: RefCell<Redirects>,
 }
 

@@ -6,6 +6,7 @@
 //! Invariant: a quota refuses no produce or fetch, and holds none until its client gives up. An account without
 //! quotas pays one load for all of this.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ const SHARE_OF_A_FETCH: f64 = 0.1;
 const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(5);
 
 pub type Throttled = LocalBoxFuture<'static, ()>;
+
+/// A fetch that got no turn leaves its place to the next on its connection. Otherwise only those consumers would
+/// ever be served that are waiting at the moment when the debt is paid.
+#[derive(Default)]
+pub struct PlaceInLine(Cell<Option<Ticket>>);
 
 impl Api {
     fn quotas(self) -> &'static [QuotaKind] {
@@ -61,13 +67,15 @@ impl Account {
     }
 
     /// False if the fetch must be answered with no records.
-    pub async fn wait_for_turn_to_fetch(&self, thread: usize) -> bool {
-        let ticket = self.quota(QuotaKind::ConsumerByteRate).map(|it| it.queue(0.0));
+    pub async fn wait_for_turn_to_fetch(&self, thread: usize, place: &PlaceInLine) -> bool {
+        let ticket =
+            place.0.take().or_else(|| Some(self.quota(QuotaKind::ConsumerByteRate)?.queue(0.0)));
         let Some(ticket) = ticket.filter(|it| !it.is_due()) else { return true };
         let began = Instant::now();
         // Boxed, or every fetch would carry room for two timers.
         let turn = Box::pin(timeout(LONGEST_HOLD_OF_A_FETCH, ticket.wait_until_due(self))).await;
         self.count_throttled(thread, began.elapsed());
+        place.0.set(turn.is_err().then_some(ticket));
         turn.is_ok()
     }
 

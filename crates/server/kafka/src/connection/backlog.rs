@@ -13,8 +13,8 @@ use tokio::time::{Instant, Sleep, sleep};
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A quota holds produces for so long at most, or for half of their timeout if that is less.
 const LONGEST_HOLD: Duration = Duration::from_secs(15);
-/// A stock client has at most four requests of a megabyte behind the one that is held. librdkafka has as much as
-/// the sockets take, but waits for four such holds.
+/// A stock client has at most four requests behind the one that is held, of a megabyte unless it is told otherwise.
+/// librdkafka has as much as the sockets take, but waits for four such holds.
 const MOST_IN_FLIGHT: usize = 4_250_000;
 /// A client that has sent more at once may have others in its own socket.
 const USUALLY_IN_FLIGHT: usize = 5;
@@ -28,7 +28,8 @@ pub struct Backlog {
     produces: usize,
     /// A quota takes the requests that are unread to have been sent then.
     held_since: Instant,
-    /// Of the produces that have been read since that hold ran out.
+    /// The produces that have been read since that hold ran out.
+    overdue: usize,
     overdue_bytes: usize,
     next_look: Option<Pin<Box<Sleep>>>,
 }
@@ -41,6 +42,7 @@ impl Backlog {
             last_stopped: since,
             produces: 0,
             held_since: since,
+            overdue: 0,
             overdue_bytes: 0,
             next_look: None,
         }
@@ -50,11 +52,12 @@ impl Backlog {
     /// one hold. A client that never lets the socket run empty is then held anew.
     pub fn patience(&mut self, bytes: usize, timeout: Duration) -> Duration {
         self.produces += 1;
-        if self.overdue_bytes > 0 && self.overdue_bytes + bytes > MOST_IN_FLIGHT {
-            (self.held_since, self.overdue_bytes) = (Instant::now(), 0);
+        if self.overdue + 1 >= USUALLY_IN_FLIGHT && self.overdue_bytes + bytes > MOST_IN_FLIGHT {
+            (self.held_since, self.overdue, self.overdue_bytes) = (Instant::now(), 0, 0);
         }
         let left = (timeout / 2).min(LONGEST_HOLD).saturating_sub(self.held_since.elapsed());
         if left.is_zero() {
+            self.overdue += 1;
             self.overdue_bytes += bytes;
         }
         left

@@ -36,10 +36,14 @@ const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
-    let has_turn = account.wait_for_turn_to_fetch(call.wire.thread).await;
+    let held_since = account.has_quotas().then(Instant::now);
+    let has_turn =
+        account.wait_for_turn_to_fetch(call.wire.thread, &call.client.fetcher.place_in_line).await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
+    // A client may allow its fetch little more than that, so a quota's hold is part of it.
+    let max_wait = held_since.map_or(max_wait, |since| max_wait.saturating_sub(began - since));
     let room = call.account.for_response().min(call.client.account().largest_fetch());
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());

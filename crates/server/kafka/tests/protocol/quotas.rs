@@ -11,7 +11,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
 use weir_kafka::{Accounts, Backend, Kernel, Listener, Received, Wire, WireConfig, log_in};
-use weir_node::Reply;
+use weir_node::{Reply, Request};
 
 use crate::admin::{create, metadata};
 use crate::client::{Client, fetch, name, produce};
@@ -173,14 +173,27 @@ async fn a_debt_awaits_its_client_at_a_broker_that_has_never_seen_it() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn any_broker_tells_a_client_what_is_left_of_a_debt_after_the_longest_hold() {
+    for broker in 0..3 {
+        let (cluster, began) = (Cluster::deep_in_debt().await, Instant::now());
+        sleep(Duration::from_secs(1)).await;
+        let (code, told) = send(&mut Client::on(&cluster.brokers[broker]), 100).await;
+        assert_eq!((code, began.elapsed().as_secs(), told.as_secs()), (0, 16, 24));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_debt_takes_no_longer_to_pay_once_its_quota_is_lowered() {
     for broker in 0..3 {
         let cluster = Cluster::with_quota(2500.0).await;
         send(&mut Client::on(&cluster.brokers[0]), SIZE).await;
         sleep(Duration::from_secs(1)).await;
         cluster.set_quota(Some(250.0)).await;
-        sleep(Duration::from_secs(19)).await;
-        assert_eq!(seconds_held(&mut Client::on(&cluster.brokers[broker])).await, 0);
+        // Of the 20 s that were owed, 18.8 are left. Each of these adds 0.9.
+        let (mut client, began) = (Client::on(&cluster.brokers[broker]), Instant::now());
+        let (code, told) = send(&mut client, 100).await;
+        assert_eq!((code, began.elapsed().as_secs(), told.as_secs()), (0, 15, 4));
+        assert_eq!([seconds_held(&mut client).await, seconds_held(&mut client).await], [4, 0]);
     }
 }
 
@@ -214,11 +227,22 @@ async fn a_burst_is_acknowledged_within_its_timeout_and_its_clients_are_told_to_
     for (timeout_ms, longest_ms) in [(30_000, 15_000), (3000, 1500)] {
         let (cluster, began) = (Cluster::with_quota(SIZE as f64).await, Instant::now());
         let request = produce(&[("scans", 0, batch(SIZE))]).with_timeout_ms(timeout_ms);
-        let burst = (0..20).map(async |_| Client::on(&cluster.brokers[0]).call(&request, 9).await);
-        let answers = futures::future::join_all(burst).await;
-        assert!(began.elapsed().as_millis() <= longest_ms + 10, "{:?}", began.elapsed());
-        let told = answers.iter().map(|it| it.throttle_time_ms as u128);
-        assert!(told.filter(|told| longest_ms + told >= 19_000).count() >= 19);
+        let burst = (0..20).map(async |_| {
+            let answer = Client::on(&cluster.brokers[0]).call(&request, 9).await;
+            assert_eq!(answer.responses[0].partition_responses[0].error_code, 0);
+            (began.elapsed().as_millis(), answer.throttle_time_ms as u128)
+        });
+        let mut answers = futures::future::join_all(burst).await;
+        answers.sort();
+        // Each takes a second of the quota, and 3 ms more for its headers.
+        for (place, (held, told)) in (0_u128..).zip(answers) {
+            let [least, most] = [place * 1000, place * 1003].map(|it| it.min(longest_ms));
+            assert!((least..=most + 10).contains(&held), "{place} was held for {held} ms");
+            assert!(
+                place == 0 || (19_500..=20_100).contains(&(held + told)),
+                "{place}: {held}, {told}"
+            );
+        }
         assert_eq!(cluster.fake.batches_taken.get(), 20);
     }
 }
@@ -270,6 +294,20 @@ async fn produces_in_flight_together_share_one_hold_and_none_is_refused() {
         }
         assert_eq!((began.elapsed().as_secs(), cluster.fake.batches_taken.get()), (10, 1 + count));
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn five_produces_share_one_hold_however_large_they_are() {
+    let cluster = Cluster::deep_in_debt().await;
+    let request = produce(&vec![("scans", 0, batch(1_000_000)); 3]).with_timeout_ms(30_000);
+    let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+    for _ in 0..5 {
+        client.send(&request, 9).await;
+    }
+    for _ in 0..5 {
+        client.receive::<ProduceResponse>().await;
+    }
+    assert_eq!((began.elapsed().as_secs(), cluster.fake.batches_taken.get()), (15, 16));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -328,6 +366,40 @@ async fn a_fetch_far_above_its_quota_gets_an_empty_answer_in_time_and_keeps_its_
     sleep(Duration::from_millis(2500)).await;
     serve().await;
     assert_eq!(client.receive::<FetchResponse>().await.responses.len(), 1);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_is_away_whenever_the_debt_is_paid_has_its_turn_all_the_same() {
+    let cluster = Cluster::with_quota(RATE).await;
+    // A response takes nearly 20 s of this.
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(4.0)).await;
+    let is_served =
+        async |client: &mut Client| !client.call(&fetch(&[(0, 60)]), 12).await.responses.is_empty();
+    let ([mut eager, mut slow], began) =
+        ([0, 0].map(|it| Client::on(&cluster.brokers[it])), Instant::now());
+    assert!(is_served(&mut eager).await);
+    for _ in 0..5 {
+        assert!(!is_served(&mut slow).await, "it has jumped the line");
+        while !is_served(&mut eager).await {}
+        assert!(is_served(&mut slow).await, "it has lost its place in the line");
+    }
+    assert!(began.elapsed().as_secs() + 1 >= 9 * batch(1).len() as u64 / 4, "the rate still holds");
+}
+
+/// kafka-go gives up a second after that wait.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn the_hold_of_a_fetch_counts_as_part_of_the_wait_that_it_asked_for() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(16.0)).await;
+    let node = Fake::by_hand();
+    let accounts = cluster.accounts[0].clone();
+    let mut client =
+        Client::on(&Wire::new(node.clone(), WireConfig { accounts, ..WireConfig::default() }));
+    Client::on(&cluster.brokers[0]).call(&fetch(&[(0, 60)]), 12).await;
+    client.send(&fetch(&[(0, 61)]).with_max_wait_ms(9000), 12).await;
+    sleep(Duration::from_secs(5)).await;
+    let (Request::Fetch(asked), _reply) = node.next().await else { panic!("it is no fetch") };
+    assert!((4000..5500).contains(&asked.max_wait.as_millis()), "{:?}", asked.max_wait);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
