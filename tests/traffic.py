@@ -14,6 +14,7 @@ from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from cluster import wait_until
+from kits.topics import create
 
 NOISE = random.Random(0).randbytes(1 << 20)
 MB = 1_000_000
@@ -47,7 +48,7 @@ class Topic:
         self.partitions = list(self.acknowledged)
         admin = self.admin()
         if not exists:
-            admin.create_topics([NewTopic(name, partitions, config=config or {})])[name].result()
+            create(admin, NewTopic(name, partitions, config=config or {}))
         wait_until(lambda: name in admin.list_topics(timeout=30).topics, "the new topic")
 
     def client_settings(self, **more):

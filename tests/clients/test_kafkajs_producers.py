@@ -66,9 +66,12 @@ class Scene:
 
     def move_to_another_leader(self, not_behind=None):
         cluster = self.cluster
-        unfit = {self.leader().id} | {broker.id for broker, proxy in self.proxies.items() if proxy is not_behind}
-        other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] not in unfit)
-        self.move(0, to=other)
+
+        def led_by_others():
+            unfit = {None, self.leader().id} | {broker.id for broker, proxy in self.proxies.items() if proxy is not_behind}
+            return [shard["id"] for shard in cluster.status()["shards"] if shard["leader"] not in unfit]
+
+        self.move(0, to=wait_until(led_by_others, "another broker to lead a shard")[0])
 
     def move(self, partition, to):
         weir("move", f"--dir={self.cluster.dir}", f"--topic={TOPIC}", f"--partition={partition}", f"--to={to}")

@@ -11,6 +11,7 @@ from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaExcepti
 from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
 
 from cluster import ROOT, SMALL_LOG, claim_ports, http, wait_until
+from kits.topics import create
 
 KAFKA = ROOT / "scripts/kafka"
 # scripts/test downloads what pom.xml names.
@@ -46,7 +47,7 @@ class Broker:
         self.admin = AdminClient(self.settings)
 
     def create(self, topic, **settings):
-        self.admin.create_topics([NewTopic(topic, PARTITIONS, config=settings)])[topic].result()
+        create(self.admin, NewTopic(topic, PARTITIONS, config=settings))
 
     def write(self, topic, pairs, **fields):
         producer = Producer(self.settings | {"enable.idempotence": True})

@@ -188,7 +188,7 @@ def test_lag_is_exact_wherever_a_group_and_its_partition_are_led(start_cluster):
 
     topic.check()
     wait_for(cluster, 'weir_fetched_bytes_total{source="tail"}', lambda size: size > 500_000)
-    assert sum("weir_group_lag{" in scrape(broker) for broker in cluster.brokers) > 1
+    wait_until(lambda: sum("weir_group_lag{" in scrape(it) for it in cluster.brokers) > 1, "groups at several brokers")
     for broker in cluster.brokers:
         promtool("check", "metrics", text=scrape(broker))
 

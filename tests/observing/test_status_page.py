@@ -143,7 +143,7 @@ def commit_for(cluster, groups, topic):
 
     def commit(group):
         answers = (raw_kafka.exchange(it.kafka, raw_groups.commit(group, topic, [(0, 0, "")])) for it in cluster.brokers)
-        return any(answer.endswith(b"\0\0") for answer in answers)
+        return any(answer and answer.endswith(b"\0\0") for answer in answers)
 
     with ThreadPoolExecutor(16) as threads:
         list(threads.map(lambda group: wait_until(lambda: commit(group), "a commit"), groups))

@@ -17,7 +17,7 @@ import pytest
 from cluster import SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
 from kits.founding_by_hand import Site, answer
-from kits.late_commands import QUICK, Operator, finish, head_and_bystander, log_in, secured
+from kits.late_commands import QUICK, Operator, finish, head_and_bystander, log_in, secured, within
 from kits.single_links import relays_between, settle
 from relay import Tap
 from traffic import Topic
@@ -51,7 +51,8 @@ def test_weir_acl_delete_leaves_none_of_the_acls_that_it_was_asked_to_delete(sce
         command = Operator(broker).begin("acl delete van")
         time.sleep(0.5)
     code, said = finish(command)
-    assert code != 0 or operator.acls() == [], said
+    # After an election, the broker that is asked may hear of the deletion a moment late.
+    assert code != 0 or within(30, lambda: operator.acls() == []), said
 
 
 @pytest.mark.parametrize("view", VIEWS)

@@ -13,6 +13,7 @@ from confluent_kafka import KafkaException, admin
 
 import raw_kafka as kafka
 from cluster import ROOT, WEIR, Cluster, basic_login, wait_until
+from kits.topics import create
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE = 17, 36
 MECHANISMS = [admin.ScramMechanism.SCRAM_SHA_256, admin.ScramMechanism.SCRAM_SHA_512]
@@ -87,7 +88,7 @@ class Secured(Cluster):
 
     def create_topic(self, partitions=3):
         name, client = f"scans-{uuid.uuid4().hex[:8]}", self.client()
-        client.create_topics([admin.NewTopic(name, partitions)])[name].result()
+        create(client, admin.NewTopic(name, partitions))
         return name
 
     def add_user(self, *grants, salt=None):
