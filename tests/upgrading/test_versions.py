@@ -183,7 +183,6 @@ def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(
     wait_until(lambda: "does not know this disk's cluster version" in troubles_of(returning), "it to say why it is alone")
 
 
-@pytest.mark.xfail(strict=False, reason="transactions of version 5 have not noted where their output is")
 def test_a_revival_that_loses_nothing_just_after_the_upgrade_takes_no_group_back(start_cluster):
     settings = {"log.capacity": "256MiB", "seal.interval": "60s", "producers.transactions": "true"}
     cluster = start_cluster("--set=tuning.newest_version=5", shards=2, settings=settings)

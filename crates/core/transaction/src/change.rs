@@ -9,7 +9,7 @@ use weir_types::{
     Transactor,
 };
 
-use crate::{Init, Marker, Participant, Proof, TransactionKey};
+use crate::{Init, Marker, Outputs, Participant, Proof, TransactionKey};
 
 /// One entry. The leader puts the time and the limit in it, so that all replicas judge alike (I1).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,8 @@ pub enum Change {
     Settle,
     /// All that disasters have cut off, of which the ledger may have learned the first ones.
     Lose(Vec<LogEnd>),
+    /// Since cluster version 6: the transactions whose markers had no proof wrote no further than this.
+    Locate(Outputs),
 }
 
 /// Of a coordinator's change.
@@ -78,7 +80,9 @@ impl Change {
             | Self::Abort { id, .. }
             | Self::Complete { id, .. }
             | Self::Expire { id, .. } => Some(id),
-            Self::Begin(..) | Self::Mark(_) | Self::Settle | Self::Lose(_) => None,
+            Self::Begin(..) | Self::Mark(_) | Self::Settle | Self::Lose(_) | Self::Locate(_) => {
+                None
+            }
         }
     }
 
@@ -103,6 +107,7 @@ impl Change {
         };
         let places = match self {
             Self::Lose(ends) => ends.len(),
+            Self::Locate(outputs) => outputs.0.len(),
             Self::Mark(Marker { proof: Some(it), .. }) | Self::Complete { proof: Some(it), .. } => {
                 it.outputs.0.len()
             }

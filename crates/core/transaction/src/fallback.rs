@@ -87,6 +87,22 @@ impl Fallbacks {
         }
     }
 
+    pub(crate) fn lack_outputs(&self) -> bool {
+        self.older_outputs.len() + self.newer_outputs.len() < self.older.len() + self.newer.len()
+    }
+
+    /// Gives these to the groups that lack any, as far as `limit` has room.
+    pub(crate) fn locate(&mut self, outputs: &Outputs, limit: usize) {
+        let most = limit / (limits::OUTPUT_OVERHEAD * outputs.0.len().max(1));
+        for (groups, known) in
+            [(&self.older, &mut self.older_outputs), (&self.newer, &mut self.newer_outputs)]
+        {
+            for group in groups.keys().take(most) {
+                known.entry(group.clone()).or_insert_with(|| outputs.clone());
+            }
+        }
+    }
+
     /// Takes out the fallbacks of each group from the first generation on whose outputs are not `whole`.
     pub(crate) fn take_unless(&mut self, is_whole: impl Fn(&Outputs) -> bool) -> Self {
         let is_torn =

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
 //! | participant | [`Parts`] | [`Gate`] |
-//! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`] |
+//! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`], [`Locator`] |
 //!
 //! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
 //! All three leave through the `outbox`.
@@ -23,6 +23,7 @@ mod ids;
 mod inquest;
 mod key;
 pub mod limits;
+mod locator;
 mod note;
 mod outbox;
 mod parts;
@@ -37,6 +38,7 @@ pub use gate::{Gate, Leaving, Ledger};
 pub use ids::TransactionalIds;
 pub use inquest::Inquests;
 pub use key::TransactionKey;
+pub use locator::Locator;
 pub use note::{Marker, Note, Notes, QuestionId};
 pub use outbox::{Outbox, Route, Routes};
 pub use parts::{AbortedByPartition, MovedParts, Part, Parts};

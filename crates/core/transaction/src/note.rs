@@ -44,6 +44,9 @@ pub enum Note {
     /// To every shard: how far must it be sealed for the bucket to have all that it has now?
     AskSealGoal(QuestionId),
     SealGoal(QuestionId, Incarnation, LogIndex),
+    /// Since cluster version 6, to every shard: after which entry has no transaction written there?
+    AskLastWrite(QuestionId),
+    LastWrite(QuestionId, Incarnation, LogIndex),
 }
 
 /// A shard has one leader in a term, so only whoever asked takes the answer.

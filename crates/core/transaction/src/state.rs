@@ -63,6 +63,7 @@ impl Transactions {
                     self.keep_places(groups, partitions);
                 }
             }
+            Change::Locate(outputs) => self.fallbacks.locate(outputs, limit),
             Change::Settle => self.fallbacks.settle(),
             _ => {
                 if partitions.is_at_version_6() {

@@ -21,8 +21,8 @@ use weir_machine::{Refusal, Reply, TransactionReport};
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{Room, Shard, ShardCommand, pack_markers};
 use weir_transaction::{
-    Asker, Change, Changes, Coordinator, Gate, Inquests, Ledger, Marker, Note, Notes, Outbox,
-    Outcome, Participant, QuestionId, Read, Route, Routes, Settler, TransactionKey,
+    Asker, Change, Changes, Coordinator, Gate, Inquests, Ledger, Locator, Marker, Note, Notes,
+    Outbox, Outcome, Participant, QuestionId, Read, Route, Routes, Settler, TransactionKey,
     TransactionReply, TransactionRequest, limits,
 };
 use weir_types::TransactionRefusal::Unavailable;
@@ -43,6 +43,7 @@ pub(crate) struct TransactionLead {
     coordinator: Coordinator,
     gate: Gate<Write>,
     settler: Settler,
+    locator: Locator,
     inquests: Inquests,
     /// How many ends of logs the catalog lists.
     ends: usize,
@@ -90,6 +91,7 @@ enum Question {
     Marker(ShardId, Marker),
     Producers(Ticket, PartitionId),
     SealGoal(ShardId, QuestionId),
+    LastWrite(ShardId, QuestionId),
     Recall(ShardId, TransactionKey),
 }
 
@@ -111,6 +113,7 @@ impl TransactionLead {
             coordinator,
             gate,
             settler,
+            locator: Locator::new(term),
             inquests: Inquests::default(),
             ends: 0,
             log_ends_at: Moment::NEVER,
@@ -211,6 +214,7 @@ impl TransactionLead {
         if std::mem::replace(&mut self.ends, ends) != ends {
             self.gate.doubt_all(now);
             self.settler.ask_again();
+            self.locator.start_again();
             self.inquests = Inquests::default();
             self.markers.clear();
             self.changes.retain(|it| !matches!(it.0, Change::Begin(..)));
@@ -250,6 +254,7 @@ impl TransactionLead {
                 Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
                 Note::Marker(marker) => {
                     self.gate.marker_came(now, &marker.key, marker.decision);
+                    self.locator.marker_came(&marker);
                     self.markers.push((from, marker));
                 }
                 Note::Marked(key, all, written) => {
@@ -266,6 +271,12 @@ impl TransactionLead {
                 }
                 Note::AskSealGoal(question) => {
                     self.unasked.push(Question::SealGoal(from, question))
+                }
+                Note::AskLastWrite(question) => {
+                    self.unasked.push(Question::LastWrite(from, question))
+                }
+                Note::LastWrite(question, of, last) => {
+                    self.locator.answered(from, question, (of, last))
                 }
                 Note::SealGoal(question, of, goal) => {
                     self.settler.answered(from, question, (of, goal))
@@ -296,6 +307,10 @@ impl TransactionLead {
         let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
         self.changes
             .extend(leaving.changes.into_iter().chain(settle).map(|it| (it, Asker::Nobody)));
+        if shard.is_at_version_6() && turn.catalog.cluster_version().records_log_ends() {
+            let locate = self.locator.poll(now, &state.fallbacks, routes, &mut self.outbox);
+            self.changes.extend(locate.map(|it| (it, Asker::Nobody)));
+        }
         self.passed.extend(leaving.passed);
         for (write, why) in leaving.refused {
             write.refuse(turn.out, Ok(why));
@@ -397,7 +412,10 @@ impl TransactionLead {
         let readers = confirming.chain(&self.unasked).filter_map(|question| match question {
             Question::Coordinator(read) => read.ticket(),
             Question::Producers(ticket, _) => Some(*ticket),
-            Question::Marker(..) | Question::SealGoal(..) | Question::Recall(..) => None,
+            Question::Marker(..)
+            | Question::SealGoal(..)
+            | Question::LastWrite(..)
+            | Question::Recall(..) => None,
         });
         let writers = self
             .proposed
@@ -467,6 +485,8 @@ impl TransactionLead {
         match it.0 {
             // The ledger refuses a write that has no part, and a marker is sent again until it has ended its own.
             Change::Begin(..) | Change::Mark(_) | Change::Lose(_) => {}
+            // Without it, a disaster only takes more groups back.
+            Change::Locate(_) => {}
             Change::Settle => self.settler.concluded(now),
             _ => self.coordinator.applied(now, it, outcome(), &mut self.outbox),
         }
@@ -509,6 +529,10 @@ impl TransactionLead {
                 let producers =
                     shard.describe_producers(partition).map(TransactionReply::Producers);
                 turn.out.reply(ticket, Reply::Transaction(producers.ok_or(Refusal::NotLeader)));
+            }
+            Question::LastWrite(from, question) => {
+                let last = Note::LastWrite(question, self.here.1, shard.last_transactional_write());
+                self.outbox.notes.push((from, last))
             }
             Question::SealGoal(from, question) => self
                 .outbox

@@ -71,6 +71,7 @@ impl Format for Change {
             }
             Self::Begin(key, participants) => Kind::Begin(keyed(key, participants)),
             Self::Mark(marker) => Kind::Mark(marker.to_proto()),
+            Self::Locate(outputs) => Kind::Locate(change::Locate { outputs: outputs.to_proto() }),
             Self::Settle => Kind::Settle(Unit {}),
         };
         proto::Change { kind: Some(kind) }
@@ -102,6 +103,7 @@ impl Format for Change {
             Kind::Expire(it) => Self::Expire { id: it.id.into(), used: live(it.used_ms)? },
             Kind::Begin(it) => Self::Begin(required(it.key)?, live(it.participants)?),
             Kind::Mark(it) => Self::Mark(live(it)?),
+            Kind::Locate(it) => Self::Locate(live(it.outputs)?),
             Kind::Settle(Unit {}) => Self::Settle,
         })
     }

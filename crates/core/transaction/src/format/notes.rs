@@ -64,6 +64,11 @@ impl Format for Note {
                 is_committed: *is_committed,
             }),
             Self::Inquire(key, participants) => Kind::Inquire(keyed(key, participants)),
+            Self::AskLastWrite(question) => Kind::AskLastWrite(question.to_proto()),
+            Self::LastWrite(question, incarnation, index) => Kind::LastWrite(note::LastWrite {
+                question: Some(question.to_proto()),
+                place: Some(pack_place((*incarnation, *index))),
+            }),
             Self::AskSealGoal(question) => Kind::AskSealGoal(question.to_proto()),
             Self::SealGoal(question, incarnation, index) => Kind::SealGoal(note::SealGoal {
                 question: Some(question.to_proto()),
@@ -99,6 +104,11 @@ impl Format for Note {
             Kind::Recall(it) => Self::Recall(live(it)?),
             Kind::Recalled(it) => Self::Recalled(required(it.key)?, it.is_committed),
             Kind::Inquire(it) => Self::Inquire(required(it.key)?, live(it.participants)?),
+            Kind::AskLastWrite(it) => Self::AskLastWrite(live(it)?),
+            Kind::LastWrite(it) => {
+                let (incarnation, index) = unpack_place(it.place.ok_or(Malformed)?)?;
+                Self::LastWrite(required(it.question)?, incarnation, index)
+            }
             Kind::AskSealGoal(it) => Self::AskSealGoal(live(it)?),
             Kind::SealGoal(it) => {
                 Self::SealGoal(required(it.question)?, live(it.incarnation)?, live(it.index)?)

@@ -143,6 +143,7 @@ fn what_disasters_need_encodes_as_its_samples_do() {
     let proof = Some(Proof { run_from: TransactionNumber(1), outputs });
     let (mut state, mut groups, mut all) = (Transactions::default(), Groups::default(), changes());
     all.push(Change::Lose(vec![LogEnd { shard, incarnation, kept, at: CatalogVersion(9) }]));
+    all.extend(proof.iter().map(|it| Change::Locate(it.outputs.clone())));
     for change in &mut all {
         if let Change::Mark(Marker { proof: own, .. }) | Change::Complete { proof: own, .. } =
             change
@@ -161,12 +162,15 @@ fn what_disasters_need_encodes_as_its_samples_do() {
     check_sample("transaction/state-with-proofs", &state);
     assert_eq!(decode(&encode(&state)), Ok(state));
 
+    let question = QuestionId { term: Term(5), serial: 77 };
     let notes = vec![
         Note::Marker(Marker { proof, ..marker(2) }),
         Note::Marked(key(2), participants(), Some((incarnation, kept))),
         Note::Open(key(2)),
         Note::Recall(key(2)),
         Note::Recalled(key(2), true),
+        Note::AskLastWrite(question),
+        Note::LastWrite(question, incarnation, kept),
     ];
     let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 1 };
     check_sample("transaction/notes-with-proofs", &notes);

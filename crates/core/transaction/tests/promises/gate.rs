@@ -36,7 +36,7 @@ impl Routes for Shard {
     }
 
     fn shards(&self) -> Vec<ShardId> {
-        Vec::new()
+        vec![ShardId(0)]
     }
 
     fn losses(&self) -> u64 {
@@ -204,4 +204,29 @@ fn an_abort_costs_a_classic_producer_a_retry_but_a_change_of_leader_does_not() {
 #[should_panic(expected = "only the former leader saw the abort")]
 fn a_write_that_was_given_up_under_the_former_leader_is_refused() {
     assert!(doubts_an_old_write(false), "only the former leader saw the abort");
+}
+
+#[test]
+fn the_outputs_of_version_5_cover_every_marker_that_came_while_they_were_sought() {
+    let (mut fallbacks, mut locator) = (Fallbacks::default(), Locator::new(TERM));
+    fallbacks.note(&"copiers".into(), PartitionId::new(TopicId(1), 0), None);
+    let (routes, mut now) = (Shard::default(), Moment::START);
+    let through = |index| Outputs([(ShardId(0), (Incarnation(0), LogIndex(index)))].into());
+    let mut poll = |locator: &mut Locator, last_write| {
+        let mut out = Outbox::default();
+        now = now + Duration::from_secs(1);
+        let change = locator.poll(now, &fallbacks, &routes, &mut out);
+        if let [(from, Note::AskLastWrite(question))] = out.notes[..] {
+            locator.answered(from, question, (Incarnation(0), LogIndex(last_write)));
+        }
+        change
+    };
+    let commit =
+        |proof| Marker { key: key(1), decision: Decision::Commit, participants: vec![], proof };
+    assert_eq!(poll(&mut locator, 5), None);
+    locator.marker_came(&commit(None));
+    assert_eq!(poll(&mut locator, 7), None);
+    let proof = Proof { run_from: TransactionNumber(1), outputs: through(9) };
+    locator.marker_came(&commit(Some(proof)));
+    assert_eq!(poll(&mut locator, 11), Some(Change::Locate(through(9))));
 }

@@ -58,3 +58,26 @@ fn a_commit_in_a_deleted_topic_looks_at_each_of_its_groups_only_a_few_times() {
         }
     }
 }
+
+#[test]
+fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
+    for (kept, offset) in [(7, 10), (6, 0)] {
+        let here = Shard { is_at_version_6: false, looks: Cell::new(0) };
+        let (mut state, mut groups) = (Transactions::default(), Groups::default());
+        let (instance, at) = (ProducerEpoch::default(), (Timestamp(1), 1 << 20));
+        let key = TransactionKey { id: "copier".into(), number: TransactionNumber(1), instance };
+        let participants = vec![Participant::Group("copiers".into())];
+        state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &here);
+        let offsets = [(KEPT, Committed { offset: Offset(10), ..Committed::default() })];
+        state.hold_offsets(("copiers", instance), &Charge::default(), &offsets, &groups, false);
+        let (shard, incarnation, kept) = (ShardId(1), Incarnation(0), LogIndex(kept));
+        for change in [
+            Change::Mark(Marker { key, decision: Decision::Commit, participants, proof: None }),
+            Change::Locate(Outputs([(shard, (incarnation, LogIndex(7)))].into())),
+            Change::Lose(vec![LogEnd { shard, incarnation, kept, at: CatalogVersion(1) }]),
+        ] {
+            state.apply(&change, at, &mut groups, &here);
+        }
+        assert_eq!(groups.committed("copiers", KEPT).unwrap().offset, Offset(offset));
+    }
+}
