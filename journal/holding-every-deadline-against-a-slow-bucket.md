@@ -15,4 +15,11 @@ Everything must work over a bucket with a p99 of 2 s, and over one that takes 2 
 | A start, for its claim of that proof | 12 s | about 5 | Enough. |
 | Maintenance, for a new peer's marker | 20 s | 1 | Enough. |
 | A cold read | 20 s | 1 | Enough. |
-| A start at version 4, for its check of the archive | 5 s | 6 and more | It passes unchecked, and `weir upgrade finish` checks again. |
+| A start at version 4, for its check of the archive | 5 s | 6 and more | It passed unchecked. |
+| `weir upgrade finish`, for the same check | 5 s | 6 and more | [It never finished](an-upgrade-over-a-slow-bucket.md). |
+
+Of the tasks that could forget their progress or fall behind, [retention and deletion did](retention-over-a-slow-bucket.md). Archiving and the search for orphans keep theirs.
+Each ordered stream of reads runs to its end, and has no deadline of its own. One slow answer there costs time, and nothing else.
+
+**The tests.** 126 system tests of restarts, repairs, moves, restores and upgrades were run once over a bucket with a median of 200 ms and a p99 of 2 s, before any of these fixes. None failed that was not expected to.
+`tests/history/test_slow_bucket.py` keeps a repair, a move, a restore and an upgrade over such a bucket. `test_sealing_goes_on_through_restarts_over_a_slow_bucket` is the restart.

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from cluster import WEIR, Cluster, wait_until, weir
+from cluster import SLOWEST_BUCKET, WEIR, Cluster, wait_until, weir
 from fixture import FIXTURES, SETTINGS, topic_of, unpack
 from kits.previous_release import COMMIT, PREVIOUS, needs_previous
 from test_versions import digest
@@ -182,5 +182,7 @@ def test_a_cluster_at_version_4_is_refused_until_its_logs_and_its_archive_have_a
     cluster.bucket.set_faults()
     assert "the catalog's snapshot in the bucket" in finish(cluster, succeeds=False)
     snapshot_the_archive(cluster)
+    cluster.bucket.set_faults(**SLOWEST_BUCKET)
     assert json.loads(finish(cluster))["from"] == OLDEST_VERSION
+    cluster.bucket.set_faults()
     topic_of(cluster, account, "all").check()

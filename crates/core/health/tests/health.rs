@@ -231,6 +231,24 @@ fn a_broker_limps_under_a_greater_load_that_it_used_to_cope_with() {
     assert!(cluster.first_verdict(1000).is_some());
 }
 
+/// A known issue, so it is expected to fail. Neither finds the other slower than itself.
+#[test]
+#[should_panic(expected = "neither is named")]
+fn two_brokers_of_three_that_limp_do_not_hide_each_other() {
+    let mut cluster = Cluster::settled();
+    cluster.machines[1..].fill(Machine { delay: 100, ack: 203, ..WELL });
+    assert!(cluster.first_verdict(60_000).is_some(), "neither is named");
+}
+
+/// A known issue, so it is expected to fail. It passes for overloaded.
+#[test]
+#[should_panic(expected = "it is not named")]
+fn a_broker_is_named_though_it_has_limped_since_it_took_the_greatest_load() {
+    let mut cluster = Cluster::settled();
+    cluster.machines[1] = Machine { delay: 60, ack: 63, mb_per_s: 60, ..WELL };
+    assert!(cluster.first_verdict(60_000).is_some(), "it is not named");
+}
+
 #[test]
 fn one_bad_link_makes_nobody_limp() {
     let mut cluster = Cluster::settled();

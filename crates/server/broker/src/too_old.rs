@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use weir_archive::archived_catalog;
+use weir_archive::check_starting_point;
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, CatalogHeader};
 use weir_log::Recovered;
@@ -54,7 +54,7 @@ pub(crate) async fn check_archive(
     if catalog.founding().version < ClusterVersion::OLDEST
         && catalog.cluster_version() == ClusterVersion::OLDEST
     {
-        archived_catalog(bucket).await?;
+        check_starting_point(bucket, catalog).await?;
     }
     Ok(())
 }

@@ -139,6 +139,12 @@ impl Admin {
         Ok(self.send(request.timeout(within)).await?.json().await?)
     }
 
+    /// The broker may ask the bucket, so this waits for as long as an admin port allows.
+    pub async fn upgrade(&self, order: &impl Serialize) -> Result<()> {
+        let request = self.client.post(format!("{}/v1/upgrade", self.url)).json(order);
+        self.send(request.timeout(Duration::from_secs(20))).await.map(drop)
+    }
+
     pub async fn unsealed_transactions(&self) -> Result<weir_archive::TransactionsInDoubt> {
         self.get("transactions/unsealed").await
     }

@@ -27,7 +27,7 @@ pub async fn run(Command::Finish(args): Command) -> Result<()> {
     let from = status.cluster_version;
     // The brokers' builds decide, not this command's: it may be run from any machine.
     let to = status.brokers.iter().map(|broker| broker.knows_version).fold(from, Ord::max);
-    admin.post("upgrade", &Upgrade { to }).await?;
+    admin.upgrade(&Upgrade { to }).await?;
     if args.json {
         println!("{}", serde_json::json!({ "from": from, "to": to }));
     } else if to == from {

@@ -7,7 +7,7 @@ use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Cat
 use weir_index::OBJECTS;
 use weir_types::{BootId, ClusterId, Generation, Timestamp};
 
-use crate::replay::{catch_up, read_catalog, try_read_catalog};
+use crate::replay::{catch_up, read_catalog, starting_point, try_read_catalog};
 use crate::store::Archive;
 use crate::{BucketHeartbeat, RollCall};
 
@@ -97,6 +97,12 @@ pub async fn archived_catalog_from(
         Err(error @ ArchiveError::Bucket(_)) => Err(error),
         Err(_) => archived_catalog(bucket).await,
     }
+}
+
+/// Fails if a restore would begin from a catalog that this build does not run. It replays nothing.
+pub async fn check_starting_point(bucket: &dyn Bucket, own: &Catalog) -> Result<(), ArchiveError> {
+    let archive = Archive::of(bucket, own.founding());
+    starting_point(archive, &archive.snapshots().await?, &mut Vec::new()).await.map(drop)
 }
 
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.

@@ -40,7 +40,12 @@ pub(super) fn locate_again<B: Backend>(
     parts: &mut [Part],
 ) {
     let view = call.view();
-    if view.catalog.version() == judged_on {
+    // The archive's rules change no version, so neither this fetch nor its session may have met them.
+    let has_newer_rules =
+        call.client.pass.as_ref().is_some_and(|pass| {
+            pass.revocations_known_through(&view.catalog) > view.catalog.version()
+        });
+    if view.catalog.version() == judged_on && !has_newer_rules {
         return;
     }
     for part in parts {

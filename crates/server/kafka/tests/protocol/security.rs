@@ -301,6 +301,40 @@ async fn a_fetch_that_has_waited_gets_no_records_that_its_user_may_no_longer_rea
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_denial_that_only_the_archive_has_stops_a_fetch_that_waits_and_the_rest_of_its_session() {
+    let (fake, security) = (Fake::by_hand(), Arc::new(Security::new(gate(), Handle::current())));
+    add(&fake, Permission::Allow, (ResourceKind::Topic, Read));
+    let config = WireConfig { security: Some(security.clone()), ..WireConfig::default() };
+    let listener = Listener { has_tls: true, ..Listener::default() };
+    let client = Client::through(listener, &Wire::new(fake.clone(), config));
+    let mut client = log_in(client, &fake, "van").await;
+    let own = fake.edit(|view| view.catalog.clone());
+    add(&fake, Permission::Deny, (ResourceKind::Topic, Read));
+    let archived = fake.edit(|view| std::mem::replace(&mut view.catalog, own.clone()));
+
+    let (mut session, mut answers) = (0, Vec::new());
+    for epoch in 0..3 {
+        let request = fetch(&[(1, 60)]).with_session_id(session).with_session_epoch(epoch);
+        client.send(&request, 12).await;
+        let (_, reply) = fake.next().await;
+        if epoch == 2 {
+            security.newer_rules.offer(&own, &archived);
+        }
+        reply.send(Reply::Fetched(vec![tail(&[batch_at(60, 100)])])).unwrap();
+        let response: FetchResponse = client.receive().await;
+        session = response.session_id;
+        answers.push(response);
+    }
+    client.send(&fetch(&[]).with_session_id(session).with_session_epoch(3), 12).await;
+    fake.next().await.1.send(Reply::Fetched(vec![tail(&[batch_at(60, 100)])])).unwrap();
+    answers.push(client.receive().await);
+
+    let said = answers.iter().map(|it| &it.responses[0].partitions[0]);
+    let said = said.map(|it| (it.error_code, it.records.as_ref().is_some_and(|it| !it.is_empty())));
+    assert_eq!(Vec::from_iter(said), [(0, true), (0, true), (29, false), (29, false)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_request_that_outlasts_its_catalogs_incarnation_gets_no_answer() {
     let fake = Fake::by_hand();
     let mut client = logged_in(&fake, "boss").await;

@@ -4,6 +4,8 @@
 //! after it is deleted, so the list of what to delete needs no storage of its own, and a leader that
 //! is dropped halfway leaves its successor the same proof.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,9 +18,8 @@ use weir_types::ShardId;
 use super::{Maintenance, Trouble, horizon};
 
 const INDEX_READS_PER_STEP: usize = 16;
-/// So many shards take turns, and share the rate of deletion. A busy one makes 64 objects a second
+/// So many shards share the rate of deletion. A busy one makes 64 objects a second
 /// for topics that expire, so one rate for any number of shards would fall behind for good.
-/// With ten it still did, in a bucket that takes seconds.
 const SHARDS_PER_RATE: usize = 5;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
@@ -39,10 +40,11 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
     }
 }
 
-/// Goes round the shards a step at a time, so that neither a long nor a failing one starves the
+/// Takes all the shards a step at a time, so that neither a long nor a failing one starves the
 /// rest. Returns whether the catalog heard of every step.
 async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
-    let mut shards: Vec<_> = maintenance.broker.catalog().history().shards().collect();
+    let mut shards: Vec<_> =
+        maintenance.broker.catalog().history().shards().map(|it| (it, Scope::All)).collect();
     let (mut all_heard, mut last_trouble) = (true, None);
     while !shards.is_empty() {
         let _turn = maintenance.deleting.lock().await;
@@ -54,7 +56,7 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
         for (shard, step) in join_all(groups).await.into_iter().flatten() {
             match step {
                 Ok(Step::Finished) => {}
-                Ok(Step::More) => shards.push(shard),
+                Ok(Step::More(scope)) => shards.push((shard, scope)),
                 Ok(Step::Unheard) => all_heard = false,
                 Err(trouble) => {
                     all_heard = false;
@@ -68,29 +70,36 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
     last_trouble.map_or(Ok(all_heard), Err)
 }
 
+/// A sweep goes from old to new, and a deleted topic may reach back for months. So while one is being
+/// swept, every other step leaves it out.
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    All,
+    LiveTopics,
+}
+
 enum Step {
     Finished,
-    More,
+    More(Scope),
     /// The objects are gone, but the catalog may not have heard so.
     Unheard,
 }
 
-/// A step for one shard after the other. A failure has no trouble if it was explained away.
+/// Side by side, since each step makes many requests in a row. A failure has no trouble if it was explained away.
 async fn step_each(
     maintenance: &Maintenance<'_>,
     archived: &Catalog,
     horizon: &Catalog,
-    shards: &[ShardId],
+    shards: &[(ShardId, Scope)],
 ) -> Vec<(ShardId, Result<Step, Option<Trouble>>)> {
-    let mut steps = Vec::new();
-    for &shard in shards {
-        let step = match step(maintenance, archived, horizon, shard).await {
-            Ok(step) => Ok(step),
-            Err(trouble) => Err(maintenance.explain(Err(trouble)).await.err()),
-        };
-        steps.push((shard, step));
-    }
-    steps
+    let pace = &Pace::default();
+    let steps = shards.iter().map(|&(shard, scope)| async move {
+        match step(maintenance, archived, horizon, shard, scope, pace).await {
+            Ok(step) => (shard, Ok(step)),
+            Err(trouble) => (shard, Err(maintenance.explain(Err(trouble)).await.err())),
+        }
+    });
+    join_all(steps).await
 }
 
 async fn step(
@@ -98,18 +107,42 @@ async fn step(
     archived: &Catalog,
     horizon: &Catalog,
     shard: ShardId,
+    scope: Scope,
+    pace: &Pace,
 ) -> Result<Step, Trouble> {
-    let starts = |partition| horizon::start(horizon, archived, partition);
+    let start = |partition| horizon::start(horizon, archived, partition);
+    let unswept = archived.history().holdings_in(shard).filter(|it| it.swept < it.end);
+    let deleted = unswept.filter(|it| start(it.partition).is_none());
+    let deleted = BTreeMap::from_iter(deleted.map(|it| (it.partition, it.swept)));
+    // One that is left out counts as live from where it has been swept to.
+    let left_out = |partition| deleted.get(&partition).filter(|_| scope == Scope::LiveTopics);
+    let starts = |partition| start(partition).or(left_out(partition).copied());
     let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
-    let Some(mut found) = found.await? else { return Ok(Step::Finished) };
+    let finished = if scope == Scope::All { Step::Finished } else { Step::More(Scope::All) };
+    let Some(mut found) = found.await? else { return Ok(finished) };
     found.swept.left.take_if(|_| !archived.cluster_version().has_erasure());
-    maintenance.delete(archived, &found.doomed).await?;
+    maintenance.delete(archived, &found.doomed, pace).await?;
     Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
-        Some(Ok(_)) if found.more => Step::More,
-        Some(Ok(_)) => Step::Finished,
+        Some(Ok(_)) if !found.more => finished,
+        Some(Ok(_)) if scope == Scope::All && !deleted.is_empty() => Step::More(Scope::LiveTopics),
+        Some(Ok(_)) => Step::More(Scope::All),
         Some(Err(_)) | None => Step::Unheard,
     })
+}
+
+/// A rate of deletion that several shards share. It holds the time until which that is used up.
+#[derive(Default)]
+pub(super) struct Pace(Mutex<Option<Instant>>);
+
+impl Pace {
+    /// Returns when the turn begins.
+    fn reserve(&self, turn: Duration) -> Instant {
+        let (mut used_until, now) = (self.0.lock().expect("no holder panics"), Instant::now());
+        let begins = used_until.map_or(now, |it| it.max(now));
+        *used_until = Some(begins + turn);
+        begins
+    }
 }
 
 impl Maintenance<'_> {
@@ -118,6 +151,7 @@ impl Maintenance<'_> {
         &self,
         archived: &Catalog,
         batches: &[Vec<ObjectKey>],
+        pace: &Pace,
     ) -> Result<(), Trouble> {
         if batches.iter().all(Vec::is_empty) {
             return Ok(());
@@ -130,9 +164,13 @@ impl Maintenance<'_> {
             let keys = keys.iter().filter(|key| !archived.is_seed(key));
             let keys: Vec<_> = keys.map(ToString::to_string).collect();
             if !keys.is_empty() {
-                let next_at = Instant::now() + Duration::from_secs(keys.len() as u64) / per_second;
+                let turn = Duration::from_secs(keys.len() as u64) / per_second;
+                let begins = pace.reserve(turn);
+                if begins > Instant::now() {
+                    sleep_until(begins).await;
+                }
                 retry(|| self.bucket.delete(&keys)).await?;
-                sleep_until(next_at).await;
+                sleep_until(begins + turn).await;
             }
         }
         Ok(())

@@ -14,6 +14,7 @@ use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
 use weir_catalog::{Catalog, Command};
 use weir_index::{Kind, ObjectKey, RangeName, ReadFailure, Spans, Swept};
 
+use super::deletion::Pace;
 use super::{Maintenance, Trouble};
 
 /// Each time costs a segment of the archive.
@@ -110,7 +111,7 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
             Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(spans) };
         maintenance.broker.propose(Command::Swept(swept)).await;
     }
-    maintenance.delete(&archived, &[orphans]).await
+    maintenance.delete(&archived, &[orphans], &Pace::default()).await
 }
 
 fn judge_by<'a>(maintenance: &Maintenance<'a>, catalog: &'a Catalog) -> Judge<'a> {

@@ -18,6 +18,8 @@ use super::{Maintenance, Trouble};
 
 const PARALLEL_READS: usize = 16;
 const STARTS_PER_COMMAND: usize = 256;
+/// A look at every partition may outlast its leader, and only what is proposed is kept.
+const RAISE_EVERY: Duration = Duration::from_secs(10);
 /// A partition whose records expire all the time is trimmed this many times in each period of
 /// retention: every two hours if that is 90 days, and on every turn if it is an hour.
 const TRIMS_PER_RETENTION: u32 = 1000;
@@ -120,15 +122,24 @@ impl Trimmer<'_> {
                 Look { at: Instant::now(), retention, sealed_end, front, is_overtaken: false },
             ))
         };
-        let due = self.due(catalog, wall);
+        let mut due = self.due(catalog, wall);
+        // Each leader begins somewhere else, or the last partitions might never have their turn.
+        if due.len() > STARTS_PER_COMMAND {
+            let first = self.maintenance.config.seed as usize % due.len();
+            due.rotate_left(first);
+        }
         let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
-        let mut result = Ok(());
+        let (mut result, mut raised_at) = (Ok(()), Instant::now());
         while let Some(found) = looks.next().await {
             match found {
                 Ok((partition, look)) => {
                     self.looks.insert(partition, look);
                 }
                 Err(failure) => result = result.and(Err(failure)),
+            }
+            if raised_at.elapsed() >= RAISE_EVERY {
+                self.raise_starts().await;
+                raised_at = Instant::now();
             }
         }
         result

@@ -226,6 +226,61 @@ async fn deletion_keeps_up_with_eighteen_busy_shards_in_a_bucket_that_takes_seco
     assert_eighteen_busy_shards_hold_less_than(240, faults).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_up_with_eighteen_busy_shards_though_every_request_takes_two_seconds() {
+    assert_eighteen_busy_shards_hold_less_than(240, two_seconds_each()).await;
+}
+
+fn two_seconds_each() -> Faults {
+    let latency = Duration::from_secs(2);
+    Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_expire_though_no_leader_lasts_for_a_look_at_every_partition() {
+    let (cluster, half) = (Cluster::found(1), Duration::from_secs(50_000));
+    let brief = cluster.topic("brief", 2000, &[("retention.ms", "100000000")]);
+    cluster.seal(SHARD, 1).await;
+    sleep(half).await;
+    cluster.seal(SHARD, 5).await;
+    // Once the ranges are folded, each look reads the index.
+    let folding = cluster.maintenance();
+    settle().await;
+    drop(folding);
+    sleep(half).await;
+    cluster.bucket.set_faults(two_seconds_each());
+    for _ in 0..20 {
+        let _maintenance = cluster.maintenance();
+        sleep(Duration::from_secs(120)).await;
+    }
+    let catalog = cluster.now();
+    let is_trimmed = |&index: &u32| catalog.start(PartitionId::new(brief, index)) > Some(Offset(0));
+    assert_eq!((0..2000).filter(is_trimmed).count(), 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_topics_long_history_holds_up_no_other_topics_retention() {
+    let mut cluster = Cluster::found(1);
+    cluster.config.orphan_interval = Duration::from_secs(86_400);
+    let _maintenance = cluster.maintenance();
+    cluster.topic("old", 1, &[]);
+    cluster.seal(SHARD, 1000).await;
+    settle().await;
+    let of_the_old = cluster.keys(".data");
+    cluster.apply(Command::DeleteTopic { name: "old".into() }).unwrap();
+    cluster.bucket.set_faults(two_seconds_each());
+    cluster.topic("brief", 1, &[("retention.ms", "1000")]);
+    cluster.seal(SHARD, 3).await;
+
+    sleep(Duration::from_secs(400)).await;
+    let left = cluster.keys(".data");
+    assert!((1..of_the_old.len()).contains(&left.len()), "the deletion is under way");
+    assert!(left.iter().all(|key| of_the_old.contains(key)), "expired objects wait for it");
+    sleep(Duration::from_secs(7200)).await;
+    assert_eq!((cluster.keys(".data"), cluster.keys(".index")), (vec![], vec![]));
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+}
+
 /// Each shard makes 500 objects every 8 s. Both that and the rate of deletion are scaled down.
 async fn assert_eighteen_busy_shards_hold_less_than(seconds: usize, faults: Faults) {
     const SCALE: u32 = 50;
