@@ -72,4 +72,6 @@ def test_a_cluster_is_restored(tmp_path):
         site.run("restore", "--accept-data-loss")
         site.start().wait_in_sync()
         weir("resume", site.admin())
-        assert_goes_on(site, topic)
+        topic.write(100)
+        site.wait_sealed()
+        assert topic.read() == topic.acknowledged
