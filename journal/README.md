@@ -341,6 +341,19 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A seal that found no room waited until it was sent again](a-seal-that-waited-for-its-resend.md).
 - [Two checks of the simulator were wrong](two-checks-of-the-simulator-that-were-wrong.md).
 - [Tests that had been loosened](tests-that-had-been-loosened.md).
+- [Java's commit overtook its records, and the answer ended the producer](a-commit-that-overtook-its-records.md).
+- [A consumer starved under a quota that it shared](a-consumer-that-lost-its-place.md).
+- [One failed attempt at archiving let deletions be answered early](a-failed-attempt-at-archiving-ended-the-wait.md).
+- [A given-up disk of a newer version ended the brokers that were rolled back](a-given-up-disk-of-a-newer-version.md).
+- [A storm of logins put itself out when files were short](a-storm-of-logins-with-few-files.md).
+- [Over a slow bucket, an empty disk joined a survivor from before a restore](an-empty-disk-over-a-slow-bucket.md).
+- [Holding every deadline against a slow bucket](holding-every-deadline-against-a-slow-bucket.md).
+- [A quota's holds added up beyond a client's timeout](holds-that-added-up.md).
+- [One user's small deletions purged another's offsets](many-small-deletions.md).
+- [Old disks reused sealed offsets over a slow bucket](old-disks-over-a-slow-bucket.md).
+- [`weir read-out` passed over a damaged last write in silence](reading-out-a-damaged-last-write.md).
+- [A batch could overtake a refusal that only its connection heard](refusals-that-only-the-connection-hears.md).
+- [Small users shut a newcomer out of an overfilled table of producers](small-users-at-an-overfilled-table.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).

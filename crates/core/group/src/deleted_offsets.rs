@@ -37,6 +37,7 @@ pub(crate) struct KeptDeletions {
     by_owner: PersistentMap<(Arc<str>, DeletionId), Option<TopicId>>,
     by_group: PersistentMap<(Arc<str>, Option<TopicId>, DeletionId), ()>,
     weights: Shares,
+    counts: Shares,
     pub last_id: DeletionId,
 }
 
@@ -106,6 +107,7 @@ impl KeptDeletions {
 
     pub fn insert(&mut self, deleted: DeletedOffsets) {
         self.weights.replace(&deleted.owner, 0, deleted.weight());
+        self.counts.replace(&deleted.owner, 0, 1);
         self.by_owner.insert_cow((deleted.owner.clone(), deleted.id), deleted.topic);
         self.by_group.insert_cow((deleted.group.clone(), deleted.topic, deleted.id), ());
         let earlier = self.by_topic.insert_cow((deleted.topic, deleted.id), Arc::new(deleted));
@@ -117,6 +119,7 @@ impl KeptDeletions {
             self.by_owner.remove_cow(&(deleted.owner.clone(), id));
             self.by_group.remove_cow(&(deleted.group.clone(), topic, id));
             self.weights.replace(&deleted.owner, deleted.weight(), 0);
+            self.counts.replace(&deleted.owner, 1, 0);
         }
     }
 
@@ -134,12 +137,22 @@ impl KeptDeletions {
 
     /// Purges the oldest of the owner who has most, so that one user's churn costs the others nothing.
     pub fn shrink_to(&mut self, room: usize) {
-        while self.weight() > room || self.by_topic.len() > limits::KEPT_DELETIONS {
-            let owner = self.weights.users().max_by_key(|it| self.weights.held(it));
-            let first = (Arc::from(owner.expect("each has an owner")), DeletionId(0));
-            let (&(_, id), &topic) =
-                self.by_owner.range(first..).next().expect("the owner has some");
-            self.remove(topic, id);
+        while self.weight() > room {
+            self.purge_oldest_of(self.weights.largest_holder());
         }
+    }
+
+    /// Likewise if they are too many. Before version 6 that fell on the owner who has most bytes.
+    pub fn thin_out(&mut self, is_at_version_6: bool) {
+        while self.by_topic.len() > limits::KEPT_DELETIONS {
+            let shares = if is_at_version_6 { &self.counts } else { &self.weights };
+            self.purge_oldest_of(shares.largest_holder());
+        }
+    }
+
+    fn purge_oldest_of(&mut self, owner: Option<Arc<str>>) {
+        let first = (owner.expect("each has an owner"), DeletionId(0));
+        let (&(_, id), &topic) = self.by_owner.range(first..).next().expect("the owner has some");
+        self.remove(topic, id);
     }
 }

@@ -78,10 +78,19 @@ impl Groups {
                     None if rules.are_version_6() => {
                         self.keeping_all(group, *catalog_version, delete)
                     }
-                    _ => self.keeping(group, partitions, None, *catalog_version, delete),
+                    _ => self.keeping(
+                        rules.are_version_6(),
+                        group,
+                        partitions,
+                        None,
+                        *catalog_version,
+                        delete,
+                    ),
                 }
             }
-            GroupChange::SetAside { group, topic } => self.set_aside(group, *topic),
+            GroupChange::SetAside { group, topic } => {
+                self.set_aside(rules.are_version_6(), group, *topic)
+            }
             GroupChange::Undelete { group, id } => self.undelete(rules, group, *id),
             GroupChange::Purge(ids) => {
                 ids.iter().for_each(|&id| self.deleted.remove(None, id));

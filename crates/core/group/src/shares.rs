@@ -26,6 +26,11 @@ impl Shares {
         self.held.get(user).copied().unwrap_or(0)
     }
 
+    /// Of several who hold as much, the last by name.
+    pub fn largest_holder(&self) -> Option<Arc<str>> {
+        self.held.iter().max_by_key(|(_, held)| **held).map(|(user, _)| user.clone())
+    }
+
     /// The most that the user may hold, when there is `limit` for all.
     pub fn share(&self, user: &str, limit: usize) -> usize {
         let left_by_others = limit.saturating_sub(self.total - self.held(user));

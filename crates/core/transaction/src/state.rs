@@ -229,7 +229,9 @@ impl Transactions {
             let starts = Vec::from_iter(firsts.map(|&id| (id, Committed::log_start())));
             if !starts.is_empty() {
                 groups.publish(group.name(), &part.user, &starts);
-                groups.set_topics_aside_in(group.name(), |topic| partitions.is_deleted(topic));
+                groups.set_topics_aside_in(partitions.is_at_version_6(), group.name(), |topic| {
+                    partitions.is_deleted(topic)
+                });
             }
         }
     }
@@ -272,9 +274,9 @@ impl Transactions {
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
                 let is_deleted = |topic| partitions.is_deleted(topic);
                 if std::mem::take(&mut looks_at_all) {
-                    groups.set_topics_aside(is_deleted);
+                    groups.set_topics_aside(partitions.is_at_version_6(), is_deleted);
                 } else {
-                    groups.set_topics_aside_in(group, is_deleted);
+                    groups.set_topics_aside_in(partitions.is_at_version_6(), group, is_deleted);
                 }
             }
         }

@@ -92,7 +92,7 @@ impl Ledger {
             }
         }
         if !deleted.iter().all(|&topic| self.is_deleted(topic)) {
-            self.groups.set_topics_aside(|topic| has(deleted, topic));
+            self.groups.set_topics_aside(self.is_at_version_6, |topic| has(deleted, topic));
         }
         for &topic in self.deleted_topics.iter().filter(|&&topic| !has(deleted, topic)) {
             match has(live, topic) {
