@@ -22,6 +22,7 @@ from cluster import wait_until, weir
 from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run, said_by
 from kits.late_commands import sleep_until
 from kits.old_disks import holds_within, reboot
+from kits.topics import create
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -67,8 +68,7 @@ def commit(topic):
 
 
 def create_a_topic(topic):
-    admin = topic.admin()
-    admin.create_topics([NewTopic(MARKER, 1)])[MARKER].result()
+    create(topic.admin(), NewTopic(MARKER, 1))
 
 
 @pytest.mark.parametrize("change", [produce, commit, create_a_topic])
