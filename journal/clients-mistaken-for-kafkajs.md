@@ -22,3 +22,5 @@ sarama needs no such check. It is known only by naming itself, and is spared onl
 
 KafkaJS takes a refused batch's numbers back, so it offers the same gap for as long as it runs. Another client can send those very requests, and keep offering its gap too.
 A broker that ever takes the one takes the other, and one that never does has ended KafkaJS's producer for good, after one late request.
+
+A second reader confirms this. Each further trait of KafkaJS's would only narrow the set of clients that are taken for it, since any client can send the same bytes.

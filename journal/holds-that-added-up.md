@@ -12,3 +12,11 @@ And a fetch that had been held for 4 s then waited for its whole `fetch.max.wait
 **Tests.** `five_produces_share_one_hold_however_large_they_are`, `the_hold_of_a_fetch_counts_as_part_of_the_wait_that_it_asked_for`.
 
 **Cost.** A producer far above its quota whose requests exceed a megabyte gets five of them through in each hold, and not 5 MB.
+
+**What is left.** A hold can outlast a transaction's timeout, and its producer is then fenced. `test_a_quota_holds_no_write_beyond_its_transactions_timeout` is expected to fail. These cures were reasoned about, and none was built:
+
+| cure | why not |
+|---|---|
+| Hold a transaction's writes for a second or two only. | Transactional producers would beat the rate much sooner, and several writes still add up. |
+| Stop the transaction's clock while it is held. | An open transaction holds back readers, so one user's quota would delay another. |
+| Hold a write for half of the time that its transaction has left. | That would do. But the broker that holds it does not know that time. |

@@ -69,7 +69,19 @@ That would leave KafkaJS no idempotence at all, and applications that send again
 To remove the cause was tried too: a broker that is cut off guessed no leader. KafkaJS then never left it, though the majority had leaders, and wrote nothing until the tests were ended at 100 s.
 `test_a_client_produces_and_reads_past_a_broker_that_is_cut_off[kafkajs]` and `test_kafkajs_drops_no_records_when_it_is_sent_away` both failed. One fault would stop a producer, to prevent a loss that takes four. It was not kept.
 
-One thing was not built: to doubt batches also while any broker is silent or cut off, and for ten minutes after. Every restart would then bring the error above, and the repeats that come of it, to every partition of the cluster.
+A second reader [built the third cure](patches/doubt-while-a-broker-is-silent.patch): to doubt batches also while any broker is silent, and for ten minutes after. Each case ran once, on three brokers.
+
+| case | without it | with it |
+|---|---|---|
+| A follower is down. A, B and B's bytes are sent by hand, on three connections. | The last is acknowledged and dropped. | It gets 46. |
+| A follower is down, and the real KafkaJS loses one answer. | Its retry succeeds. | Its send fails. |
+| The same, after that follower has restarted. | Its retry succeeds. | Its send fails. |
+
+So it works, but two ordinary faults then break the promise to a retry on every partition, to prevent a loss that takes four and like records. It was not kept.
+A narrower rule was not built. It would doubt only a batch whose connection did not acknowledge the one before. That costs far less, but misses an answer that timed out on a connection which stays open.
+
+**The same reader checked the two costs above,** and confirms that neither has a cure. Each rests on two histories that reach the brokers as the same requests, and need opposite outcomes.
+We looked for a field that differs. Timestamps are set anew at each attempt, and the correlation id rises for a retry as it does for a new send. What differs is which answer reached the client, and no request says that.
 
 ## A retry to another partition
 

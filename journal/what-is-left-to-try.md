@@ -49,7 +49,7 @@ One was fixed, eight had no cure, and seventeen had a cure left to try for at le
 8. **A KafkaJS batch that is just like the one before is dropped,** if a retry hung at a broker that never led. [Two cures failed](kafkajs-reuses-acknowledged-numbers.md#where-there-is-no-sign).
    **Try:** the third of that entry, which was not built: doubt batches also while any broker is silent or cut off. It trades the loss for more errors and repeats after each restart, so measure both.
    It can only be such a trade. While a broker is silent, the leader sees B, and then B's bytes on a new connection. That is a retry if B's answer was lost, and a new send if an earlier batch failed at the silent broker.
-   Nobody whom the leader reaches knows which, so success is false of one history, whether it stores the batch or not. Only 46 is true of both, and it would fail the plain retry after every crash of a leader. It is still not built.
+   Nobody whom the leader reaches knows which, so success is false of one history, whether it stores the batch or not. Only 46 is true of both. The cure has since been built. It failed the plain retry after any broker's restart, and was not kept.
 
 ### Wrong answers
 
@@ -60,6 +60,7 @@ One was fixed, eight had no cure, and seventeen had a cure left to try for at le
     **Try:** keep forgotten rows there, and look up an unknown producer before its batch is taken. That is a new format, and such producers would wait out an outage of the bucket.
     Nothing cheaper can work. Of N producers, any subset may have had its only batch stored and its answer lost. When all retry, each subset needs other answers, so a broker needs N bits, and N has no bound.
     To refuse whoever may have been forgotten stops every producer that was only idle. Kafka 4.4 was run as a control, and stored the retry again once `producer.id.expiration.ms` had passed. The bucket's table was not built.
+    A second reader agrees that only that table could cure it. `test_a_retry_that_comes_after_its_producer_was_forgotten_is_stored_once` is expected to fail.
 11. **Some answers differ from Kafka's.** Of [that list](answers-held-against-kafka.md), DescribeProducers has since been served. The refusals of settings are true answers, since Weir would not honour them. The probes were not run again.
     **Judged again, by reading:** none of the rest says anything untrue. Groups, loggers and clients' metrics are described with no settings, and have none. A name of over 255 bytes gets no answer, by [a documented bound](../docs/security.md#what-a-client-can-cost).
 

@@ -15,7 +15,7 @@ from kafka.record import MemoryRecords
 
 from cluster import wait_until, weir
 from kits import record_requests as wire
-from kits.forgetting import producer_rows
+from kits.forgetting import FORGETFUL, forget_everybody, producer_rows
 from proxy import put_proxies_before
 from test_records import restore_and_resume
 
@@ -232,3 +232,19 @@ def test_a_small_users_new_producer_is_admitted_to_a_table_that_small_users_have
     broker.restart()
     cluster.wait_in_sync()
     wait_until(lambda: codes_for("127.2.0.1", [2 * 10**9]) == {0}, "the newcomer's batch", seconds=20)
+
+
+@pytest.mark.xfail(strict=False, reason="a shard keeps nothing of a producer that it has forgotten")
+def test_a_retry_that_comes_after_its_producer_was_forgotten_is_stored_once(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=FORGETFUL)
+    wire.create_topic(cluster.bootstrap, "scans")
+    batch = wire.batch(wire.record(b"scan"), sequence=(7, 0, 0))
+
+    def acknowledgement():
+        with wire.Connection(cluster.bootstrap) as link:
+            link.send_produce([("scans", 0, batch)])
+            return [it.base for it in link.receive_produce() if not it.error]
+
+    first = wait_until(acknowledgement, "the batch to be stored")
+    forget_everybody(cluster, "scans")
+    assert wait_until(acknowledgement, "its retry to be answered") == first, "it is stored twice"

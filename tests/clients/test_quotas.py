@@ -10,6 +10,7 @@ from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
+from test_transactions import SETTINGS, RawProducer
 from topic import Topic, check_read_once, records_of, tool
 
 pytestmark = pytest.mark.weir_only
@@ -120,3 +121,15 @@ def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_r
     for _ in range(3):
         wire.ask(cluster.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
     assert time.monotonic() - began > 19
+
+
+@pytest.mark.xfail(strict=False, reason="a quota's hold counts against a transaction's timeout")
+def test_a_quota_holds_no_write_beyond_its_transactions_timeout(start_cluster):
+    """This write is held for 5 s. With Kafka Streams' defaults, a hold takes 15 s and a transaction has 10."""
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+        producer = RawProducer(topic.create())
+        assert producer.init(timeout=4000) == 0
+        quota(topic, "set --for-each-user producer_byte_rate=1000")
+        data = [{"Name": topic.name, "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(100_000)))}]}]
+        wire.ask(topic.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
+        assert (producer.add(), producer.write(), producer.end(commit=True)) == (0, 0, 0)
