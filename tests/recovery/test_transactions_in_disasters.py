@@ -2,9 +2,10 @@
 
 import json
 import os
+from contextlib import closing
 
 import pytest
-from confluent_kafka import Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
@@ -125,6 +126,46 @@ def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_b
     weir("produce", "payments", "--partition=1", f"--bootstrap={cluster.bootstrap}", input="next")
     wait_until(lambda: "next" in read(cluster), "no transaction to be open")
     assert read(cluster) == ["credit", "debit", "next"]
+
+
+def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "session.timeout.ms": 300_000}
+    with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
+
+        def order(value):
+            weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
+
+        def copy_one():
+            """With a producer of its own, as a framework would after a fence."""
+            record = wait_until(lambda: (it := member.poll(0.1)) and not it.error() and it, "an order")
+            producer = begin(cluster, "copier", record.value())
+            try:
+                position = TopicPartition("orders", 0, record.offset() + 1)
+                producer.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
+            except KafkaException:
+                producer.abort_transaction(120)
+                return None
+            producer.commit_transaction(120)
+            return record.value()
+
+        member.subscribe(["orders"])
+        order("first")
+        assert copy_one() == b"first"
+        order("second")
+        cluster.wait_sealed()
+        cluster.bucket.kill()
+        assert copy_one() == b"second"
+        pause_all(cluster.brokers)
+        cluster.bucket.restart()
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+        order("third")
+        wait_until(lambda: copy_one() == b"third", "the last copy")
+    wait_until(lambda: "third" in read(cluster), "its marker")
+    assert set(read(cluster)) == {"first", "second", "third"}
 
 
 def abort_in_an_object_of_its_own(cluster, producer, records):

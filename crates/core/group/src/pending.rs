@@ -3,6 +3,7 @@
 //! Invariant: whatever was let in as pending can be published, or the transaction would be torn.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use weir_types::{Offset, PartitionId};
 
@@ -65,6 +66,14 @@ impl Groups {
                 was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
             };
             self.grow_within(name, "", |_, _| 0, lower).expect("the group was just found");
+        }
+    }
+
+    /// After a disaster: its present members may be past lost output, so no transaction may commit their positions.
+    pub fn doubt_members(&mut self, name: &str) {
+        if let Some(group) = self.groups.get_mut_cow(name).filter(|it| it.member_count() > 0) {
+            let group = Arc::make_mut(group);
+            group.past_lost_output = group.member_ids().map(Arc::from).collect();
         }
     }
 

@@ -3,6 +3,7 @@
 //! Invariant: it has members of one protocol at most. A clone shares all that is large, so the first
 //! change after a cut copies little.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub(crate) struct Group {
     pub delays: Delays,
     /// Likewise. Kept apart, since a leader has a whole timeout to join and another to assign.
     pub delays_in_assigning: Delays,
+    /// Likewise. A disaster may have lost the output of what these have read.
+    pub past_lost_output: BTreeSet<Arc<str>>,
     pub weight: usize,
 }
 
@@ -145,6 +148,7 @@ impl Group {
         }
         (self.absences, self.delays) = (self.of_members(&self.absences), Delays::default());
         self.delays_in_assigning = Delays::default();
+        self.past_lost_output.retain(|id| self.group_metadata.members.contains_key(&**id));
         Ok(())
     }
 
@@ -167,6 +171,7 @@ impl Group {
             self.delays.remove_cow(id);
             self.delays_in_assigning.remove_cow(id);
         }
+        removed.iter().for_each(|id| _ = self.past_lost_output.remove(id));
         if self.consumers.is_none() {
             self.group_metadata = Arc::default();
         }

@@ -119,7 +119,17 @@ impl ShardMachine {
     fn pass_on(&mut self, now: Moment, write: Write) {
         match write {
             Write::Records(produce) => self.produce(now, produce),
+            // Its member may be about to be marked as past lost output.
+            Write::Offsets(..) if self.has_yet_to_log_a_disaster() => {
+                write.refuse(&mut self.around.out, Ok(Unavailable))
+            }
             Write::Offsets(ticket, commit) => self.commit(now, ticket, *commit),
         }
+    }
+
+    fn has_yet_to_log_a_disaster(&self) -> bool {
+        let state = self.placement.replica.as_ref().map(|it| it.shard().transactions());
+        let ends = self.around.view.catalog.log_ends().len();
+        state.is_some_and(|it| it.ends_seen() < ends && !it.is_empty())
     }
 }

@@ -13,9 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_group::{Committed, Groups};
-use weir_types::{
-    Incarnation, LogEnd, LogIndex, Moment, PartitionId, ShardId, Term, TransactionNumber,
-};
+use weir_types::{Incarnation, LogIndex, Moment, PartitionId, ShardId, Term, TransactionNumber};
 
 use crate::proof::Runs;
 use crate::{Change, Note, Outbox, Outputs, QuestionId, Routes, TransactionKey, limits};
@@ -120,9 +118,16 @@ impl Fallbacks {
         Self { older, newer, ..Self::default() }
     }
 
-    /// The offsets that a restore takes back after these `ends`, and that a revival may.
-    pub(crate) fn in_doubt(&self, ends: &[LogEnd]) -> Self {
-        self.clone().take_unless(|it| it.are_safe(ends))
+    /// Any disaster then takes these groups back.
+    pub(crate) fn forget_outputs<'a>(&mut self, groups: impl Iterator<Item = &'a str>) {
+        for group in groups {
+            self.older_outputs.remove(group);
+            self.newer_outputs.remove(group);
+        }
+    }
+
+    pub(crate) fn older_one(&self, group: &str, partition: PartitionId) -> Option<&Committed> {
+        self.older.get(group)?.get(&partition)?.as_ref()
     }
 
     fn drop_spare_outputs(&mut self) {

@@ -1,6 +1,7 @@
 //! All that a shard's ledger holds of transactions, and how that bears on its groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use weir_group::{Charge, Committed, GroupOutcome, Groups};
 use weir_types::{
@@ -58,6 +59,7 @@ impl Transactions {
             }
             Change::Lose(ends) => {
                 if self.ids.outlive(ends) {
+                    self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
                     self.fall_back(&torn, groups, true);
                     self.keep_places(groups, partitions);
@@ -174,7 +176,9 @@ impl Transactions {
         groups: &Groups,
         ends: &[LogEnd],
     ) -> Vec<(String, PartitionId, Option<Offset>)> {
-        let in_doubt = self.fallbacks.in_doubt(ends);
+        let mut fallbacks = self.fallbacks.clone();
+        fallbacks.forget_outputs(overtaken(&self.parts, groups));
+        let in_doubt = fallbacks.take_unless(|it| it.are_safe(ends));
         let all = in_doubt.offsets().into_iter();
         let all = all.map(|((group, id), was)| (group, id, was.as_ref().map(|it| it.offset)));
         let mut deleted = BTreeMap::new();
@@ -212,6 +216,11 @@ impl Transactions {
             (self.fallbacks.older_ids, self.fallbacks.newer_ids) = Default::default();
         }
         self.ids.outlive(ends);
+        // The end that is lost may have had transactions of any group.
+        for name in Vec::from_iter(groups.names().map(String::from)) {
+            groups.doubt_members(&name);
+        }
+        self.doubt_what_is_pending(groups);
         let torn = self.fallbacks.take_unless(|it| match is_a_restore {
             true => it.are_safe(ends),
             false => !it.are_lost(ends),
@@ -236,6 +245,23 @@ impl Transactions {
         }
     }
 
+    /// A disaster may drop any pending offset, with its transaction's output. No other may take the group past it.
+    fn doubt_what_is_pending(&mut self, groups: &mut Groups) {
+        self.fallbacks.forget_outputs(overtaken(&self.parts, groups));
+        for name in Vec::from_iter(self.parts.groups().map(Arc::<str>::from)) {
+            groups.doubt_members(&name);
+            let (group, mut lowest) = (Participant::Group(name), BTreeMap::new());
+            for (&id, pending) in self.parts.of(&group).flat_map(|it| &it.offsets) {
+                let so_far = lowest.entry(id).or_insert(pending.offset);
+                *so_far = pending.offset.min(*so_far);
+            }
+            for mut part in Vec::from_iter(self.parts.of(&group).cloned()) {
+                part.offsets.retain(|id, it| it.offset == lowest[id]);
+                self.parts.insert(group.clone(), part);
+            }
+        }
+    }
+
     fn fall_back(&mut self, to: &Fallbacks, groups: &mut Groups, with_deleted: bool) {
         let safe = to.offsets();
         for (&(group, partition), was) in &safe {
@@ -243,6 +269,7 @@ impl Transactions {
         }
         let names = BTreeSet::from_iter(safe.keys().map(|it| it.0));
         for &group in names.iter().filter(|_| with_deleted) {
+            groups.doubt_members(group);
             groups.fall_back_deleted(group, |id| (*safe.get(&(group, id))?).clone());
         }
         // A pending offset would take its group past the lost output again.
@@ -262,9 +289,17 @@ impl Transactions {
             if !offsets.is_empty() {
                 self.fallbacks.note_outputs(group, marker.proof.as_ref().map(|it| &it.outputs));
             }
-            for &(partition, _) in &offsets {
+            for &(partition, Committed { offset, .. }) in &offsets {
                 if partitions.is_at_version_6() {
-                    self.fallbacks.note_lowest(group, partition, groups.position(group, partition));
+                    let position = groups.position(group, partition);
+                    // If a later transaction has overtaken it, its input lies before that one's.
+                    let is_overtaken = position.is_some_and(|it| it.offset > offset);
+                    let earlier = self
+                        .fallbacks
+                        .older_one(group, partition)
+                        .filter(|_| is_overtaken)
+                        .cloned();
+                    self.fallbacks.note_lowest(group, partition, earlier.as_ref().or(position));
                 } else {
                     self.fallbacks.note(group, partition, groups.committed(group, partition));
                 }
@@ -281,4 +316,12 @@ impl Transactions {
             }
         }
     }
+}
+
+/// The groups that are past an offset which is still pending. They do not know yet where its transaction wrote.
+fn overtaken<'a>(parts: &'a Parts, groups: &'a Groups) -> impl Iterator<Item = &'a str> {
+    parts.all().map(|(group, part)| (group.name(), part)).filter_map(|(name, part)| {
+        let position = |id| groups.position(name, id).map(|it| it.offset);
+        part.offsets.iter().any(|(&id, it)| position(id) > Some(it.offset)).then_some(name)
+    })
 }

@@ -97,6 +97,13 @@ impl ConsumerGroup {
         Ok(())
     }
 
+    /// Does nothing while another change of that member is under way.
+    pub fn put_out(&mut self, id: &Arc<str>, out: &mut Outbox) {
+        if self.members.contains_key(id) && !self.busy.contains(id) {
+            self.remove(vec![id.clone()], None, out);
+        }
+    }
+
     /// None of them may be busy.
     pub(super) fn remove(
         &mut self,

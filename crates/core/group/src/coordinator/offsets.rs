@@ -23,6 +23,7 @@ impl Coordinator {
         ticket: Ticket,
         mut commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
+        self.put_out_if_past_lost_output(now, groups, &commit)?;
         let caller = commit.caller.as_ref();
         let instance = commit.transactor.as_ref().map(|it| it.instance);
         let member = caller.map(|it| &*it.member).or_else(|| self.stale_holder(&commit, topics));
@@ -95,6 +96,34 @@ impl Coordinator {
             self.outbox.propose(change, Awaited::Nobody);
         }
         Ok(None)
+    }
+
+    /// Nothing less makes a consumer drop its positions. A transaction that names no member may be any of theirs.
+    fn put_out_if_past_lost_output(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        commit: &Commit,
+    ) -> Result<(), GroupRefusal> {
+        let Some(group) = commit.transactor.as_ref().and_then(|_| groups.get(&commit.group)) else {
+            return Ok(());
+        };
+        let meant = match &commit.caller {
+            Some(caller) => Vec::from_iter(group.past_lost_output.get(&*caller.member)),
+            None => Vec::from_iter(&group.past_lost_output),
+        };
+        if meant.is_empty() {
+            return Ok(());
+        }
+        self.with_live(now, &commit.group, |live, out| {
+            for id in meant {
+                match live {
+                    LiveGroup::Classic(live) => live.expel(now, id, out),
+                    LiveGroup::Consumer(live) => live.put_out(id, out),
+                }
+            }
+        });
+        Err(GroupRefusal::UnknownMember)
     }
 
     /// A consumer group's member commits as it gives up a deleted topic, and goes on from there if that

@@ -53,6 +53,7 @@ impl Format for Groups {
                 absences,
                 delays,
                 delays_in_assigning,
+                past_lost_output,
                 weight: _,
             } = &**group;
             let by_place = |times: &Absences| {
@@ -71,6 +72,11 @@ impl Format for Groups {
                 absences: by_place(absences),
                 delays: by_place(delays),
                 delays_in_assigning: by_place(delays_in_assigning),
+                past_lost_output: (0..)
+                    .zip(group.member_ids())
+                    .filter_map(|(at, id)| past_lost_output.contains(id).then_some(at))
+                    .take(past_lost_output.len())
+                    .collect(),
             }
         });
         proto::Groups {
@@ -113,6 +119,7 @@ impl Format for Groups {
                 absences: Absences::default(),
                 delays: Absences::default(),
                 delays_in_assigning: Absences::default(),
+                past_lost_output: Default::default(),
                 weight: 0,
             };
             let times = [&stored.absences, &stored.delays, &stored.delays_in_assigning];
@@ -127,6 +134,10 @@ impl Format for Groups {
             require(group.absences.len() == stored.absences.len())?;
             require(group.delays.len() == stored.delays.len())?;
             require(group.delays_in_assigning.len() == stored.delays_in_assigning.len())?;
+            let places = (0..).zip(group.member_ids());
+            let past = places.filter(|(at, _)| stored.past_lost_output.binary_search(at).is_ok());
+            group.past_lost_output = past.map(|(_, id)| id.into()).collect();
+            require(group.past_lost_output.len() == stored.past_lost_output.len())?;
             require(!group.is_empty())?;
             require(
                 group.consumers.is_none() || *group.group_metadata == GroupMetadata::default(),

@@ -9,6 +9,7 @@ mod consumer_chaos;
 mod consumer_groups;
 mod ends;
 mod expiry;
+mod lost_output;
 mod offsets;
 mod patterns;
 mod rebalances;

@@ -7,7 +7,7 @@ use weir_types::PartitionId;
 use crate::stage::*;
 
 /// The group's only member joins, and assigns itself the first partition of each topic.
-fn take(stage: &mut Stage, join: Join, topics: &[&str]) -> Caller {
+pub fn take(stage: &mut Stage, join: Join, topics: &[&str]) -> Caller {
     let mut assignment = vec![0, 0, 0, 0, 0, topics.len() as u8];
     for topic in topics {
         assignment
@@ -359,7 +359,7 @@ fn a_member_of_a_consumer_group_is_given_a_renamed_topic_anew_before_it_commits_
     assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
 }
 
-fn in_transaction(request: GroupRequest) -> GroupRequest {
+pub fn in_transaction(request: GroupRequest) -> GroupRequest {
     let GroupRequest::Commit(commit) = request else { panic!("no commit") };
     let (instance, protocol) = Default::default();
     let transactor = Some(weir_types::Transactor { id: "copier".into(), instance, protocol });

@@ -81,3 +81,50 @@ fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
         assert_eq!(groups.committed("copiers", KEPT).unwrap().offset, Offset(offset));
     }
 }
+
+#[test]
+fn a_later_producers_commit_does_not_leave_the_group_past_an_earlier_ones_lost_output() {
+    let here = Shard { is_at_version_6: true, looks: Cell::new(0) };
+    let (at, incarnation) = ((Timestamp(1), 1 << 20), Incarnation(0));
+    let participants = || vec![Participant::Group("copiers".into())];
+    let key = |nth: u16| {
+        let instance = ProducerEpoch { producer: ProducerId(nth.into()), epoch: 0 };
+        TransactionKey { id: nth.to_string().into(), number: TransactionNumber(1), instance }
+    };
+    // Each writes to a shard of its own, and the first one's is lost.
+    let commit = |nth| {
+        let outputs = Outputs([(ShardId(nth), (incarnation, LogIndex(7)))].into());
+        let proof = Some(Proof { run_from: TransactionNumber(1), outputs });
+        Change::Mark(Marker {
+            key: key(nth),
+            decision: Decision::Commit,
+            participants: participants(),
+            proof,
+        })
+    };
+    let end = LogEnd { shard: ShardId(1), incarnation, kept: LogIndex(6), at: CatalogVersion(1) };
+    let lose = || Change::Lose(vec![end]);
+    let stories = [
+        vec![commit(2), lose()],
+        vec![lose(), commit(2)],
+        vec![commit(2), Change::Settle, commit(1), lose()],
+    ];
+    let left_at = stories.map(|story| {
+        let (mut state, mut groups) = (Transactions::default(), Groups::default());
+        for nth in [1, 2] {
+            state.apply(&Change::Begin(key(nth), participants()), at, &mut groups, &here);
+            let offsets =
+                [(KEPT, Committed { offset: Offset(nth.into()), ..Committed::default() })];
+            state.hold_offsets(
+                ("copiers", key(nth).instance),
+                &Charge::default(),
+                &offsets,
+                &groups,
+                true,
+            );
+        }
+        story.iter().for_each(|change| _ = state.apply(change, at, &mut groups, &here));
+        groups.committed("copiers", KEPT).unwrap().offset.0
+    });
+    assert_eq!(left_at, [0; 3]);
+}

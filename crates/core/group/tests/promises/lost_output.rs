@@ -1,0 +1,43 @@
+//! A disaster has lost the output of records that a running member has read.
+
+use weir_group::GroupRefusal::UnknownMember;
+use weir_group::Groups;
+use weir_types::format::{decode, encode};
+
+use crate::consumer::{Client, converge};
+use crate::recreated_topics::{in_transaction, take};
+use crate::stage::*;
+
+fn lose_output(stage: &mut Stage) {
+    stage.groups.doubt_members(GROUP);
+    assert_eq!(decode::<Groups>(&encode(&stage.groups)).as_ref(), Ok(&stage.groups));
+    stage.fail_over();
+}
+
+#[test]
+fn a_member_is_put_out_by_its_next_transaction_but_not_by_a_plain_commit() {
+    for is_named in [true, false] {
+        let mut stage = Stage::new();
+        let copy = |by| in_transaction(commit(Some(&by).filter(|_| is_named), &[(SCANS, 9)]));
+        let member = take(&mut stage, newcomer(), &["scans"]);
+        lose_output(&mut stage);
+        assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
+        assert_eq!(stage.ask(copy(member.clone())), refused(UnknownMember));
+        assert_eq!(stage.heartbeat(&member), refused(UnknownMember));
+        let back = take(&mut stage, newcomer(), &["scans"]);
+        assert_ne!(stage.ask(copy(back)), refused(UnknownMember));
+    }
+}
+
+#[test]
+fn so_is_a_member_of_a_consumer_group_which_comes_back_under_the_same_id() {
+    let mut stage = Stage::new();
+    let [mut member, mut back] = [(); 2].map(|()| Client::new("a", &["scans"]));
+    let copy = |by: &Client| in_transaction(commit(Some(&by.caller()), &[(SCANS, 9)]));
+    converge(&mut stage, [&mut member]);
+    lose_output(&mut stage);
+    assert_eq!(stage.ask(copy(&member)), refused(UnknownMember));
+    assert_eq!(member.ask(&mut stage), Err(UnknownMember));
+    converge(&mut stage, [&mut back]);
+    assert_ne!(stage.ask(copy(&back)), refused(UnknownMember));
+}
