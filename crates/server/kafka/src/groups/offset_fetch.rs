@@ -17,7 +17,7 @@ use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use tokio::time::{Instant, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::Command;
-use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, limits};
+use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, KnownTopics, limits};
 use weir_node::View;
 use weir_types::PartitionId;
 
@@ -259,6 +259,17 @@ async fn read<B: Backend>(
             let mut committed = BTreeMap::from_iter(committed);
             let is_in_doubt = rests_on_a_deletion(call, &view, asked, committed.keys());
             let view = if is_in_doubt { current_view(call).await? } else { view };
+            if partitions.is_none() {
+                // Where a group had no room to keep its place, only a request for that partition gives it.
+                let was_undeleted = |it: &PartitionId| view.catalog.as_new_as(it.topic) != it.topic;
+                let lacking = each_id(&view, asked).flatten().filter(was_undeleted);
+                let lacking = Vec::from_iter(lacking.filter(|it| !committed.contains_key(it)));
+                for part in lacking.chunks(limits::PARTITIONS_AT_ONCE) {
+                    let more =
+                        ask_for_offsets(call, group, caller.clone(), Some(part.into())).await?;
+                    committed.extend(more.into_iter().filter_map(|(id, it)| Some((id, it?))));
+                }
+            }
             for (id, it) in committed.iter_mut().filter(|(_, it)| it.is_log_start()) {
                 *it = Committed {
                     offset: view.catalog.start(*id).unwrap_or_default().max(it.offset),

@@ -5,7 +5,7 @@ use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
 use weir_catalog::Command;
 use weir_group::{Committed, GroupCall, GroupRefusal, GroupReply, GroupRequest, Joined, Reset};
-use weir_kafka::{Closed, Wire, WireConfig};
+use weir_kafka::{Backend, Closed, Wire, WireConfig};
 use weir_node::{Refusal, Reply, Request};
 use weir_types::Offset;
 
@@ -295,5 +295,31 @@ async fn librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none
         let partition = &response.topics[0].partitions[0];
         assert_eq!(response.error_code, of_the_group);
         assert_eq!((partition.error_code, partition.committed_offset), (88, -1000));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_place_for_which_a_group_had_no_room_is_given_whatever_else_is_asked_for() {
+    for (partitions, names_an_unknown_topic) in [(5000, false), (1, true)] {
+        let fake = Fake::new();
+        let (wide, settings) = (|| "wide".to_owned(), Default::default());
+        let create =
+            Command::CreateTopic { name: wide(), partitions, settings, validate_only: false };
+        fake.apply(create).unwrap();
+        fake.apply(Command::DeleteTopic { name: wide() }).unwrap();
+        fake.free_names();
+        let deletion = fake.view().catalog.deleted_topics().next().unwrap().0;
+        fake.apply(Command::UndeleteTopic { deletion, name: wide() }).unwrap();
+
+        let mut request = offset_fetch("wide");
+        let topics = request.topics.as_mut().unwrap();
+        topics[0].partition_indexes = (0..partitions as i32).collect();
+        topics.extend(
+            offset_fetch("unknown").topics.unwrap().pop().filter(|_| names_an_unknown_topic),
+        );
+        // Like such a group's, this coordinator lists no offset, but gives one if a partition is named.
+        let response = Client::of(&fake).call(&request, 7).await;
+        let topic = response.topics.iter().find(|it| it.name.as_str() == "wide").unwrap();
+        assert!(topic.partitions.iter().all(|it| it.committed_offset == 42));
     }
 }
