@@ -81,6 +81,32 @@ def test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed(start_cluster):
     assert topic.committed("readers") == 7
 
 
+@pytest.mark.parametrize("change", ["group", "retention"])
+def test_a_restore_undoes_no_confirmed_deletion_of_a_group_or_change_of_retention(start_cluster, change):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic, at = Topic(cluster, partitions=1), f"--dir={cluster.dir}"
+    topic.write(10)
+    assert commit(cluster.brokers[0].kafka, "readers", topic.name, 0, 7) == 0
+    topic.write(10)
+    wait_until(lambda: cluster.verify()["records"] == 20, "the seal")
+    cluster.bucket.set_faults(latency_ms={"p50": 300, "p99": 300})
+    began = time.monotonic()
+    if change == "group":
+        weir("group", "delete", "readers", at)
+    else:
+        weir("topic", "alter", topic.name, "--set=retention.ms=7654321", at)
+    if time.monotonic() - began > 9:
+        pytest.skip("the machine stood still for as long as a request waits for the bucket")
+    kill_at_once(*cluster.brokers)
+    cluster.bucket.kill()
+    cluster.bucket.restart()
+    lose_every_disk_and_restore(cluster)
+    if change == "group":
+        assert topic.committed("readers") < 0
+    else:
+        assert "7654321" in weir("topic", "describe", topic.name, "--json", at)
+
+
 @pytest.mark.parametrize("leader_dies", [False, True])
 def test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered(start_cluster, leader_dies):
     cluster = start_cluster(shards=1, settings=QUICK)

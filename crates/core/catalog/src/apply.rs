@@ -81,7 +81,8 @@ impl Catalog {
         }
     }
 
-    /// Whether records or rights would come back, if a disaster undid the command.
+    /// Whether records or rights would come back, if a disaster undid the command. Any change of a topic's
+    /// settings counts, since a copy that lags cannot tell whether it shortens a retention.
     pub fn takes_away(&self, command: &Command) -> bool {
         use Command::{DeleteTopic, DeleteTopicById, DeleteTopicOnce, PurgeTopic, RaiseStart};
         self.revokes(command)
@@ -92,6 +93,7 @@ impl Catalog {
                     | DeleteTopicOnce { .. }
                     | PurgeTopic(_)
                     | RaiseStart(_)
+                    | Command::AlterTopic { validate_only: false, .. }
             )
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::{PartitionId, TransactionRefusal};
+use weir_types::{Incarnation, LogIndex, PartitionId, TransactionRefusal};
 
 use crate::{
     Assignor, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration, HeartbeatAnswer,
@@ -32,6 +32,8 @@ pub enum GroupReply {
     Listed(Vec<GroupListing>),
     /// Oldest first, and likewise.
     ListedDeleted(Vec<Arc<DeletedOffsets>>),
+    /// All that it has applied is in the bucket once this log is sealed so far.
+    Sealing(Incarnation, LogIndex),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -92,6 +92,8 @@ pub enum GroupRequest {
     },
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<Deletion>),
+    /// A broker's: all that the shard has applied is to be sealed soon, since a client waits for that.
+    Seal,
 }
 
 impl GroupRequest {
@@ -112,7 +114,10 @@ impl GroupRequest {
             | Self::Purge { group, .. }
             | Self::DeleteOffsets { group, .. } => Some(group),
             Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.group),
-            Self::List { .. } | Self::ListDeleted { .. } | Self::DeletionsAnswered(_) => None,
+            Self::List { .. }
+            | Self::ListDeleted { .. }
+            | Self::DeletionsAnswered(_)
+            | Self::Seal => None,
         }
     }
 
@@ -136,6 +141,7 @@ impl GroupRequest {
             | Self::Leave(_)
             | Self::ConsumerHeartbeat(_)
             | Self::DeletionsAnswered(_)
+            | Self::Seal
             | Self::Peek { .. }
             | Self::Commit(_) => false,
         }
@@ -188,6 +194,7 @@ impl GroupRequest {
             | Self::ListDeleted { .. }
             | Self::Undelete { .. }
             | Self::Purge { .. }
+            | Self::Seal
             | Self::Delete { .. } => Ok(()),
         }
     }
@@ -221,6 +228,7 @@ impl GroupRequest {
             | Self::ListDeleted { .. }
             | Self::Undelete { .. }
             | Self::Purge { .. }
+            | Self::Seal
             | Self::Delete { .. } => 0,
         }
     }

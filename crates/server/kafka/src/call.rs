@@ -1,6 +1,7 @@
 //! One request being answered: who sent it, and the questions that it may put to the node.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -53,6 +54,8 @@ pub struct Call<'a, B> {
     pub frame: Frame,
     /// The version of the catalog in which it has taken records or rights away, with its deadline.
     pub has_taken_away: Cell<Option<(CatalogVersion, Instant)>>,
+    /// The shards in which it has deleted, purged or brought back a group's offsets.
+    pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
     /// Whether it may go ahead, once it has waited for `controller_mutation_rate`.
     pub turn_to_mutate: OnceCell<bool>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
@@ -67,6 +70,7 @@ impl<'a, B: Backend> Call<'a, B> {
             frame,
             turn_to_mutate: OnceCell::new(),
             has_taken_away: Cell::new(None),
+            has_deleted_in: RefCell::default(),
             decoded: Cell::new(None),
         }
     }
@@ -317,7 +321,7 @@ pub async fn side_by_side<T>(
 /// Drops the later of equal items. Otherwise a small request could ask for the same large answer
 /// thousands of times.
 pub fn distinct<T, K: Ord>(mut items: Vec<T>, key: impl Fn(&T) -> K) -> Vec<T> {
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     items.retain(|item| seen.insert(key(item)));
     items
 }

@@ -126,8 +126,9 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
 ) -> Running<'a> {
     async move {
+        let began = tokio::time::Instant::now();
         let response = answer(call, call.decode().await?).await;
-        crate::admin::wait_for_the_archive(call).await;
+        crate::admin::wait_for_the_archive(call, began).await;
         call.encode(&response, call.version())
     }
     .boxed_local()

@@ -91,6 +91,10 @@ impl Coordination {
         );
     }
 
+    pub fn reply(&mut self, ticket: Ticket, reply: GroupReply) {
+        self.effects.push(GroupEffect::Reply(ticket, reply));
+    }
+
     pub fn applied(&mut self, now: Moment, outcome: GroupOutcome) {
         let change = self.proposed.pop_front().expect("a term has one proposer");
         self.coordinator.applied(now, change, Some(outcome), &mut self.effects);

@@ -27,7 +27,7 @@ mod version_4;
 
 use std::time::Duration;
 
-use weir_group::GroupCall;
+use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_machine::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner, UploadOwner};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::query::WORK_IN_A_TURN;
@@ -117,7 +117,10 @@ impl ShardLeader {
         ticket: Ticket,
         call: GroupCall,
     ) {
-        if call.request.is_read() {
+        if call.request == GroupRequest::Seal {
+            let through = self.sealing.sealer.seal_for_a_client(shard);
+            self.coordination.reply(ticket, GroupReply::Sealing(self.incarnation, through));
+        } else if call.request.is_read() {
             self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(call)));
         } else {
             self.coordination.request(turn, shard, ticket, call);

@@ -37,6 +37,9 @@ const SLOWEST_UPLOAD: f64 = 16e6;
 const HASTE: u32 = 3;
 /// Of a log that is kept short, this many ranges make a usual one.
 const SHORT_RANGES: u64 = 8;
+/// Each cut brings a checkpoint and a change of the catalog, so those that clients ask for are paced.
+const CLIENTS_CUT_EVERY: Duration = Duration::from_millis(250);
+const CLIENTS_CHECKPOINT_BYTES_A_SECOND: f64 = 4e6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SealRules {
@@ -82,6 +85,9 @@ pub struct Sealer {
     cut_at: BTreeMap<LogIndex, Moment>,
     /// The open range is not to wait until it is large or old.
     is_urgent: bool,
+    /// A client waits for the open range's seal.
+    is_wanted: bool,
+    next_cut_for_a_client: Moment,
     /// By the cut that ends the range, like the next.
     uploading: BTreeMap<LogIndex, Uploading>,
     uploaded: BTreeMap<LogIndex, Uploaded>,
@@ -144,6 +150,8 @@ impl Sealer {
             cut_proposed: None,
             cut_at: BTreeMap::new(),
             is_urgent: false,
+            is_wanted: false,
+            next_cut_for_a_client: now,
             uploading: BTreeMap::new(),
             uploaded: BTreeMap::new(),
             pacing: Pacing::None,
@@ -175,8 +183,10 @@ impl Sealer {
         let old = age.is_some_and(|age| age >= self.rules.interval);
         let ends_short =
             self.keeps_log_short && footprint + shard.open_saving() >= self.short_range(shard);
+        let wanted = self.is_wanted && now >= self.next_cut_for_a_client;
         // Behind a backlog, cutting early would only pile up small ranges and their checkpoints.
-        let early = (old || ends_short) && shard.unsealed().is_empty();
+        let early = (old || ends_short) && shard.unsealed().is_empty()
+            || wanted && shard.unsealed().len() <= 1;
         if self.cut_proposed.is_some() || !(large || early || self.is_urgent) {
             return None;
         }
@@ -195,6 +205,12 @@ impl Sealer {
         self.is_urgent = true;
     }
 
+    /// Returns how far the log must be sealed, for the bucket to have all that is applied now.
+    pub fn seal_for_a_client(&mut self, shard: &Shard) -> LogIndex {
+        self.is_wanted |= shard.is_dirty();
+        LogIndex(shard.last_cut().0 + u64::from(shard.is_dirty()))
+    }
+
     /// The log had no room for it.
     pub fn cut_refused(&mut self) {
         self.cut_proposed = None;
@@ -205,6 +221,12 @@ impl Sealer {
         self.unsealed_since.insert(to, since);
         self.must_hurry |= std::mem::take(&mut self.pacing) == Pacing::Begun;
         self.is_urgent = false;
+        if std::mem::take(&mut self.is_wanted) {
+            let seconds =
+                shard.checkpoints.newest_bytes() as f64 / CLIENTS_CHECKPOINT_BYTES_A_SECOND;
+            self.next_cut_for_a_client =
+                now + Duration::from_secs_f64(seconds).max(CLIENTS_CUT_EVERY);
+        }
         if let Some(proposed) = self.cut_proposed.take() {
             self.cut_at.insert(to, proposed);
             let bytes = shard.range(to).map_or(0, |range| range.record_bytes);

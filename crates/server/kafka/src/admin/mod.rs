@@ -16,13 +16,17 @@ pub mod users;
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use kafka_protocol::protocol::StrBytes;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use weir_access::{Operation, Resource};
+use weir_catalog::Catalog;
+use weir_group::{GroupReply, GroupRequest};
 use weir_node::BrokerReport;
-use weir_types::assert_ascending;
 use weir_types::timing::clients;
+use weir_types::{ShardId, assert_ascending};
 
+use crate::api::Api;
 use crate::call::{Call, side_by_side, text};
 use crate::codec::millis;
 use crate::codes::Code;
@@ -34,6 +38,10 @@ const USUAL_WAIT: Duration = Duration::from_secs(5);
 /// Less than the 30 s after which the Java client stops listening.
 const LONGEST_WAIT: Duration = clients::REQUEST_TIMEOUT.saturating_sub(Duration::from_secs(5));
 assert_ascending!(USUAL_WAIT, LONGEST_WAIT);
+
+/// For settings and groups, whose requests name no time. A seal takes four of the bucket's answers, which
+/// may take 2 s each, and franz-go gives up after 10 s.
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(9);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A broker that takes longer to learn of a change is not waited for.
@@ -118,11 +126,41 @@ async fn wait_until_spread<B: Backend>(call: &Call<'_, B>, version: weir_types::
 
 /// A disaster undoes what the archive lacks, so a deletion or a revocation is answered once it is there.
 /// It is in force already, and must work without the bucket too. So it waits for half its time at most.
-pub(crate) async fn wait_for_the_archive<B: Backend>(call: &Call<'_, B>) {
-    let Some((version, deadline)) = call.has_taken_away.take() else { return };
-    let until = Instant::now() + (deadline - Instant::now()) / 2;
+pub(crate) async fn wait_for_the_archive<B: Backend>(call: &Call<'_, B>, began: Instant) {
+    if let Some((version, deadline)) = call.has_taken_away.take() {
+        let until = match call.frame.api {
+            Api::AlterConfigs | Api::IncrementalAlterConfigs => began + ARCHIVED_WITHIN,
+            _ => Instant::now() + (deadline - Instant::now()) / 2,
+        };
+        while_archiving(call, until, |it| it.archive_end().through < version).await;
+    }
+    let shards = call.has_deleted_in.take();
+    join_all(shards.into_iter().map(|it| wait_for_a_seal(call, it, began + ARCHIVED_WITHIN))).await;
+}
+
+/// Groups reach the bucket only in their shard's checkpoints.
+async fn wait_for_a_seal<B: Backend>(call: &Call<'_, B>, shard: ShardId, until: Instant) {
+    if !call.view().is_archiving() {
+        return;
+    }
+    let reply = timeout_at(until, call.ask_shard(shard, GroupRequest::Seal)).await;
+    while_archiving(call, until, |catalog| match reply {
+        Ok(Ok(GroupReply::Sealing(incarnation, index))) => {
+            catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
+        }
+        // The next leader seals at once, but nobody here knows how far.
+        _ => true,
+    })
+    .await;
+}
+
+async fn while_archiving<B: Backend>(
+    call: &Call<'_, B>,
+    until: Instant,
+    lacks_it: impl Fn(&Catalog) -> bool,
+) {
     while let view = call.view()
-        && view.catalog.archive_end().through < version
+        && lacks_it(&view.catalog)
         && view.is_archiving()
         && Instant::now() < until
     {

@@ -107,7 +107,7 @@ async fn delete<B: Backend>(
         }
         _ => None,
     };
-    let keeper = call.view().catalog.shard_of_group(&name).map(Keeper::Shard);
+    let shard = call.view().catalog.shard_of_group(&name);
     let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;
     call.note_progress();
     let (deletion, deleted) = match reply {
@@ -115,7 +115,8 @@ async fn delete<B: Backend>(
         GroupReply::Refused(_) => (None, None),
         _ => (once, Some(Deleted { name, partitions })),
     };
-    if let Some((keeper, deletion)) = keeper.zip(deletion) {
+    call.has_deleted_in.borrow_mut().extend(shard.filter(|_| deleted.is_some()));
+    if let Some((keeper, deletion)) = shard.map(Keeper::Shard).zip(deletion) {
         repeated_deletions::note_answer(call, Answer { deletion, keeper, deleted });
     }
     Ok(reply)
@@ -137,6 +138,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         Delete { .. }
         | DeleteOffsets { .. }
         | DeletionsAnswered(_)
+        | Seal
         | Undelete { .. }
         | Purge { .. } => Operation::Delete,
     };

@@ -219,6 +219,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         | GroupRequest::Purge { .. }
         | GroupRequest::Delete { .. }
         | GroupRequest::Peek { .. }
+        | GroupRequest::Seal
         | GroupRequest::DeletionsAnswered(_) => GroupReply::Done,
         GroupRequest::ConsumerHeartbeat(heartbeat) => {
             let matches = heartbeat.pattern.iter().flat_map(|pattern| pattern.matches.iter());

@@ -1,0 +1,17 @@
+# A restore undid a group's deletion, or a change of retention
+
+**Found by** the developer who made [other deletions wait for the archive](what-a-disaster-undid-though-the-bucket-answered.md).
+
+**How it showed.** Every disk was lost just after either request had been confirmed. The restored cluster had the group, or the former retention, although the bucket had been answering.
+
+**Cause.** A change of settings was answered one PUT before the archive had it. A group reaches the bucket only in its shard's next checkpoint, which may be a whole `seal.interval` away.
+
+**Fix.** Every change of a topic's settings waits for the archive. A longer retention counts too, since undoing it would delete records.
+A request that has deleted, purged or brought back offsets asks each of its shards to seal, and waits for that. It does so once, at its end, and not for each group.
+The wait is at the wire and watches the catalog, so it outlasts the shard's leader. A shard makes at most four such cuts a second, and fewer if its checkpoints are over 1 MB.
+
+**Test.** `test_a_restore_undoes_no_confirmed_deletion_of_a_group_or_change_of_retention`.
+
+**Cost.** These requests take up to four more round trips to the bucket, and up to 9 s as an outage begins. A script that deletes groups one by one deletes four a second on each shard.
+
+**What is left.** These requests must work without the bucket, so after 9 s they are answered all the same.
