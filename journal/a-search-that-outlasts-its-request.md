@@ -11,4 +11,11 @@ the offset -1 for a partition that had run out of time. To a consumer that means
 
 **Not tried.** A request could go on for as long as it makes progress. But Java gives one up after 30 s, with the answers that it would have had, and the promises bound a search at 20 s.
 
-**Test.** `test_a_search_by_time_outlasts_a_request_over_a_slow_bucket`. Its case of a single call by librdkafka is expected to fail.
+**Fix.** librdkafka keeps the rows of every answer, and returns the first for each partition. That is why no error code can help. But after a hang-up it has no rows, and repeats the request until its caller's timeout.
+So a broker hangs up on it if time has run out, and the bucket was still answering in the last half of that time. A bucket that is down, or a damaged object, still gives error 56.
+
+**Cost.** The client's other requests on that connection are repeated too. So a connection that has produced is not hung up on. The admin client's `list_offsets` gets a transport error in place of 56.
+
+**What is left.** If its only broker hangs up, librdkafka drops all requests and starts from its bootstrap list. So a single broker still answers 56.
+
+**Test.** `test_a_search_by_time_outlasts_a_request_over_a_slow_bucket`. Its case of a single call by librdkafka to a single broker is expected to fail.

@@ -11,4 +11,4 @@ and librdkafka is told so by UNSTABLE_OFFSET_COMMIT on each partition, after whi
 
 The first also showed that librdkafka [drops a coordinator that another broker does not know](a-coordinator-that-others-do-not-know.md).
 
-**What is left.** With `isolation.level=read_uncommitted` librdkafka's request is like its admin client's, so for a topic that the copy lacks its application can still see 14, though [it then asks again](an-unstable-offset-taken-for-none.md).
+**What was left,** and is [now fixed](librdkafka-and-error-14.md). With `isolation.level=read_uncommitted` librdkafka's request is like its admin client's, so for a topic that the copy lacks its application can still see 14, though [it then asks again](an-unstable-offset-taken-for-none.md).

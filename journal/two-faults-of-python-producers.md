@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `tests/clients/test_python_producers.py`.
+
+**A second reader, on rolling restarts.** kafka-python hangs in those too. Of five producers, one did with 50 ms between transactions, and all five with a second.
+Its `_maybe_send_pending_request` keeps `target_node` when the connection is refused, and so never queues the request again. With that one line mended in a copy, none of five hung.
+An idle producer asks nothing, so a broker that stops cannot tell it of the next coordinator.

@@ -188,20 +188,13 @@ def test_added_shards_take_new_groups_and_every_group_keeps_its_offsets(start_cl
 # --- A fault that heals within its timeouts shows no librdkafka application an error (P8).
 
 
-SEES_ERROR_14 = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="the application saw"),
-    reason="its request is like an admin client's, which must be given the error",
-)
-
-
 @pytest.mark.parametrize(
     ("reads", "isolation"),
     [
         ("older", "read_committed"),
         ("older", "read_uncommitted"),
         ("newer", "read_committed"),
-        pytest.param("newer", "read_uncommitted", marks=SEES_ERROR_14),
+        ("newer", "read_uncommitted"),
     ],
 )
 def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster, ports, reads, isolation):

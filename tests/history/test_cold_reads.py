@@ -471,13 +471,16 @@ def test_trim_and_advance_take_a_record_with_no_sound_date_to_be_as_old_as_its_a
 
 # --- A search that takes longer than a request may keeps its progress.
 
-FAILS_ITS_CALLER = pytest.mark.xfail(strict=False, reason="a request ends after 15 s, and librdkafka does not ask again")
+FAILS_ITS_CALLER = pytest.mark.xfail(strict=False, reason="a request ends after 15 s, and librdkafka does not ask a single broker again")
 
 
-@pytest.mark.parametrize(("client", "calls"), [("kafka-python", 1), ("librdkafka", 5), pytest.param("librdkafka", 1, marks=FAILS_ITS_CALLER)])
-def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, client, calls):
+@pytest.mark.parametrize(
+    ("client", "calls", "brokers"),
+    [("kafka-python", 1, 1), ("librdkafka", 5, 1), ("librdkafka", 1, 3), pytest.param("librdkafka", 1, 1, marks=FAILS_ITS_CALLER)],
+)
+def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, client, calls, brokers):
     """No two of the 160 extents adjoin, and so little memory allows 16 GETs at once. So it takes 20 s."""
-    cluster = start_cluster(brokers=1, shards=1, settings={"cold.memory": "32MiB", "seal.interval": "1s"})
+    cluster = start_cluster(brokers=brokers, shards=1, settings={"cold.memory": "32MiB", "seal.interval": "1s"})
     topic, date = Topic(cluster, partitions=320), int(time.time() * 1000)
     producer = topic.producer()
     for offset, partition in itertools.product(range(2), topic.partitions):
@@ -489,10 +492,15 @@ def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, c
     sought, started, found = range(0, 320, 2), time.monotonic(), []
     if client == "librdkafka":
         with topic.consumer() as consumer:
-            for _ in range(calls):
-                with contextlib.suppress(KafkaException):
+            while calls and not found:
+                terms = lambda: wait_until(lambda: cluster.status()["shards"][0]["term"], "a term")
+                term = terms()
+                try:
                     found = consumer.offsets_for_times([KafkaPythonPartition(topic.name, it, date + 1) for it in sought], 120)
-                    break
+                except KafkaException:
+                    # A change of leader fails the call too, as it does on Kafka.
+                    cluster.wait_in_sync()
+                    calls -= terms() == term
     else:
         with contextlib.closing(KafkaConsumer(bootstrap_servers=cluster.bootstrap, request_timeout_ms=120_000)) as other:
             found = other.offsets_for_times({TopicPartition(topic.name, it): date + 1 for it in sought}).values()

@@ -6,7 +6,7 @@ import os
 import time
 
 import pytest
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 import raw_kafka
 from cluster import wait_until, weir
@@ -252,3 +252,23 @@ def test_a_purged_topic_among_a_hundred_that_never_expire_leaves_the_bucket(star
             return not any(values["personal"] in file.read_bytes() for file in cluster.bucket.files())
 
     wait_until(is_erased, "its record to leave the bucket", 30)
+
+
+@pytest.mark.xfail(strict=False, reason="it ignores the topic's return for a while, and then asks again only after five minutes")
+def test_librdkafka_writes_again_soon_after_its_topic_is_back(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    operator = with_scans(cluster)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "topic.metadata.propagation.max.ms": 5000})
+
+    def takes_a_record():
+        with contextlib.suppress(KafkaException):
+            producer.produce("scans", b"a scan")
+            return True
+
+    assert takes_a_record()
+    producer.flush(30)
+    operator.run("topic delete scans")
+    wait_until(lambda: producer.list_topics("scans", 30) and not takes_a_record(), "it to see the deletion")
+    operator.run("topic undelete scans")
+    time.sleep(10)
+    assert takes_a_record(), "it still takes the topic for deleted"

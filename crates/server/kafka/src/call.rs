@@ -157,6 +157,11 @@ impl<'a, B: Backend> Call<'a, B> {
         self.frame.decode()
     }
 
+    /// Before a long wait, which must not hold up its user's other requests. It stays charged.
+    pub fn end_turn_to_decode(&self) {
+        self.decoded.take();
+    }
+
     pub fn malformed(&self) -> Closed {
         self.frame.malformed()
     }

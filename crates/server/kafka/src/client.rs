@@ -20,6 +20,7 @@ use crate::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::forgotten_ids::Readmission;
+use crate::quirks::held_commits::HeldCommits;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
@@ -88,6 +89,7 @@ pub struct MemberState {
     pub speaks_consumer_protocol: Cell<bool>,
     pub awaited_coordinators: AwaitedCoordinators,
     pub vain_lookups: VainLookups,
+    pub held_commits: HeldCommits,
     pub readmission: Readmission,
     pub rewinds: Rewinds,
     pub presence: Presence,

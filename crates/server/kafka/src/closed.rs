@@ -25,6 +25,8 @@ pub enum Closed {
     CoordinatorMoved,
     #[error("a transaction's offsets are overdue, and closing makes librdkafka look for its group")]
     OffsetsOverdue,
+    #[error("a search by time needs longer, and closing makes librdkafka ask again")]
+    SearchUnfinished,
     #[error("its transactional producer has gone on to a newer connection")]
     Replaced,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
@@ -94,6 +96,7 @@ impl Closed {
             Self::UnacknowledgedProduceFailed
             | Self::CoordinatorMoved
             | Self::OffsetsOverdue
+            | Self::SearchUnfinished
             | Self::Replaced
             | Self::CutOff
             | Self::Behind => "sent_elsewhere",

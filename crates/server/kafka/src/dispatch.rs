@@ -41,7 +41,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
             async { response }.boxed_local()
         }
         Api::InitProducerId => run(call, producer_id::init),
-        Api::ListOffsets => run(call, offsets::list),
+        Api::ListOffsets => offsets::list(call).boxed_local(),
         Api::OffsetForLeaderEpoch => run(call, offsets::for_leader_epoch),
 
         Api::FindCoordinator => find_coordinator::find(call).boxed_local(),

@@ -31,6 +31,8 @@ pub struct Frame {
     pub was_read_late: bool,
     /// And this: its client has been asking a broker that is cut off who leads.
     pub has_asked_in_vain: bool,
+    /// On its connection, and one that asked for an acknowledgement.
+    pub follows_a_produce: bool,
     /// And this: those of its connection, up to its own.
     pub ids: Option<CorrelationIds>,
     /// The version of the catalog that the client had looked at, if it says.
@@ -61,6 +63,7 @@ impl Frame {
             received,
             was_read_late: false,
             has_asked_in_vain: false,
+            follows_a_produce: false,
             ids: None,
             decided_on,
             asks_for_version,

@@ -3,7 +3,10 @@
 //! Invariant: a search that could not read the bucket is an error to retry, never an answer from
 //! the tail alone.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use kafka_protocol::messages::list_offsets_response::{
@@ -25,10 +28,11 @@ use weir_types::{
     LeaderEpoch, Offset, PartitionId, RecordTime, Since, Timestamp, assert_ascending,
 };
 
-use crate::Backend;
 use crate::call::{Call, distinct, side_by_side};
 use crate::codes::{self, Code};
 use crate::names::epoch;
+use crate::response::Response;
+use crate::{Backend, Closed};
 
 /// Times that stand for something else.
 const LATEST: i64 = -1;
@@ -81,9 +85,36 @@ pub async fn look_up<B: Backend>(
     questions.iter().map(|&question| answers[&question?].clone().map_err(codes::read)).collect()
 }
 
-pub async fn list<B: Backend>(
+/// How one request's searches have fared against their time.
+struct Progress {
+    deadline: Instant,
+    /// The bucket has answered one in the second half of that time, and so not from a cache.
+    is_steady: Cell<bool>,
+    has_run_out: Cell<bool>,
+}
+
+pub async fn list<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let request = call.decode().await?;
+    let deadline = Instant::now() + SEARCH_TIME;
+    let progress = Progress { deadline, is_steady: false.into(), has_run_out: false.into() };
+    let response = list_each(call, request, &progress).await;
+    // What was fetched is still cached when it asks again. A producer would also send its batches again.
+    // A client that knows no other broker would drop every request, and start from its bootstrap list.
+    if progress.has_run_out.get()
+        && progress.is_steady.get()
+        && call.client.profile.get().searches_again_only_after_a_hang_up()
+        && !call.frame.follows_a_produce
+        && call.view().brokers.len() > 1
+    {
+        return Err(Closed::SearchUnfinished);
+    }
+    call.encode(&response, call.version())
+}
+
+async fn list_each<B: Backend>(
     call: &Call<'_, B>,
     request: ListOffsetsRequest,
+    progress: &Progress,
 ) -> ListOffsetsResponse {
     let view = call.view();
     let by_age = request.unknown_tagged_fields.contains_key(&BY_AGE_TAG);
@@ -106,7 +137,7 @@ pub async fn list<B: Backend>(
         }));
     }
     refuse_repeated_searches(&mut questions);
-    let mut answers = questions.iter().zip(answer(call, &questions).await);
+    let mut answers = questions.iter().zip(answer(call, &questions, progress).await);
     let (view, wants_holes) = (call.view(), request.unknown_tagged_fields.contains_key(&HOLES_TAG));
     let topics = request.topics.into_iter().map(|topic| {
         let partitions =
@@ -145,14 +176,15 @@ fn refuse_repeated_searches(questions: &mut [Question]) {
 async fn answer<B: Backend>(
     call: &Call<'_, B>,
     questions: &[Question],
+    progress: &Progress,
 ) -> Vec<Result<Answer, Code>> {
-    let deadline = Instant::now() + SEARCH_TIME;
+    let deadline = progress.deadline;
     let bounds = questions.iter().map(|&question| Ok((question?.0, Lookup::Bounds)));
     let bounds = look_up(call, &Vec::from_iter(bounds)).await.into_iter();
     let bounds = bounds.map(|found| Ok(Answer::of(&found?, None)));
     let searches = questions.iter().zip(bounds).map(async |(question, bounds)| match *question {
         Ok((partition, time @ Lookup::Time(_))) => {
-            with_sealed(call, partition, time, bounds?, deadline).await
+            with_sealed(call, partition, time, bounds?, progress).await
         }
         _ => bounds,
     });
@@ -176,7 +208,7 @@ async fn answer<B: Backend>(
         });
     }
     let searches = open.into_iter().zip(unsealed).map(async |((partition, lookup), unsealed)| {
-        with_sealed(call, partition, lookup, unsealed?, deadline).await
+        with_sealed(call, partition, lookup, unsealed?, progress).await
     });
     for (place, answer) in places.into_iter().zip(side_by_side(SEARCHES_AT_ONCE, searches).await) {
         answers[place] = answer;
@@ -216,14 +248,30 @@ async fn with_sealed<B: Backend>(
     partition: PartitionId,
     lookup: Lookup,
     unsealed: Answer,
-    deadline: Instant,
+    progress: &Progress,
 ) -> Result<Answer, Code> {
     let search = async {
         let user = call.client.user();
         let _turn = call.wire.config.fairness.cold_searches.turn(&user).await;
         search(&call.wire.backend, &user, partition, lookup, unsealed).await
     };
-    let record = timeout_at(deadline, search).await.ok().flatten();
+    let mut search = pin!(timeout_at(progress.deadline, search));
+    let (record, has_waited) = match futures::poll!(&mut search) {
+        Poll::Ready(record) => (record, false),
+        Poll::Pending => (search.await, true),
+    };
+    match record {
+        Err(_) => progress.has_run_out.set(true),
+        Ok(Some(_))
+            if has_waited
+                && (progress.deadline - SEARCH_TIME / 2..progress.deadline)
+                    .contains(&Instant::now()) =>
+        {
+            progress.is_steady.set(true)
+        }
+        Ok(_) => {}
+    }
+    let record = record.ok().flatten();
     Ok(Answer { record: record.ok_or(codes::COLD_SEARCH_FAILED)?, ..unsealed })
 }
 

@@ -371,6 +371,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Some(CorrelationIds::with(self.client.admin.ids.get(), frame.correlation as u32));
             self.client.admin.ids.set(frame.ids);
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
+            frame.follows_a_produce = self.wants_acks;
             self.note_unread();
             self.date(&mut frame);
             let running =

@@ -16,6 +16,8 @@ use kafka_protocol::messages::offset_delete_response::{
 use kafka_protocol::messages::{
     ApiKey, OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::sleep;
 use weir_access::Operation;
 use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_node::View;
@@ -28,7 +30,7 @@ use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::names::{TopicKey, is_former_id};
-use crate::quirks::kafkajs;
+use crate::quirks::{held_commits, kafkajs};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -46,14 +48,18 @@ struct Part {
 
 pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     // Before it is decoded, when it takes ten times as much memory.
-    let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
-    let _turn = turns.turns(&user, call.frame.bytes.len()).await;
-    call.encode(&commit_each(call, call.decode().await?).await, call.version())
+    let turn = turn_to_commit(call).await;
+    call.encode(&commit_each(call, call.decode().await?, turn).await, call.version())
+}
+
+async fn turn_to_commit<B: Backend>(call: &Call<'_, B>) -> OwnedSemaphorePermit {
+    call.wire.config.fairness.commit_bytes.turns(&call.client.user(), call.frame.bytes.len()).await
 }
 
 async fn commit_each<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetCommitRequest,
+    turn: OwnedSemaphorePermit,
 ) -> OffsetCommitResponse {
     let generation = request.generation_id_or_member_epoch;
     // With no generation it comes from a tool, or a consumer that is in no group.
@@ -85,7 +91,23 @@ async fn commit_each<B: Backend>(
             call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
         }
     };
-    commit_parts(call, &head, parts, &mut codes, note_rewind).await;
+    let mut put_off = commit_parts(call, &head, parts, &mut codes, note_rewind).await;
+    drop(turn);
+    while !put_off.is_empty()
+        && call.client.profile.get().gives_up_committing()
+        && call.client.member.held_commits.may_try_again(is_member)
+    {
+        call.end_turn_to_decode();
+        sleep(held_commits::TRY_AGAIN_AFTER).await;
+        let _turn = turn_to_commit(call).await;
+        // Its rights are judged anew, and a name must still mean the same topic.
+        let (_, mut parts) = split(call, &request.topics, &deleted, false);
+        for part in &mut parts {
+            part.offsets.retain(|(place, (partition, _))| put_off.get(place) == Some(partition));
+        }
+        parts.retain(|part| !part.offsets.is_empty());
+        put_off = commit_parts(call, &head, parts, &mut codes, note_rewind).await;
+    }
     if is_kafkajs && codes.iter().any(|&code| code != 0) {
         call.client.admin.moves.commit_failed(&head.group);
     }
@@ -131,13 +153,15 @@ pub async fn commit_topics<B: Backend>(
 }
 
 /// Fills in the coordinator's `codes`, and shows each to `note`.
+/// Returns the partitions that it has put off one by one, by their places in the request.
 async fn commit_parts<B: Backend>(
     call: &Call<'_, B>,
     head: &Commit,
     parts: Vec<Part>,
     codes: &mut [i16],
     note: impl Fn(PartitionId, i16),
-) {
+) -> BTreeMap<usize, PartitionId> {
+    let mut put_off = BTreeMap::new();
     for part in parts {
         let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
         let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
@@ -148,14 +172,21 @@ async fn commit_parts<B: Backend>(
         let answered = match ask_each(call, commit).await {
             Ok(answered) => answered,
             // A client may send all of it again: an offset that is repeated changes nothing.
-            Err(code) => return codes.fill(code.code()),
+            Err(code) => {
+                codes.fill(code.code());
+                return BTreeMap::new();
+            }
         };
         assert_eq!(answered.len(), places.len(), "one result for each partition");
         for ((place, partition), code) in places.into_iter().zip(answered) {
             codes[place] = code;
             note(partition, code);
+            if code == codes::group(&GroupRefusal::EndUnknown).code() {
+                put_off.insert(place, partition);
+            }
         }
     }
+    put_off
 }
 
 /// The deleted topics that a member commits in as it gives them up, by their places in the request.

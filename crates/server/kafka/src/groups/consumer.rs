@@ -37,7 +37,7 @@ pub async fn heartbeat<B: Backend>(
     let (view, member) = (call.view(), request.member_id.clone());
     let response = ConsumerGroupHeartbeatResponse::default();
     match answer(call, &view, request).await {
-        Ok(HeartbeatAnswer { epoch, interval, assignment }) => response
+        Ok(HeartbeatAnswer { epoch, interval, assignment, .. }) => response
             .with_member_id(Some(member))
             .with_member_epoch(epoch.0)
             .with_heartbeat_interval_ms(interval.as_millis() as i32)
@@ -73,6 +73,7 @@ async fn answer<B: Backend>(
             other => mismatched(other),
         }
     };
+    call.client.member.held_commits.note_session(answer.session_timeout);
     if let Some(assignment) = &answer.assignment {
         make_room(call, 20 * assignment.runs().len() + 4 * assignment.count())
             .map_err(|code| (code, None))?;

@@ -25,6 +25,7 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
     call.client.member.readmission.end_if_assigned();
     call.client.admin.moves.joins(&request.group_id, call.version());
     let session_timeout = millis(request.session_timeout_ms);
+    call.client.member.held_commits.note_session(session_timeout);
     let protocols = request.protocols.into_iter();
     let join = Join {
         group: request.group_id.to_string(),

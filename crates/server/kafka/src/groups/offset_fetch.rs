@@ -41,12 +41,11 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     call.client.member.readmission.end_if_assigned();
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
-    let requires_stable = request.require_stable;
     let mut response = fetch_groups(call, request).await;
     if call.client.profile.get().gives_up_fetching_offsets()
         && call.version() >= unstable_offsets::FIRST_VERSION
     {
-        unstable_offsets::tell_to_ask_again(&mut response, requires_stable);
+        unstable_offsets::tell_to_ask_again(&mut response);
         return call.encode(&response, call.version());
     }
     let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));

@@ -108,6 +108,16 @@ impl ClientProfile {
         self.is_librdkafka()
     }
 
+    /// Within half a second: see `held_commits`.
+    pub fn gives_up_committing(self) -> bool {
+        self.is_librdkafka()
+    }
+
+    /// Told to try again, it would return the offsets of its first answer, which are -1.
+    pub fn searches_again_only_after_a_hang_up(self) -> bool {
+        self.0 == Library::Librdkafka
+    }
+
     /// It asks again meanwhile. An old librdkafka would pass that code on to its application.
     pub fn keeps_a_coordinator_that_is_loading(self) -> bool {
         self.0 == Library::Librdkafka

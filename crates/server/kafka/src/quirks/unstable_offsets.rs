@@ -23,22 +23,21 @@ pub fn offset_for(profile: ClientProfile) -> i64 {
     if profile.gives_up_fetching_offsets() { ASK_AGAIN } else { -1 }
 }
 
-/// A consumer's request requires stable offsets unless it reads uncommitted. An admin client's does not.
-pub fn tell_to_ask_again(response: &mut OffsetFetchResponse, requires_stable: bool) {
+/// An admin client's request is just like a consumer's. Its caller finds the error on each partition.
+pub fn tell_to_ask_again(response: &mut OffsetFetchResponse) {
     let partitions = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
     let partitions = partitions.map(|it| (&mut it.error_code, &mut it.committed_offset));
-    replace(&mut response.error_code, partitions, requires_stable);
+    replace(&mut response.error_code, partitions);
     for group in &mut response.groups {
         let partitions = group.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
         let partitions = partitions.map(|it| (&mut it.error_code, &mut it.committed_offset));
-        replace(&mut group.error_code, partitions, requires_stable);
+        replace(&mut group.error_code, partitions);
     }
 }
 
 fn replace<'a>(
     of_the_group: &mut i16,
     partitions: impl Iterator<Item = (&'a mut i16, &'a mut i64)>,
-    requires_stable: bool,
 ) {
     let is_loading = *of_the_group == Code::CoordinatorLoadInProgress.code();
     if !is_loading && *of_the_group != Code::NotCoordinator.code() {
@@ -47,7 +46,7 @@ fn replace<'a>(
     for (code, offset) in partitions {
         (*code, *offset) = (Code::UnstableOffsetCommit.code(), ASK_AGAIN);
         // "Not coordinator" stays, since it makes the client look for the coordinator.
-        if is_loading && requires_stable {
+        if is_loading {
             *of_the_group = 0;
         }
     }

@@ -267,7 +267,7 @@ async fn librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeat
     for (software, request, expected) in [
         ("confluent-kafka-python", stable.clone(), (0, vec![88])),
         ("librdkafka", stable.clone().with_topics(None), (14, vec![])),
-        ("librdkafka", offset_fetch("scans"), (14, vec![88])),
+        ("librdkafka", offset_fetch("scans"), (0, vec![88])),
         ("apache-kafka-java", stable, (14, vec![14])),
     ] {
         let fake = Fake::by_hand();
@@ -322,4 +322,77 @@ async fn a_place_for_which_a_group_had_no_room_is_given_whatever_else_is_asked_f
         let topic = response.topics.iter().find(|it| it.name.as_str() == "wide").unwrap();
         assert!(topic.partitions.iter().all(|it| it.committed_offset == 42));
     }
+}
+
+async fn librdkafka(fake: &Fake) -> Client {
+    let mut client = Client::of(fake);
+    let greeting = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+    client.call(&greeting, 3).await;
+    client
+}
+
+/// Partition 1's end is unknown for `outage`. Returns the codes, and the whole seconds that they took.
+async fn commit_in_an_outage(
+    fake: &Fake,
+    client: &mut Client,
+    generation: i32,
+    outage: u64,
+) -> (Vec<i16>, u64) {
+    let began = tokio::time::Instant::now();
+    client.send(&commit(&[(0, 5), (1, 5)]).with_generation_id_or_member_epoch(generation), 8).await;
+    let coordinator = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            let Some((request, reply)) = fake.asked.borrow_mut().pop_front() else { continue };
+            let Request::Group(_, GroupCall { request: GroupRequest::Commit(it), .. }) = request
+            else {
+                panic!()
+            };
+            let is_down = |index| index == 1 && began.elapsed().as_secs() < outage;
+            let result =
+                |index| if is_down(index) { Err(GroupRefusal::EndUnknown) } else { Ok(()) };
+            let results = it.offsets.iter().map(|(id, _)| result(id.index)).collect();
+            reply.send(Reply::Group(Ok(GroupReply::Each(results)))).unwrap();
+        }
+    };
+    let response = tokio::select! {
+        response = client.receive::<OffsetCommitResponse>() => response,
+        never = coordinator => never,
+    };
+    (
+        response.topics[0].partitions.iter().map(|it| it.error_code).collect(),
+        began.elapsed().as_secs(),
+    )
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafkas_commit_outlasts_a_short_outage_and_a_long_one_holds_it_only_once() {
+    let fake = Fake::by_hand();
+    assert_eq!(
+        commit_in_an_outage(&fake, &mut librdkafka(&fake).await, -1, 10).await,
+        (vec![0, 0], 10)
+    );
+    let mut client = librdkafka(&fake).await;
+    assert_eq!(commit_in_an_outage(&fake, &mut client, -1, 99).await, (vec![0, 14], 13));
+    assert_eq!(commit_in_an_outage(&fake, &mut client, -1, 99).await, (vec![0, 14], 0));
+    assert_eq!(commit_in_an_outage(&fake, &mut Client::of(&fake), -1, 99).await, (vec![0, 14], 0));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic = "its application sees error 14"]
+async fn librdkafkas_commit_outlasts_a_long_outage_of_its_partition() {
+    let fake = Fake::by_hand();
+    let (codes, _) = commit_in_an_outage(&fake, &mut librdkafka(&fake).await, -1, 30).await;
+    assert_eq!(codes, [0, 0], "its application sees error 14");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_members_commit_is_held_for_a_third_of_its_session_at_most() {
+    let fake = Fake::new();
+    let (mut joined, mut unknown) = (librdkafka(&fake).await, librdkafka(&fake).await);
+    let join = JoinGroupRequest::default().with_group_id(name("billing"));
+    joined.call(&join.with_session_timeout_ms(12_000), 5).await;
+    fake.by_hand.set(true);
+    assert_eq!(commit_in_an_outage(&fake, &mut joined, 1, 99).await, (vec![0, 14], 2));
+    assert_eq!(commit_in_an_outage(&fake, &mut unknown, 1, 99).await, (vec![0, 14], 0));
 }
