@@ -12,12 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
 
-from cluster import SMALL_LOG, http, wait_until, weir
+from cluster import SMALL_LOG, http, pause_all, wait_until, weir
+from kits import any_request as wire
 from kits.record_requests import create_topic
 from kits.single_links import settle
 from observer import Observer
 from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import Topic, records_of, wait_to_read
+from traffic import Topic as Traffic
 
 pytestmark = pytest.mark.weir_only
 
@@ -266,37 +268,69 @@ def test_librdkafka_reads_all_if_its_assignment_changes_while_it_asks_a_former_c
             wait_until(has_read_all, "the consumer to read every record", 60 if fate == "resume" else 5)
 
 
-ASKS_FOR_OFFSETS_TWICE = """
+ASKS_FOR_OFFSETS = """
 import sys
-from confluent_kafka import ConsumerGroupTopicPartitions
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 admin = AdminClient({"bootstrap.servers": sys.argv[1], "log_level": 0})
-for _ in range(2):
-    admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("billing")])["billing"].result()
-    print(flush=True)
-    sys.stdin.readline()
+for line in sys.stdin:
+    asked = ConsumerGroupTopicPartitions("billing", [TopicPartition("scans", 0)] if "named" in line else None)
+    try:
+        (found,) = admin.list_consumer_group_offsets([asked], require_stable="stable" in line)["billing"].result().topic_partitions
+        print("error" if found.error else found.offset, flush=True)
+    except KafkaException:
+        print("error", flush=True)
 """
+
+
+@contextlib.contextmanager
+def monitor_of_offsets(cluster):
+    topic = Traffic(cluster, partitions=1, name="scans")
+    topic.write(10)
+    assert wire.commit(cluster.brokers[0].kafka, "billing", "scans", 0, 5) == 0
+    command = [sys.executable, "-c", ASKS_FOR_OFFSETS, cluster.bootstrap]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as monitor:
+
+        def ask(how):
+            print(how, file=monitor.stdin, flush=True)
+            assert (answer := monitor.stdout.readline().strip()), "it crashed"
+            return answer != "error" and answer
+
+        try:
+            yield ask
+        finally:
+            monitor.kill()
+
+
+def test_librdkafkas_admin_client_outlives_a_change_of_coordinator(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    with monitor_of_offsets(cluster) as ask:
+        assert wait_until(lambda: ask("all"), "an answer") == "5"
+        old = cluster.leader()
+        other = next(it for it in cluster.brokers if it is not old)
+        old.pause()
+        wait_until(lambda: other.status()["shards"][0]["leader"] not in (None, old.id), "another leader")
+        assert wire.commit(other.kafka, "billing", "scans", 0, 7) == 0
+        old.resume()
+        for how in "all", "all stable":
+            assert wait_until(lambda how=how: ask(how), "an answer") == "7"
 
 
 @pytest.mark.xfail(
     strict=False,
     raises=pytest.RaisesExc(AssertionError, match="crashed"),
-    reason="librdkafka crashes at NOT_COORDINATOR, unless the lead has already come back",
+    reason="its request is like a consumer's, which must be sent to look for its coordinator",
 )
-def test_librdkafkas_admin_client_outlives_a_change_of_coordinator(start_cluster):
+def test_librdkafkas_admin_client_outlives_asking_a_cut_off_broker_for_named_partitions(start_cluster):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
-    cluster.wait_in_sync()
-    command = [sys.executable, "-c", ASKS_FOR_OFFSETS_TWICE, cluster.bootstrap]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as monitor:
-        monitor.stdout.readline()
+    with monitor_of_offsets(cluster) as ask:
+        assert wait_until(lambda: ask("named"), "an answer") == "5"
         old = cluster.leader()
-        old.pause()
-        time.sleep(2)
-        old.resume()
-        time.sleep(0.3)
-        monitor.communicate()
-    assert monitor.returncode != -signal.SIGSEGV, "it crashed"
+        pause_all([it for it in cluster.brokers if it is not old])
+        for _ in range(3):
+            ask("named")
 
 
 # It is a race within the client, which few lose.

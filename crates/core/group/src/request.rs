@@ -94,6 +94,39 @@ pub enum GroupRequest {
     DeletionsAnswered(Vec<Deletion>),
     /// A broker's: all that the shard has applied is to be sealed soon, since a client waits for that.
     Seal,
+    /// A broker that does not lead the group's shard passes this on to the one that does. Since cluster version 6.
+    Forward(OffsetQuery),
+}
+
+/// A request for offsets that names no member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OffsetQuery {
+    pub group: String,
+    pub partitions: Option<Vec<PartitionId>>,
+    pub after: Option<PartitionId>,
+    pub only_unstable: bool,
+}
+
+impl OffsetQuery {
+    pub fn of(request: &GroupRequest) -> Option<Self> {
+        let (group, partitions, after) = match request {
+            GroupRequest::FetchOffsets { group, partitions, caller: None }
+            | GroupRequest::Unstable { group, partitions } => (group, partitions.clone(), None),
+            GroupRequest::FetchOffsetsAfter { group, after } => (group, None, Some(*after)),
+            _ => return None,
+        };
+        let only_unstable = matches!(request, GroupRequest::Unstable { .. });
+        Some(Self { group: group.clone(), partitions, after, only_unstable })
+    }
+
+    pub fn request(self) -> GroupRequest {
+        let Self { group, partitions, after, only_unstable } = self;
+        match after {
+            _ if only_unstable => GroupRequest::Unstable { group, partitions },
+            Some(after) => GroupRequest::FetchOffsetsAfter { group, after },
+            None => GroupRequest::FetchOffsets { group, partitions, caller: None },
+        }
+    }
 }
 
 impl GroupRequest {
@@ -108,6 +141,7 @@ impl GroupRequest {
             | Self::FetchOffsetsAfter { group, .. }
             | Self::Unstable { group, .. }
             | Self::Describe { group }
+            | Self::Forward(OffsetQuery { group, .. })
             | Self::Delete { group, .. }
             | Self::Peek { group, .. }
             | Self::Undelete { group, .. }
@@ -142,6 +176,7 @@ impl GroupRequest {
             | Self::ConsumerHeartbeat(_)
             | Self::DeletionsAnswered(_)
             | Self::Seal
+            | Self::Forward(_)
             | Self::Peek { .. }
             | Self::Commit(_) => false,
         }
@@ -195,6 +230,7 @@ impl GroupRequest {
             | Self::Undelete { .. }
             | Self::Purge { .. }
             | Self::Seal
+            | Self::Forward(_)
             | Self::Delete { .. } => Ok(()),
         }
     }
@@ -229,6 +265,7 @@ impl GroupRequest {
             | Self::Undelete { .. }
             | Self::Purge { .. }
             | Self::Seal
+            | Self::Forward(_)
             | Self::Delete { .. } => 0,
         }
     }

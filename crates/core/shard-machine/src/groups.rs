@@ -31,6 +31,7 @@ impl ShardMachine {
                 }
                 None => self.commit(now, ticket, commit),
             },
+            GroupRequest::Forward(query) => self.forward(now, ticket, user, query),
             request => self.coordinate(now, ticket, GroupCall { user, request }),
         }
     }

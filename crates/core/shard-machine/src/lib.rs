@@ -22,6 +22,7 @@
 mod commits;
 mod credit;
 mod follower;
+mod forwarding;
 mod groups;
 mod leader;
 mod placement;
@@ -59,6 +60,7 @@ use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use self::commits::Commits;
 use self::credit::Credit;
+use self::forwarding::Forwarding;
 use self::placement::Placement;
 use self::replica::ShardReplica;
 use self::revival::Revivals;
@@ -68,6 +70,7 @@ pub struct ShardMachine {
     id: ShardId,
     placement: Placement,
     commits: Commits,
+    forwarding: Forwarding,
     revivals: Revivals,
     /// The one whose proof the node is trying to claim.
     clean_stop: Option<CleanStop>,
@@ -101,6 +104,7 @@ impl ShardMachine {
             id,
             placement: Placement::open(&mut around.turn(now), id, recovered),
             commits,
+            forwarding: Forwarding::default(),
             revivals: Revivals::default(),
             clean_stop: None,
             housekeeping_at: now,
@@ -183,6 +187,8 @@ impl ShardMachine {
                     replica.tell_ends(now, from, request);
                 }
             }
+            Body::AskOffsets(id, asked) => self.take_forwarded(now, from, id, *asked),
+            Body::Offsets(id, answer) => self.take_answer(id, answer),
             Body::Transactions(notes) => self.take_notes(now, notes),
             Body::Ends(response) => self.commits.answered(now, response),
             _ => unreachable!("it is addressed to the node"),
@@ -361,6 +367,7 @@ impl Machine for ShardMachine {
 
     fn poll(&mut self, now: Moment) -> &mut Outbox {
         if self.is_stopped() {
+            self.answer_forwarded();
             return &mut self.around.out.outbox;
         }
         let mut is_due = false;
@@ -389,6 +396,8 @@ impl Machine for ShardMachine {
             let status = self.status(now);
             self.around.out.tell_node(ShardNews::Status(Box::new(status)));
         }
+        self.poll_forwarding(now);
+        self.answer_forwarded();
         &mut self.around.out.outbox
     }
 
@@ -397,7 +406,10 @@ impl Machine for ShardMachine {
             return Moment::NEVER;
         }
         let replica = self.placement.replica.as_ref().map_or(Moment::NEVER, |it| it.next_wake(now));
-        replica.min(self.housekeeping_at).min(self.commits.next_wake())
+        replica
+            .min(self.housekeeping_at)
+            .min(self.commits.next_wake())
+            .min(self.forwarding.next_wake())
     }
 
     fn paced_until(&self) -> Moment {

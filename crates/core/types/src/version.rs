@@ -133,6 +133,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether a broker may ask a group's coordinator for its offsets.
+    pub fn forwards_offset_fetches(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether a revival leaves trimmed batches out of those that it moves past its hole.
     pub fn trims_salvaged_records(self) -> bool {
         self >= Self::SIXTH

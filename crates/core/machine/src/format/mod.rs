@@ -1,6 +1,7 @@
 //! Converts peers' messages and the catalog's entries to and from their messages in `node.proto`.
 
 mod heartbeat;
+mod offsets;
 mod probe;
 #[cfg(test)]
 mod samples;
@@ -77,6 +78,8 @@ impl PeerMessage {
             Some(Kind::Relayed(relayed)) => relayed_from_proto(relayed)?,
             Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
             Some(Kind::Transactions(notes)) => Body::Transactions(live(notes)?),
+            Some(Kind::OffsetsRequest(it)) => offsets::request_from_proto(it)?,
+            Some(Kind::OffsetsResponse(it)) => offsets::answer_from_proto(it)?,
             Some(Kind::QuotaUse(it)) => quota_use(it)?,
             Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
             Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
@@ -137,6 +140,8 @@ fn head_of(body: &Body) -> Kind {
         }
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
         Body::Transactions(notes) => Kind::Transactions(notes.to_proto()),
+        Body::AskOffsets(id, asked) => Kind::OffsetsRequest(offsets::request_to_proto(id, asked)),
+        Body::Offsets(id, answer) => Kind::OffsetsResponse(offsets::answer_to_proto(id, answer)),
         Body::QuotaUse(used) => {
             let (key, amount) = used.iter().map(|(key, amount)| (key.to_proto(), amount)).unzip();
             Kind::QuotaUse(proto::QuotaUse { key, amount })

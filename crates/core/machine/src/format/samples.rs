@@ -226,3 +226,18 @@ fn a_heartbeat_is_heard_whatever_a_later_build_adds_to_it() {
 fn a_kind_of_message_that_a_later_build_adds_is_dropped_and_closes_no_connection() {
     assert!(matches!(from_a_later_build(proto::PeerMessage::default()), Body::Unread));
 }
+
+#[test]
+fn forwarded_requests_for_offsets_keep_their_encoding() {
+    use crate::interface::message::OffsetsAnswer;
+    let id = RequestId { boot_id: BootId(9), asker: ShardId(3), serial: 6, shard: ShardId(3) };
+    let (group, partitions, after) = ("billing".into(), Some(vec![PARTITION]), Some(PARTITION));
+    let query = weir_group::OffsetQuery { group, partitions, after, only_unstable: true };
+    check_frame("offsets-request", Body::AskOffsets(id, Box::new(("ops".into(), query))));
+    let offsets = vec![(PARTITION, weir_group::Committed::log_start_from(Offset(70)))];
+    check_frame("offsets-response", Body::Offsets(id, OffsetsAnswer::Offsets(offsets)));
+    check_frame(
+        "unstable-offsets-response",
+        Body::Offsets(id, OffsetsAnswer::Unstable(vec![PARTITION])),
+    );
+}

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_catalog::{Command, QuotaKey};
+use weir_group::{Committed, OffsetQuery};
 use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
 use weir_transaction::Notes;
@@ -29,6 +30,9 @@ pub enum Body {
     Replica(LogId, Incarnation, Message),
     AskEnds(LogId, EndsRequest),
     Ends(EndsResponse),
+    /// With the user whose turn it takes. Since cluster version 6, like its answer.
+    AskOffsets(RequestId, Box<(String, OffsetQuery)>),
+    Offsets(RequestId, OffsetsAnswer),
     /// Since cluster version 5.
     Transactions(Notes),
     Heartbeat(Box<BrokerHeartbeat>),
@@ -57,6 +61,7 @@ impl PeerMessage {
             Body::Replica(_, _, message) => message.lane(),
             Body::Heartbeat(_) | Body::QuotaUse(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) | Body::Transactions(_) => Lane::Data,
+            Body::AskOffsets(..) | Body::Offsets(..) => Lane::Data,
             Body::Propose(_) | Body::Relayed(_) => Lane::Data,
             Body::Probe(probe) | Body::ProbeAnswer(ProbeAnswer { probe, .. }) => match probe.size {
                 ProbeSize::Small => Lane::Control,
@@ -113,6 +118,13 @@ pub struct EndsResponse {
     pub bounds: Vec<(PartitionId, Offset, Offset)>,
     pub is_complete: bool,
     pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum OffsetsAnswer {
+    Offsets(Vec<(PartitionId, Committed)>),
+    Unstable(Vec<PartitionId>),
+    NotNow,
 }
 
 /// With the requester's boot, so that an answer to an earlier process passes for no answer to this

@@ -80,6 +80,9 @@ impl ReplySlot {
 pub struct RouterId(pub u16);
 
 impl RouterId {
+    /// No thread's. A shard gives its tickets to the requests of other brokers, and takes the answers itself.
+    pub const PEERS: Self = Self((1 << 12) - 1);
+
     pub fn ticket(self, key: usize, part: usize) -> Ticket {
         assert!(self.0 < 1 << 12 && key < 1 << 32 && part < 1 << 20, "a ticket's fields fit");
         Ticket(u64::from(self.0) << 52 | (key as u64) << 20 | part as u64)

@@ -337,6 +337,8 @@ impl Node {
             Body::Replica(..)
             | Body::AskEnds(..)
             | Body::Ends(_)
+            | Body::AskOffsets(..)
+            | Body::Offsets(..)
             | Body::Transactions(_)
             | Body::Unread => {}
         }

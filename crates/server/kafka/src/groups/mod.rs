@@ -131,6 +131,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         FetchOffsets { .. }
         | FetchOffsetsAfter { .. }
         | Unstable { .. }
+        | Forward(_)
         | Describe { .. }
         | List { .. }
         | ListDeleted { .. }

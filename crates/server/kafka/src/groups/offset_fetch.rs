@@ -17,8 +17,10 @@ use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use tokio::time::{Instant, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::Command;
-use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, KnownTopics, limits};
-use weir_node::View;
+use weir_group::{
+    Caller, Committed, GroupRefusal, GroupReply, GroupRequest, KnownTopics, OffsetQuery, limits,
+};
+use weir_node::{Refusal, View};
 use weir_types::PartitionId;
 
 use super::membership::{caller, same_client};
@@ -133,6 +135,10 @@ async fn fetch_group<B: Backend>(
     };
     let (code, ((unstable, set_aside, offsets), view)) = match found.await {
         Ok(found) => (0, found),
+        // Only an admin client asks for all offsets.
+        Err(Code::NotCoordinator) if asked.is_none() && may_forward(call) => {
+            (Code::CoordinatorLoadInProgress.code(), (Default::default(), call.view()))
+        }
         Err(code) => (code.code(), (Default::default(), call.view())),
     };
     let all = || BTreeSet::from_iter(offsets.keys().chain(&unstable).copied());
@@ -192,7 +198,12 @@ fn set_aside<'a, B: Backend>(
 }
 
 async fn has_members<B: Backend>(call: &Call<'_, B>, group: &str) -> Result<bool, Code> {
-    match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
+    let reply = ask(call, GroupRequest::Describe { group: group.to_owned() }).await;
+    // This question is not forwarded, and to withhold an offset is always safe.
+    if reply == Err(Code::NotCoordinator) && may_forward(call) {
+        return Ok(false);
+    }
+    match reply? {
         GroupReply::Described(it) => Ok(!it.members.is_empty()),
         GroupReply::DescribedConsumers(it) => Ok(!it.members.is_empty()),
         other => mismatched(other),
@@ -343,12 +354,37 @@ async fn ask_for_unstable<B: Backend>(
 
 async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
     authorize(call, &request)?;
-    match call.ask_group(request).await.map_err(codes::offset_fetch)? {
+    let query = may_forward(call).then(|| OffsetQuery::of(&request)).flatten();
+    let reply = match (call.ask_group(request).await, query) {
+        (Err(Refusal::NotLeader | Refusal::NoMajority), Some(query)) => forward(call, query).await,
+        (reply, _) => reply,
+    };
+    match reply.map_err(codes::offset_fetch)? {
         // Older Java clients do not expect "not available" here.
         GroupReply::Refused(GroupRefusal::Unavailable) => Err(Code::CoordinatorLoadInProgress),
         GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
         reply => Ok(reply),
     }
+}
+
+/// A member is no admin client, and its heartbeats must not wait here.
+fn may_forward<B: Backend>(call: &Call<B>) -> bool {
+    call.client.profile.get().may_crash_if_its_coordinator_moves()
+        && !call.client.member.held_commits.has_session()
+        && call.view().catalog.cluster_version().forwards_offset_fetches()
+}
+
+async fn forward<B: Backend>(
+    call: &Call<'_, B>,
+    query: OffsetQuery,
+) -> Result<GroupReply, Refusal> {
+    let shard = call.view().catalog.shard_of_group(&query.group).ok_or(Refusal::CatchingUp)?;
+    let reply = call.ask_shard(shard, GroupRequest::Forward(query)).await;
+    let view = call.view();
+    // If it is a consumer, it must be sent to look for a coordinator wherever it might find one.
+    let may_find_one = view.leader(shard).or(view.leader_by_hearsay(shard)).is_some()
+        || view.is_cut_off(call.wire.config.me);
+    reply.map_err(|why| if may_find_one { why } else { Refusal::CatchingUp })
 }
 
 fn bytes_of<'a>(offsets: impl Iterator<Item = &'a Committed>) -> usize {

@@ -31,6 +31,10 @@ impl HeldCommits {
         self.session.set(Some(at_least));
     }
 
+    pub fn has_session(&self) -> bool {
+        self.session.get().is_some()
+    }
+
     /// Call after each refusal.
     pub fn may_try_again(&self, is_member: bool) -> bool {
         let now = Instant::now();

@@ -108,6 +108,11 @@ impl ClientProfile {
         self.is_librdkafka()
     }
 
+    /// Its admin client does, as it asks for offsets. So a former coordinator passes that request on.
+    pub fn may_crash_if_its_coordinator_moves(self) -> bool {
+        self.0 == Library::Librdkafka
+    }
+
     /// Within half a second: see `held_commits`.
     pub fn gives_up_committing(self) -> bool {
         self.is_librdkafka()

@@ -291,6 +291,10 @@ async fn librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none
         client.call(&greeting, 3).await;
         client.send(&offset_fetch("scans").with_require_stable(true), 7).await;
         fake.answer(Reply::Group(Err(refusal))).await;
+        if refusal == Refusal::NotLeader {
+            // The request is passed on, but in vain.
+            fake.answer(Reply::Group(Err(refusal))).await;
+        }
         let response = client.receive::<OffsetFetchResponse>().await;
         let partition = &response.topics[0].partitions[0];
         assert_eq!(response.error_code, of_the_group);
