@@ -57,7 +57,7 @@ pub use assignor::{AssignmentJob, Targets};
 pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, Unrest};
 pub use correlation_ids::CorrelationIds;
 pub use deleted_offsets::{DeletedOffsets, DeletionId};
 pub use expiry::ExpiryRules;

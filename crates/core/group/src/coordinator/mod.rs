@@ -18,6 +18,7 @@ use std::time::Duration;
 use weir_types::{ClusterVersion, Moment, Term, Ticket};
 
 use self::roll_call::RollCalls;
+pub use self::roll_call::Unrest;
 use self::schedule::Schedule;
 use crate::classic::member_id::MemberIds;
 use crate::expiry::Expiry;

@@ -6,7 +6,7 @@
 //! So is the `delay` of a member that holds up a rebalance.
 //!
 //! Invariant: only time in which some coordinator was there to hear it counts against a member. A
-//! group whose members all come within `GRACE` costs one look, and nothing in the log.
+//! group whose members all come within `GRACE` costs one look, and nothing in the log, except in [`Unrest`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::outbox::Awaited;
 use crate::stored_group::Group;
 use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, limits};
 
-/// A live member has come by then, with the usual heartbeats. No coordinator gives a member less.
+/// A live member has come by then, with the usual heartbeats. Only in unrest does a coordinator give one less.
 const GRACE: Duration = limits::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
 /// A successor knows nothing of the time since the last entry. That is a second, or this part of a reign.
@@ -29,9 +29,28 @@ const FORGOTTEN_PART: u32 = 8;
 /// Members that come one after another are logged together.
 const AFTER_A_REQUEST: Duration = Duration::from_millis(100);
 
+/// When a shard's last few coordinators began, as one replica saw it.
+///
+/// If they all did within a minute, the next may not last for `GRACE` either. It then counts a member's
+/// absence from its first second, and gives it only what is left of its session.
+#[derive(Default)]
+pub struct Unrest([Option<Moment>; 5]);
+
+impl Unrest {
+    pub fn note_new_coordinator(&mut self, now: Moment) {
+        self.0.rotate_right(1);
+        self.0[0] = Some(now);
+    }
+
+    fn prevails(&self) -> bool {
+        matches!(self.0, [Some(last), .., Some(first)] if last - first < Duration::from_secs(60))
+    }
+}
+
 /// The groups that may have absent members.
 #[derive(Default)]
 pub(super) struct RollCalls {
+    is_in_unrest: bool,
     calls: BTreeMap<Arc<str>, RollCall>,
     timers: BTreeSet<(Moment, Arc<str>)>,
     /// The timers of those for which members wait.
@@ -56,6 +75,10 @@ impl RollCall {
 }
 
 impl RollCalls {
+    fn grace(&self) -> Duration {
+        if self.is_in_unrest { BETWEEN_CALLS } else { GRACE }
+    }
+
     pub fn held(&self) -> impl Iterator<Item = Ticket> {
         self.calls.values().flat_map(|call| &call.farewells).map(|(ticket, _)| *ticket)
     }
@@ -71,14 +94,17 @@ impl RollCalls {
     pub fn begin(&mut self, now: Moment, name: &str, stored: &Group, live: &mut LiveGroup) {
         for (id, left) in &stored.absences {
             // Nothing is left to one that has been put out already.
-            live.end_session_by(id, if left.is_zero() { now } else { now + GRACE.max(*left) });
+            live.end_session_by(
+                id,
+                if left.is_zero() { now } else { now + self.grace().max(*left) },
+            );
         }
         stored.delays.into_iter().for_each(|(id, earlier)| live.resume_delay(id, *earlier));
         for (id, earlier) in &stored.delays_in_assigning {
             live.resume_delay_in_assigning(id, *earlier);
         }
         let noted = stored.absences.len() + stored.delays.len() + stored.delays_in_assigning.len();
-        let at = now + if noted == 0 { GRACE } else { BETWEEN_CALLS };
+        let at = now + if noted == 0 { self.grace() } else { BETWEEN_CALLS };
         let farewells = self.take(name).map(|call| call.farewells).unwrap_or_default();
         self.put(name, RollCall { farewells, ..RollCall::new(now, at) });
     }
@@ -124,6 +150,11 @@ impl RollCalls {
 }
 
 impl Coordinator {
+    /// Call before any request, once `unrest` has noted this coordinator too.
+    pub fn follow(&mut self, unrest: &Unrest) {
+        self.roll_calls.is_in_unrest = unrest.prevails();
+    }
+
     pub(super) fn next_roll_call(&self) -> Moment {
         let RollCalls { timers, awaited, .. } = &self.roll_calls;
         let next = timers.first().map_or(Moment::NEVER, |(at, _)| self.queue.paid_at().max(*at));
@@ -199,7 +230,7 @@ impl Coordinator {
         let absent = Vec::from_iter(absent);
         let absences = Absences::from_iter(absent.iter().filter_map(|&(id, left)| {
             let logged = stored.absences.get(id);
-            let is_late = logged.is_some() || call.loaded_at + GRACE <= now;
+            let is_late = logged.is_some() || call.loaded_at + self.roll_calls.grace() <= now;
             let is_news = (logs_times && is_late) || left.is_zero();
             Some((id.into(), if is_news { left } else { *logged? }))
         }));

@@ -85,9 +85,12 @@ fn a_dead_member_is_put_out_within_about_two_sessions_of_its_death() {
 }
 
 #[test]
-#[should_panic(expected = "never put out")] // A known issue.
 fn a_dead_member_is_put_out_though_no_coordinator_lasts_four_seconds() {
-    assert!(outlives_its_death_by(3 * SECOND) < 10 * SESSION, "it is never put out");
+    for tenths in (12..42).step_by(3) {
+        let reign = SECOND * tenths / 10;
+        let time = outlives_its_death_by(reign);
+        assert!(time < 4 * SESSION, "{time:?} with reigns of {reign:?}");
+    }
 }
 
 #[test]

@@ -97,6 +97,7 @@ impl KnownTopics for Created {
 }
 
 pub struct Stage {
+    unrest: weir_group::Unrest,
     pub groups: Groups,
     pub topics: Created,
     pub replies: BTreeMap<Ticket, GroupReply>,
@@ -130,6 +131,7 @@ impl Stage {
             replies,
             log,
             job: None,
+            unrest: Default::default(),
             is_slow: false,
             tickets: 0,
             coordinator,
@@ -209,6 +211,8 @@ impl Stage {
         self.term = self.term.next();
         let mut next = Coordinator::new(&self.groups, self.term, self.expiry, self.now);
         next.set_quota(u64::MAX);
+        self.unrest.note_new_coordinator(self.now);
+        next.follow(&self.unrest);
         let tickets = std::mem::replace(&mut self.coordinator, next).unanswered();
         let refuse = |ticket| GroupEffect::Reply(ticket, refused(GroupRefusal::Unavailable));
         self.perform(tickets.into_iter().map(refuse).collect());

@@ -65,6 +65,10 @@ impl Coordination {
         self.coordinator.set_quota(replica.smallest_wanted_quota());
     }
 
+    pub fn follow_unrest(&mut self, unrest: &weir_group::Unrest) {
+        self.coordinator.follow(unrest);
+    }
+
     pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
         if let GroupRequest::Unstable { group, partitions } = &call.request
             && shard.groups().split().holds(group)

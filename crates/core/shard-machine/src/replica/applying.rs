@@ -101,6 +101,10 @@ impl ShardReplica {
         }
         self.keep_checkpoints(turn, &applied);
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        // A replica that catches up applies the terms of hours in a moment.
+        if opens_a_term && position.term == self.raft.term() {
+            self.unrest.note_new_coordinator(turn.now);
+        }
         if let Some(leader) = &mut self.leader {
             leader.applied(turn.now, &self.shard, applied);
         } else if opens_a_term && self.raft.leading() == Some(position.term) {
@@ -121,6 +125,7 @@ impl ShardReplica {
         let leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
         let leader = self.leader.insert(leader);
         leader.coordination.follow_quota(&self.raft);
+        leader.coordination.follow_unrest(&self.unrest);
         self.has_news = true;
     }
 }

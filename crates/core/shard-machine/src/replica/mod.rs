@@ -47,6 +47,7 @@ pub(crate) struct ShardReplica {
     pub uploader: Uploader,
     /// Something changed that the other brokers should hear of at once.
     pub has_news: bool,
+    unrest: weir_group::Unrest,
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
     shard: Shard,
@@ -88,6 +89,7 @@ impl ShardReplica {
             raft,
             uploader: Uploader::new(id, incarnation),
             has_news: false,
+            unrest: Default::default(),
             next_entry_at: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
