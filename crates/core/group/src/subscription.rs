@@ -33,6 +33,28 @@ pub(crate) fn assigned(assignment: &[u8]) -> Option<Vec<(&str, &Indexes)>> {
     topics.collect()
 }
 
+/// The assignment with only some of its partitions. `None` if it has data of its assignor's own, which may name them.
+pub(crate) fn trimmed(assignment: &[u8], keeps: impl Fn(&str, u32) -> bool) -> Option<Vec<u8>> {
+    let all = assigned(assignment)?;
+    let listed: usize = all.iter().map(|(name, it)| 6 + name.len() + size_of_val(*it)).sum();
+    let user_data = &assignment[6 + listed..];
+    let (mut topics, mut list) = (0_u32, Vec::new());
+    for (name, indexes) in all {
+        let kept = Vec::from_iter(
+            indexes.iter().copied().filter(|&it| keeps(name, u32::from_be_bytes(it))),
+        );
+        if !kept.is_empty() {
+            topics += 1;
+            list.extend((name.len() as u16).to_be_bytes());
+            list.extend(name.as_bytes());
+            list.extend((kept.len() as u32).to_be_bytes());
+            list.extend(kept.as_flattened());
+        }
+    }
+    matches!(user_data, [] | [0, 0, 0, 0] | [255, 255, 255, 255])
+        .then(|| [&assignment[..2], &topics.to_be_bytes(), &list, user_data].concat())
+}
+
 /// Of a subscription or an assignment: its size, or more if it is slow to read for that size.
 pub(crate) fn weight(bytes: &[u8]) -> usize {
     bytes.len().max(list(bytes).map_or(0, |(topics, _)| topics * TOPIC_WEIGHT))

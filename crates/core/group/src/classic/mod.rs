@@ -15,6 +15,7 @@ mod admission;
 mod member;
 pub(crate) mod member_id;
 mod rebalance;
+mod shortage;
 mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +64,10 @@ pub(crate) struct ClassicGroup {
     pub places_kept_at: Option<CatalogVersion>,
     /// It had no room to keep its places in some topic that has come back since this id was given out.
     pub interrupted_since: Option<TopicId>,
+    /// The log has members of it.
+    is_running: bool,
+    /// Of its assignments, once the log has had no room for them.
+    pub bytes_left_out: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,6 +132,8 @@ impl ClassicGroup {
             next_topic: group_metadata.next_topic,
             last_look: None,
             places_kept_at: None,
+            is_running: phase == Phase::Stable,
+            bytes_left_out: None,
             interrupted_since: group_metadata.interrupted_since,
         }
     }

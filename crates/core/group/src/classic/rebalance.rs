@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{Moment, Ticket};
+use weir_types::{Moment, Ticket, TopicId};
 
 use super::member::Member;
 use super::member_id::birth;
@@ -114,13 +114,19 @@ impl ClassicGroup {
         if self.save != Save::Proposed(id) {
             return;
         }
-        let GroupOutcome::Refused(refusal) = outcome else {
+        let GroupOutcome::Refused(mut refusal) = outcome else {
+            self.is_running = !self.members.is_empty();
             self.save = Save::Done;
             return;
         };
         self.save = Save::RetryAt(now + limits::SAVE_RETRY);
         if refusal == GroupRefusal::Full {
             out.short_of_room = Some((self.name.clone(), now + limits::SHORTAGE_IS_NEWS_FOR));
+            let may_be_trimmed =
+                self.is_running && self.agreement.protocol_type == subscription::CONSUMER;
+            if may_be_trimmed && self.bytes_left_out.is_none() {
+                (self.bytes_left_out, refusal) = (Some(0), GroupRefusal::RebalanceInProgress);
+            }
         }
         if self.phase == Phase::Stable {
             self.refuse_held(now, &refusal, out);
@@ -153,11 +159,14 @@ impl ClassicGroup {
         self.received = 0;
         let members = self.members.iter().map(|(id, member)| (id.clone(), member.profile.clone()));
         let lacks = self.members.values().filter_map(|member| member.lacks_topic_since);
+        // The next coordinator must find the topics that were left out.
+        let next_topic =
+            if self.bytes_left_out > Some(0) { Some(TopicId(0)) } else { self.next_topic };
         let group_metadata = Arc::new(GroupMetadata {
             agreement: self.agreement.clone(),
             members: members.collect(),
             fences: self.members.values().map(|member| member.fence).collect(),
-            next_topic: self.next_topic.filter(|_| !self.members.is_empty()),
+            next_topic: next_topic.filter(|_| !self.members.is_empty()),
             lacks_topic_since: lacks.min().filter(|_| out.logs_members_past),
             interrupted_since: self.interrupted_since.filter(|_| out.logs_members_past),
         });
@@ -286,7 +295,7 @@ impl ClassicGroup {
 
     /// Saved too, or the next coordinator would wait out the sessions of members long gone.
     fn become_empty(&mut self, now: Moment, out: &mut Outbox) {
-        self.phase = Phase::Empty;
+        (self.phase, self.is_running, self.bytes_left_out) = (Phase::Empty, false, None);
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol.clear();
         self.agreement.leader.clear();

@@ -52,7 +52,15 @@ impl Coordinator {
     ) -> Result<(), GroupRefusal> {
         let synced = self.with_classic(now, groups, &sync.group, "", |group, this| {
             let room = this.live.room_for(&group.owner);
-            group.sync(now, ticket, sync, topics, room, &mut this.outbox)
+            let trimmed = group.trim(sync, groups, topics);
+            group.sync(
+                now,
+                ticket,
+                trimmed.as_ref().unwrap_or(sync),
+                topics,
+                room,
+                &mut this.outbox,
+            )
         });
         synced.unwrap_or(Err(GroupRefusal::UnknownMember))
     }
@@ -60,6 +68,7 @@ impl Coordinator {
     pub(super) fn heartbeat(
         &mut self,
         now: Moment,
+        groups: &Groups,
         topics: &dyn KnownTopics,
         Heartbeat { group, caller }: &Heartbeat,
     ) -> Result<GroupReply, GroupRefusal> {
@@ -73,6 +82,19 @@ impl Coordinator {
             self.with_live(now, group, |live, out| {
                 if let LiveGroup::Classic(live) = live {
                     live.notice_unread_partitions(now, topics, out);
+                }
+            });
+        }
+        if let Some(LiveGroup::Classic(live)) = self.live.get(group)
+            && live.bytes_left_out.is_some()
+            && live.agreement.leader == caller.member
+            && self.queue.is_open(now)
+        {
+            let room = groups.room_for(self.rules(), group, &live.owner, self.outbox.limit, 0);
+            self.queue.charge_for_reading(now, self.live.size(group).0, 0);
+            self.with_live(now, group, |live, out| {
+                if let LiveGroup::Classic(live) = live {
+                    live.look_for_room(now, room, out);
                 }
             });
         }

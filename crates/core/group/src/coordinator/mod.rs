@@ -307,7 +307,9 @@ impl Coordinator {
                 self.sync(now, groups, topics, ticket, &sync)?;
                 None
             }
-            GroupRequest::Heartbeat(heartbeat) => Some(self.heartbeat(now, topics, &heartbeat)?),
+            GroupRequest::Heartbeat(heartbeat) => {
+                Some(self.heartbeat(now, groups, topics, &heartbeat)?)
+            }
             GroupRequest::Leave(leave) => self.leave(now, groups, ticket, &leave)?,
             GroupRequest::ConsumerHeartbeat(heartbeat) => {
                 self.consumer_heartbeat(now, groups, topics, ticket, *heartbeat)?;

@@ -181,7 +181,7 @@ fn a_running_classic_group_has_room_for_a_larger_assignment_and_is_named_when_ev
 
 #[test]
 #[should_panic(expected = "it reads none of its topics")] // A known issue.
-fn a_classic_group_that_outgrows_its_reserve_keeps_some_assignment() {
+fn a_group_whose_assignments_are_opaque_keeps_one_when_it_outgrows_its_reserve() {
     let mut stage = Stage::new();
     stage.coordinator.set_quota(3 << 20);
     let [member] = stage.settle([newcomer()]);
@@ -191,4 +191,51 @@ fn a_classic_group_that_outgrows_its_reserve_keeps_some_assignment() {
     let sync = SyncGroup { group: GROUP.into(), caller, assignments, ..SyncGroup::default() };
     let reply = stage.ask_in_turn(GroupRequest::Sync(sync));
     assert!(matches!(reply, GroupReply::Synced(_)), "it reads none of its topics");
+}
+
+/// The only member joins again, and assigns itself so many partitions of "scans". Returns how many it gets.
+fn takes(stage: &mut Stage, member: &mut Caller, partitions: u32) -> usize {
+    let numbers = [partitions].into_iter().chain(0..partitions).chain([u32::MAX]);
+    let assignment =
+        b"\0\0\0\0\0\x01\0\x05scans".iter().copied().chain(numbers.flat_map(u32::to_be_bytes));
+    for _ in 0..2 {
+        let ticket = stage.send(GroupRequest::Join(again(member)));
+        stage.wait(LULL / 10);
+        *member = caller(&stage.joined(ticket));
+        let (caller, assignments) =
+            (member.clone(), vec![(member.member.clone(), assignment.clone().collect())]);
+        let sync = SyncGroup { group: GROUP.into(), caller, assignments, ..SyncGroup::default() };
+        let reply = stage.ask_in_turn(GroupRequest::Sync(sync));
+        stage.wait(LULL / 10);
+        match reply {
+            GroupReply::Synced(it) => return (it.assignment.len() - 21) / 4,
+            reply => assert_eq!(reply, refused(RebalanceInProgress)),
+        }
+    }
+    panic!("it reads none of its topics");
+}
+
+#[test]
+fn a_classic_group_that_outgrows_its_reserve_keeps_its_partitions_and_gets_the_rest_once_there_is_room()
+ {
+    for fails_over in [false, true] {
+        let mut stage = crate::consumer::with_scans(4);
+        stage.coordinator.set_quota(1 << 20);
+        let mut member = crate::unread_partitions::take(&mut stage, newcomer(), 4);
+        stage.topics.resize(SCANS.topic, 12_000);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        assert_eq!(takes(&mut stage, &mut member, 12_000), 4);
+        for _ in 0..1000 {
+            stage.wait(std::time::Duration::from_secs(1));
+            assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+        }
+        assert!(stage.coordinator.trouble(&stage.groups).unwrap().contains("has no room"));
+
+        if fails_over {
+            stage.fail_over();
+        }
+        stage.coordinator.set_quota(u64::MAX);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        assert_eq!(takes(&mut stage, &mut member, 12_000), 12_000);
+    }
 }
