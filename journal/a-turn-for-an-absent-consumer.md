@@ -9,3 +9,9 @@
 **Test.** `beside_replays_a_consumer_gets_its_turn_though_it_is_never_there_when_that_comes`
 
 **Cost.** A consumer that has left for good may cost one GET.
+
+## While memory is short
+
+A developer later reproduced what was left, in the cold reader alone: with 4 MiB and sixteen replays, a consumer that reconnected every second got nothing in 90 s.
+A lost turn is now remembered by user, partition and offset. Whoever asks for the same on another connection keeps its turn.
+The test is `a_consumer_that_keeps_reconnecting_gets_its_turn_though_replays_have_pinned_the_memory`.

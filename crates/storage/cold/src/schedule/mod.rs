@@ -25,7 +25,7 @@ pub(crate) use searching::{Delivery, Searches};
 pub(crate) use serving::{Read, Served};
 
 use crate::cache::Cache;
-use crate::consumer::Consumer;
+use crate::consumer::{Consumer, CursorKey};
 use crate::{ColdConfig, ConsumerId, UserId};
 use line::{Line, Place};
 use planning::Lookups;
@@ -43,6 +43,8 @@ pub(crate) struct Schedule {
     is_turn_of_searches: bool,
     consumers: BTreeMap<ConsumerId, Consumer>,
     line: Line,
+    /// What consumers that held nothing were waiting for when they lost their turn, and on which connection.
+    lost_turns: BTreeMap<(UserId, CursorKey), u64>,
     /// The consumers by how many cursors they have.
     by_cursors: BTreeSet<(usize, ConsumerId)>,
     /// Counts up, so that a cursor that has had its turn goes behind all others.
@@ -62,6 +64,7 @@ impl Schedule {
             is_turn_of_searches: true,
             consumers: BTreeMap::new(),
             line: Line::default(),
+            lost_turns: BTreeMap::new(),
             by_cursors: BTreeSet::new(),
             turns: 0,
             weight: 0,

@@ -81,3 +81,26 @@ async fn beside_replays_a_consumer_gets_its_turn_though_it_is_never_there_when_t
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_consumer_that_keeps_reconnecting_gets_its_turn_though_replays_have_pinned_the_memory() {
+    for (bytes, bytes_per_s) in [(100_000, 300_000), (250_000, 300_000), (500_000, 1_000_000)] {
+        let sizes = Vec::from_iter((0..17).map(|topic| (partition(topic, 0), bytes)));
+        let short = ColdConfig { bytes_per_s: Some(bytes_per_s), ..memory(4 * MIB) };
+        let stage = Stage::folded_by(FANOUT, 24, &sizes, short).await;
+        let replays = join_all((1..17).map(|it| stage.replay(it.into(), partition(it, 0), MIB)));
+        let impatient = async {
+            sleep(Duration::from_secs(7)).await;
+            for connection in 100.. {
+                let read = stage.read(connection, partition(0, 0), 0, MIB);
+                if timeout(Duration::from_secs(1), read).await.is_ok() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            _ = replays => unreachable!("they take longer"),
+            served = timeout(Duration::from_secs(90), impatient) => served.expect("it starved"),
+        }
+    }
+}
