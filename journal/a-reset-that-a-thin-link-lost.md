@@ -16,3 +16,6 @@ What is unread is thrown away first, or the close would be a reset. If more come
 
 **Still open.** With more on its way, a socket is reset once, as before: `a_hang_up_behind_a_large_answer_is_sent_again`. An orderly end would queue behind what is stuck, and on a link that drops large packets it would never arrive,
 where the reset does at once. A kernel sends no reset for a socket that it keeps, so to have both would take raw packets.
+
+**A second reader** agrees. No call on a socket takes back bytes that were sent, short of a reset, and a reset ends the socket. `TCP_REPAIR` and raw sockets need privileges that a broker should not have.
+To wait until the answer has drained would keep every client on the thin link, in order to help the few whose reset is lost.

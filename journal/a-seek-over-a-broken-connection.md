@@ -32,3 +32,6 @@ The brokers see a consumer that has committed 15 and lost its connection, just a
 Even that would not do, since KafkaJS may restart itself and join as a new member. New members would have to be refused too, and the group could never run again.
 
 **Test.** `test_a_seek_back_is_done_or_fails_though_the_connection_breaks`, and the two beside the code.
+
+**A second reader** confirms both. A seek whose commit never arrives leaves no trace, and one whose commit does is the same bytes as a late commit, which P7 must accept.
+The monitor could be answered sooner only by forgetting the mark sooner, and a member that was slow to reconnect would then skip records in silence.

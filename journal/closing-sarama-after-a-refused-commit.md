@@ -24,3 +24,5 @@ A member is given such a success, since it goes on reading from where it is. An 
 So sarama hangs after a lasting refusal from Kafka too. P7 adds one more way to get one.
 
 **What an application can do.** Close the `OffsetManager`, which gives up after `Consumer.Offsets.Retry.Max` attempts. Or turn off `Consumer.Offsets.AutoCommit.Enable`, and call `Commit`.
+
+**A second reader** agrees with that argument. Only code 0 ends the wait, and for an outsider's backward commit that code is either untrue or against P7. To give it only after several refusals would tell a tool that retries that its rewind was made.

@@ -17,3 +17,7 @@ And FindCoordinator v0 and Metadata v6 named a dead broker, where P8 promises 15
 `localhost` from inside a container, takes them for dead and keeps its clients.
 
 **Test.** `test_clients_outlast_the_loss_of_a_majority`.
+
+**A second reader** agrees. The broker receives the same packets whether its peers are off or behind a cut, and only its clients could tell. The bucket could show that the peers run, but only while they seal, and only if the cut spares it.
+Kafka's isolated broker lets KafkaJS go because it goes on naming brokers that it cannot hear. Here that would name a dead leader in the other history, against P8, and [a guessed leader can lose KafkaJS's records](kafkajs-and-a-guessed-leader.md).
+To spare kcat the hang-up would strand every client of librdkafka at an isolated broker, since kcat greets as they do.

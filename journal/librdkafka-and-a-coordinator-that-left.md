@@ -37,3 +37,8 @@ Eleven runs of eleven then passed, with a load average of 400 or more, and the w
 
 KafkaJS's copier timed out once under that load. Its copies were an exact prefix of each partition. With no fault in force, the brokers held an election every few seconds,
 and it exits whenever it has to join again. All links went silent together, which points at the relays, a thread of the test's own process. That is not cured.
+
+## A second reader
+
+The argument holds. The stuck producer sends no request that a broker could answer, and only a connection that opens or closes wakes it. The broker that saw its AddOffsetsToTxn is gone.
+The next coordinator knows the transaction, but not which idle connection, at which broker, is that producer's. So it could only hang up on all of librdkafka's, and kcat exits at that.

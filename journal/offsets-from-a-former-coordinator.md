@@ -13,6 +13,16 @@ That needs no memory of the client. Those that do not name themselves as librdka
 
 **Cost.** librdkafka's `committed` now waits for the new coordinator, where it failed at once. If the assignment changes while the request is under way, the application still sees the error, though librdkafka then asks again.
 
-**What is left.** librdkafka's admin client [crashes at that answer](stock-clients.md#two-faults-that-are-the-clients-own), before this fix and after, as it does on Kafka:
+## The admin client
+
+librdkafka's admin client [crashes at that answer](stock-clients.md#two-faults-that-are-the-clients-own), before this fix and after, as it does on Kafka:
 `test_librdkafkas_admin_client_outlives_a_change_of_coordinator`. Hanging up was tried in its place, and so were the codes 14 and 7. None crashed it. But it remembers the coordinator, so after the first two each later call came to the same broker and failed too.
-And its request is like that of a consumer which reads uncommitted, and which needs the 16. What is left to try is to pass its request on to the coordinator. No broker passes on a group's requests today.
+And its request is like that of a consumer which reads uncommitted, and which needs the 16.
+
+**Fix.** From cluster version 6, a former coordinator passes the request on, if it is librdkafka's and no member has joined on its connection (`shard-machine/forwarding.rs`).
+The leader serves it as it does its own clients', after a quorum has confirmed it. If no answer comes within 3 s, a request for all offsets gets 14, since only an admin client sends that.
+
+**Cost.** Two new messages between brokers. A consumer that uses `assign` waits up to 3 s before it hears that a coordinator is out of reach.
+
+**What is left.** A request that names partitions may be a consumer's. So it still gets 16 from a broker that is cut off, or cannot reach a leader that others have:
+`test_librdkafkas_admin_client_outlives_asking_a_cut_off_broker_for_named_partitions` is expected to fail. An answer of over 512 KiB is not passed on, since it would delay the log's entries.

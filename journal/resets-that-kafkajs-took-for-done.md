@@ -15,3 +15,5 @@ After that, only a failure of its consumer's `stop()` would, and that swallows w
 **Cost.** One more join for each call, and a warning in KafkaJS's log. An ordinary KafkaJS consumer that calls `describeGroup` on its empty group before it runs [starts a little later](a-seek-after-describing-the-group.md).
 
 **Test.** `test_kafkajs_is_not_told_that_offsets_moved_which_did_not`.
+
+**A second reader** agrees with that argument. The offset is first named when no error can reach the caller any more. A broker then has only success, which would be false or would break P7, or an error that is swallowed.

@@ -400,3 +400,14 @@ async fn a_members_commit_is_held_for_a_third_of_its_session_at_most() {
     assert_eq!(commit_in_an_outage(&fake, &mut joined, 1, 99).await, (vec![0, 14], 2));
     assert_eq!(commit_in_an_outage(&fake, &mut unknown, 1, 99).await, (vec![0, 14], 0));
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic = "it is told to wait"]
+async fn a_group_with_an_offset_in_a_deleted_topic_is_listed_while_the_catalog_is_down() {
+    let fake = Fake::by_hand();
+    let (mut client, offsets) = (Client::of(&fake), offset_of(&fake, "scans", 70));
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    client.send(&offset_fetch("scans").with_topics(None), 7).await;
+    fake.answer(offsets).await;
+    assert_ne!(client.receive::<OffsetFetchResponse>().await.error_code, 14, "it is told to wait");
+}
