@@ -13,5 +13,5 @@
 ## While memory is short
 
 A developer later reproduced what was left, in the cold reader alone: with 4 MiB and sixteen replays, a consumer that reconnected every second got nothing in 90 s.
-A lost turn is now remembered by user, partition and offset. Whoever asks for the same on another connection keeps its turn.
+To remember only the turns that were lost did not cure it. A connection's first read is now remembered by user, partition and offset, and whoever asks for the same on another connection takes over its place in line.
 The test is `a_consumer_that_keeps_reconnecting_gets_its_turn_though_replays_have_pinned_the_memory`.

@@ -15,9 +15,6 @@ use crate::coalesced_get::{CoalescedGet, GetLimits};
 use crate::consumer::CursorKey;
 use crate::cursor::Need;
 
-/// To forget one costs its consumer one more attempt.
-const MOST_LOST_TURNS: usize = 1024;
-
 /// A GET that may start now.
 pub(crate) struct Grant {
     pub block: BlockId,
@@ -74,20 +71,13 @@ impl Schedule {
             let consumer = &self.consumers[&id];
             // A fetch may end long before its turn comes. Only memory is a reason to take its one turn away.
             let is_short = self.cache.pinned() > self.config.ahead_bytes();
-            let (key, extent) = consumer.first_in_line().expect("it is in line");
-            // kafka-go asks again on a new connection, if a fetch outlasts its wait.
-            let asks_again =
-                self.lost_turns.get(&(id.user, key)).is_some_and(|&it| it != id.connection);
-            let holds_some = consumer.claimed_bytes() > 0;
-            let gives_way = (is_short && !asks_again || holds_some) && consumer.may_be_put_back();
+            let gives_way =
+                (is_short || consumer.claimed_bytes() > 0) && consumer.may_be_put_back();
             if need == Need::Now && !consumer.has_a_read_waiting() && gives_way {
-                if self.lost_turns.len() >= MOST_LOST_TURNS {
-                    self.lost_turns.clear();
-                }
-                self.lost_turns.extend((!holds_some).then_some(((id.user, key), id.connection)));
                 self.with_consumer(id, |_, consumer| consumer.is_away = true);
                 continue;
             }
+            let (key, extent) = consumer.first_in_line().expect("it is in line");
             let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
             let must_wait = match need {
                 Need::Now => false,

@@ -43,8 +43,9 @@ pub(crate) struct Schedule {
     is_turn_of_searches: bool,
     consumers: BTreeMap<ConsumerId, Consumer>,
     line: Line,
-    /// What consumers that held nothing were waiting for when they lost their turn, and on which connection.
-    lost_turns: BTreeMap<(UserId, CursorKey), u64>,
+    /// What new connections' first reads wait for, with their turns and since when. kafka-go asks again on
+    /// another connection if a fetch outlasts its wait, and must keep its place in line.
+    first_reads: BTreeMap<(UserId, CursorKey), (u64, Instant)>,
     /// The consumers by how many cursors they have.
     by_cursors: BTreeSet<(usize, ConsumerId)>,
     /// Counts up, so that a cursor that has had its turn goes behind all others.
@@ -64,7 +65,7 @@ impl Schedule {
             is_turn_of_searches: true,
             consumers: BTreeMap::new(),
             line: Line::default(),
-            lost_turns: BTreeMap::new(),
+            first_reads: BTreeMap::new(),
             by_cursors: BTreeSet::new(),
             turns: 0,
             weight: 0,

@@ -32,6 +32,9 @@ pub(crate) enum Served {
     },
 }
 
+/// To forget one sends its consumer to the back of the line once.
+const MOST_FIRST_READS: usize = 1024;
+
 impl Schedule {
     /// Serves what has arrived from `read.offset` on, or says when to ask again.
     pub fn read(
@@ -41,6 +44,8 @@ impl Schedule {
         pages: &CachedOnly,
     ) -> Result<Served, ColdError> {
         self.with_consumer(read.consumer, |this, consumer| {
+            let is_first = consumer.cursors().len() == 0;
+            let asked = (read.consumer.user, (read.partition, read.offset));
             let mut cursor = match consumer.take((read.partition, read.offset)) {
                 Some(cursor) => cursor,
                 None => this.open(now, read, consumer)?,
@@ -49,9 +54,20 @@ impl Schedule {
             if !cursor.is_awaited {
                 cursor.awaited_since = now;
             }
+            if is_first && let Some(&earlier) = this.first_reads.get(&asked) {
+                (cursor.turn, cursor.awaited_since) = earlier;
+            }
             consumer.is_away = false;
             let mut offset = read.offset;
             let served = this.serve(now, read, &mut cursor, &mut offset, pages);
+            if !matches!(served, Ok(None)) {
+                this.first_reads.remove(&asked);
+            } else if is_first {
+                if this.first_reads.len() >= MOST_FIRST_READS {
+                    this.first_reads.clear();
+                }
+                this.first_reads.insert(asked, (cursor.turn, cursor.awaited_since));
+            }
             let served = served.map(|batches| match batches {
                 Some(batches) => Served::Now(batches),
                 None => Served::After {
