@@ -9,3 +9,8 @@
 **Test.** `a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived`, and `test_kafka_go_with_a_long_wait_reads_nothing_again_in_a_hole`
 
 **Cost.** kafka-go stays in a hole until the next record, as it did with its default wait.
+
+## A third reader
+
+The independent tester of clients later saw kafka-python 2.0.2 raise `IndexError` in a hole, at every start. It takes the last record of each response, and that batch has none.
+That release gives no name, but it stops at Fetch v4, the oldest that Weir serves. So no fetch of that version gets the batch, at the same cost as for kafka-go. The first test above shows it.

@@ -123,7 +123,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
-    if !profile.starts_again_at_an_empty_batch(call.version()) {
+    // Clients that stop at the oldest version may not know batches of no records. kafka-python 2.0 crashes at one.
+    if call.version() > 4 && !profile.starts_again_at_an_empty_batch(call.version()) {
         parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     }
     if withholds_aborted {

@@ -412,6 +412,10 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     serve(&fake, vec![Ok(busy)]).await;
     assert_eq!(records_in(client.receive().await), records);
 
+    client.send(&fetch(&[(0, 5)]), 4).await;
+    serve(&fake, vec![Ok(idle.clone())]).await;
+    assert_eq!(records_in(client.receive().await), Bytes::new(), "kafka-python 2.0 would crash");
+
     let mut kafka_go = Client::of(&fake);
     kafka_go.call(&ApiVersionsRequest::default(), 0).await;
     kafka_go.send(&fetch(&[(0, 5)]), 10).await;
