@@ -194,3 +194,30 @@ def test_what_a_coordinator_would_keep_or_walk_through_is_bounded(start_cluster)
         error(kafka.frame(groups.LEAVE, 3, string("theirs") + leavers)),
     ]
     assert errors == [UNKNOWN_MEMBER, INCONSISTENT_PROTOCOL, INVALID_REQUEST]
+
+
+def test_a_classic_group_without_room_for_a_new_topic_reads_on_and_takes_it_in_later(start_cluster):
+    cluster = start_cluster(brokers=1, shards=8, settings=QUICK | {"log.capacity": "16MiB", "topics.auto_create": "false"})
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    with topic.consumer("billing", **{"auto.offset.reset": "earliest"}) as consumer:
+        consumer.subscribe([topic.name])
+
+        def has(partitions):
+            consumer.poll(0.1)
+            return len(consumer.assignment()) == partitions
+
+        wait_until(lambda: has(1), "its assignment", 60)
+        Topic(cluster, partitions=1000, name="ballast")
+        hogs = [f"hog-{number}" for number in range(64)]
+        with kafka.connect(broker.kafka) as link:
+            for partition, hog in itertools.product(range(40), hogs):
+                groups.ask(link, groups.commit(hog, "ballast", [(partition, 0, "m" * 1000 * bool(partition))]))
+        wire.create_topic(broker.kafka, "wide", 3000)
+        consumer.subscribe([topic.name, "wide"])
+        wait_until(lambda: has(1) and "has no room for new topics" in json.dumps(cluster.status()), "its former partition", 60)
+        topic.write(1)
+        wait_until(lambda: (it := consumer.poll(0.1)) is not None and not it.error(), "the record", 60)
+
+        admin = topic.admin()
+        admin.delete_topics(["ballast"])["ballast"].result()
+        wait_until(lambda: has(3001), "the new topic", 60)

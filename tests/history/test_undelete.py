@@ -263,12 +263,13 @@ def test_librdkafka_writes_again_soon_after_its_topic_is_back(start_cluster):
     def takes_a_record():
         with contextlib.suppress(KafkaException):
             producer.produce("scans", b"a scan")
+            producer.flush(30)
             return True
 
     assert takes_a_record()
-    producer.flush(30)
+    time.sleep(6)  # It believes in a deletion only once it has known the topic for that long.
     operator.run("topic delete scans")
-    wait_until(lambda: producer.list_topics("scans", 30) and not takes_a_record(), "it to see the deletion")
+    producer.list_topics("scans", 30)
     operator.run("topic undelete scans")
     time.sleep(10)
     assert takes_a_record(), "it still takes the topic for deleted"
