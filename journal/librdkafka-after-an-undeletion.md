@@ -4,7 +4,7 @@
 
 **How it showed.** A producer that had seen its topic go refused every record with "Unknown topic", for 267 s after the topic was back. It acknowledged none falsely.
 
-**Cause.** For `topic.metadata.propagation.max.ms` (30 s) after a topic has gone, librdkafka takes Metadata with that topic's id for stale (`rd_kafka_topic_set_exists`).
+**Cause.** For `topic.metadata.propagation.max.ms` (30 s) after it has come to believe that a topic is gone, librdkafka takes Metadata with that topic's id for stale (`rd_kafka_topic_set_exists`).
 It adopts the partitions all the same, and so stops asking every second. Its next refresh comes after five minutes. By its source, a topic that returns later than those 30 s is found at once.
 
 **Cures that were weighed, and not built.**
