@@ -22,6 +22,9 @@ And its request is like that of a consumer which reads uncommitted, and which ne
 **Fix.** From cluster version 6, a former coordinator passes the request on, if it is librdkafka's and no member has joined on its connection (`shard-machine/forwarding.rs`).
 The leader serves it as it does its own clients', after a quorum has confirmed it. If no answer comes within 3 s, a request for all offsets gets 14, since only an admin client sends that.
 
+The first version trusted its own copy of the catalog, and said "no offset" of a partition that it had not heard of. An answer now counts only if both brokers know the same topics:
+`test_a_broker_whose_catalog_is_behind_passes_on_no_answer_that_hides_an_offset`.
+
 **Cost.** Two new messages between brokers. A consumer that uses `assign` waits up to 3 s before it hears that a coordinator is out of reach.
 
 **What is left.** A request that names partitions may be a consumer's. So it still gets 16 from a broker that is cut off, or cannot reach a leader that others have:

@@ -185,6 +185,25 @@ def test_added_shards_take_new_groups_and_every_group_keeps_its_offsets(start_cl
     assert sorted(listed) == sorted(offsets)
 
 
+def test_a_broker_whose_catalog_is_behind_passes_on_no_answer_that_hides_an_offset(start_cluster, ports):
+    cluster = start_cluster(brokers=5, shards=5, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        voters = [cluster.brokers[id] for id in cluster.status()["catalog"]["replicas"]]
+        asked, other = (it for it in cluster.brokers if it not in voters)
+        topic = Topic(cluster, partitions=1)
+        names = (f"billing-{number}" for number in itertools.count())
+        group = next(it for it in names if wire.coordinator(other.kafka, it) == other.kafka)
+        with network.cut(between(asked, voters)):
+            grow = {"Topics": [{"Name": topic.name, "Count": 2, "Assignments": None}], "TimeoutMs": 20000}
+            wait_until(lambda: wire.ask(other.kafka, "CreatePartitions", 1, **grow)["Results"][0]["ErrorCode"] in (0, 37), "a partition", 60)
+            wait_until(lambda: wire.commit(other.kafka, group, topic.name, 1, 0) == 0, "a commit", 60)
+            with contextlib.suppress(OSError), wire.Link(asked.kafka) as link:  # It may hang up instead.
+                link.ask("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.16.0")
+                answer = link.ask("OffsetFetch", 7, GroupId=group, Topics=[{"Name": topic.name, "PartitionIndexes": [1]}])
+                (row,) = answer["Topics"][0]["Partitions"]
+                assert row["ErrorCode"] or row["CommittedOffset"] == 0
+
+
 # --- A fault that heals within its timeouts shows no librdkafka application an error (P8).
 
 

@@ -3,17 +3,18 @@
 //! librdkafka's admin client never looks for a coordinator again, and crashes if it is told to.
 //!
 //! Invariant (P7): the leader serves such a request as it does its own clients', so a quorum confirms it
-//! after the client has asked. No answer to one request counts for another.
+//! after the client has asked. No answer to one request counts for another. Nor does one count unless both
+//! brokers know the same topics, since this one turns names into ids, and only the leader knows if its copy will do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_group::{GroupCall, GroupRefusal, GroupReply, OffsetQuery};
+use weir_group::{GroupCall, GroupRefusal, GroupReply, KnownTopics, OffsetQuery};
 use weir_machine::interface::message::{Body, OffsetsAnswer, RequestId};
 use weir_machine::interface::outbox::RouterId;
 use weir_machine::{Refusal, Reply};
 use weir_types::timing::{self, clients};
-use weir_types::{BrokerId, Moment, Ticket, assert_ascending};
+use weir_types::{BrokerId, CatalogVersion, Moment, Ticket, assert_ascending};
 
 use super::ShardMachine;
 
@@ -81,8 +82,14 @@ impl ShardMachine {
         }
     }
 
-    pub(super) fn take_answer(&mut self, id: RequestId, answer: OffsetsAnswer) {
+    pub(super) fn take_answer(
+        &mut self,
+        id: RequestId,
+        topics: CatalogVersion,
+        answer: OffsetsAnswer,
+    ) {
         if id.boot_id == self.around.config.boot_id
+            && topics == self.around.view.catalog.topics_version()
             && let Some(Outgoing { ticket, .. }) = self.forwarding.outgoing.remove(&id.serial)
         {
             let reply = match answer {
@@ -122,7 +129,7 @@ impl ShardMachine {
         for (ticket, reply) in out.outbox.answers.remove(place).1.replies {
             let (to, id) = self.forwarding.incoming.remove(&ticket).expect("each is answered once");
             if let Some(answer) = answer_to_send(reply) {
-                out.send(to, Body::Offsets(id, answer));
+                out.send(to, Body::Offsets(id, self.around.view.catalog.topics_version(), answer));
             }
         }
     }

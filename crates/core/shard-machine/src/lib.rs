@@ -188,7 +188,7 @@ impl ShardMachine {
                 }
             }
             Body::AskOffsets(id, asked) => self.take_forwarded(now, from, id, *asked),
-            Body::Offsets(id, answer) => self.take_answer(id, answer),
+            Body::Offsets(id, topics, answer) => self.take_answer(id, topics, answer),
             Body::Transactions(notes) => self.take_notes(now, notes),
             Body::Ends(response) => self.commits.answered(now, response),
             _ => unreachable!("it is addressed to the node"),

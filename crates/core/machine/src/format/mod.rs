@@ -141,7 +141,9 @@ fn head_of(body: &Body) -> Kind {
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
         Body::Transactions(notes) => Kind::Transactions(notes.to_proto()),
         Body::AskOffsets(id, asked) => Kind::OffsetsRequest(offsets::request_to_proto(id, asked)),
-        Body::Offsets(id, answer) => Kind::OffsetsResponse(offsets::answer_to_proto(id, answer)),
+        Body::Offsets(id, topics, answer) => {
+            Kind::OffsetsResponse(offsets::answer_to_proto(id, *topics, answer))
+        }
         Body::QuotaUse(used) => {
             let (key, amount) = used.iter().map(|(key, amount)| (key.to_proto(), amount)).unzip();
             Kind::QuotaUse(proto::QuotaUse { key, amount })

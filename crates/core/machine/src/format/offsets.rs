@@ -2,6 +2,7 @@
 
 use weir_group::{OffsetQuery, pack_offsets, unpack_offsets};
 use weir_proto::node as proto;
+use weir_types::CatalogVersion;
 use weir_types::format::{Decoded, Format, live, required};
 
 use crate::interface::message::{Body, OffsetsAnswer, RequestId};
@@ -32,8 +33,16 @@ pub fn request_from_proto(it: proto::OffsetsRequest) -> Decoded<Body> {
     Ok(Body::AskOffsets(required(it.id)?, Box::new((it.user, query))))
 }
 
-pub fn answer_to_proto(id: &RequestId, answer: &OffsetsAnswer) -> proto::OffsetsResponse {
-    let mut it = proto::OffsetsResponse { id: Some(id.to_proto()), ..Default::default() };
+pub fn answer_to_proto(
+    id: &RequestId,
+    topics: CatalogVersion,
+    answer: &OffsetsAnswer,
+) -> proto::OffsetsResponse {
+    let mut it = proto::OffsetsResponse {
+        id: Some(id.to_proto()),
+        topics_version: topics.to_proto(),
+        ..Default::default()
+    };
     match answer {
         OffsetsAnswer::Offsets(all) => {
             it.offsets = Some(pack_offsets(all.len(), all.iter().map(|(id, offset)| (id, offset))))
@@ -50,5 +59,5 @@ pub fn answer_from_proto(it: proto::OffsetsResponse) -> Decoded<Body> {
         None if it.lists_unstable => OffsetsAnswer::Unstable(live(it.unstable)?),
         None => OffsetsAnswer::NotNow,
     };
-    Ok(Body::Offsets(required(it.id)?, answer))
+    Ok(Body::Offsets(required(it.id)?, live(it.topics_version)?, answer))
 }

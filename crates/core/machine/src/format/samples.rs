@@ -235,9 +235,12 @@ fn forwarded_requests_for_offsets_keep_their_encoding() {
     let query = weir_group::OffsetQuery { group, partitions, after, only_unstable: true };
     check_frame("offsets-request", Body::AskOffsets(id, Box::new(("ops".into(), query))));
     let offsets = vec![(PARTITION, weir_group::Committed::log_start_from(Offset(70)))];
-    check_frame("offsets-response", Body::Offsets(id, OffsetsAnswer::Offsets(offsets)));
+    check_frame(
+        "offsets-response",
+        Body::Offsets(id, CatalogVersion(90), OffsetsAnswer::Offsets(offsets)),
+    );
     check_frame(
         "unstable-offsets-response",
-        Body::Offsets(id, OffsetsAnswer::Unstable(vec![PARTITION])),
+        Body::Offsets(id, CatalogVersion(90), OffsetsAnswer::Unstable(vec![PARTITION])),
     );
 }

@@ -100,7 +100,7 @@ impl Envelope {
             Body::Replica(LogId::Shard(shard, _), ..)
             | Body::AskEnds(LogId::Shard(shard, _), _) => *shard,
             Body::Ends(response) => response.id.asker,
-            Body::AskOffsets(id, _) | Body::Offsets(id, _) => id.shard,
+            Body::AskOffsets(id, _) | Body::Offsets(id, ..) => id.shard,
             Body::Transactions(notes) => notes.to,
             _ => return Event::Message(from, message).into(),
         };

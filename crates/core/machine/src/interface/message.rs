@@ -11,8 +11,8 @@ use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
 use weir_transaction::Notes;
 use weir_types::{
-    BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Offset, PartitionId, ShardId,
-    Term, Timestamp,
+    BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, LogId, LogIndex, Offset,
+    PartitionId, ShardId, Term, Timestamp,
 };
 
 use crate::{BrokerReport, Leader, LogReport};
@@ -32,7 +32,8 @@ pub enum Body {
     Ends(EndsResponse),
     /// With the user whose turn it takes. Since cluster version 6, like its answer.
     AskOffsets(RequestId, Box<(String, OffsetQuery)>),
-    Offsets(RequestId, OffsetsAnswer),
+    /// With the version of the topics in the coordinator's copy of the catalog.
+    Offsets(RequestId, CatalogVersion, OffsetsAnswer),
     /// Since cluster version 5.
     Transactions(Notes),
     Heartbeat(Box<BrokerHeartbeat>),
