@@ -198,7 +198,9 @@ def test_a_broker_whose_catalog_is_behind_passes_on_no_answer_that_hides_an_offs
             wait_until(lambda: wire.ask(other.kafka, "CreatePartitions", 1, **grow)["Results"][0]["ErrorCode"] in (0, 37), "a partition", 60)
             wait_until(lambda: wire.commit(other.kafka, group, topic.name, 1, 0) == 0, "a commit", 60)
             with contextlib.suppress(OSError), wire.Link(asked.kafka) as link:  # It may hang up instead.
-                link.ask("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.16.0")
+                link.send("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.16.0")
+                link.asked.pop()  # Its answer has another kind of header.
+                link.receive_body()
                 answer = link.ask("OffsetFetch", 7, GroupId=group, Topics=[{"Name": topic.name, "PartitionIndexes": [1]}])
                 (row,) = answer["Topics"][0]["Partitions"]
                 assert row["ErrorCode"] or row["CommittedOffset"] == 0
