@@ -5,7 +5,8 @@
 **How it showed.** A producer that had seen its topic go refused every record with "Unknown topic", for 267 s after the topic was back. It acknowledged none falsely.
 
 **Cause.** For `topic.metadata.propagation.max.ms` (30 s) after it has come to believe that a topic is gone, librdkafka takes Metadata with that topic's id for stale (`rd_kafka_topic_set_exists`).
-It adopts the partitions all the same, and so stops asking every second. Its next refresh comes after five minutes. By its source, a topic that returns later than those 30 s is found at once.
+It adopts the partitions all the same, and so stops asking every second. Its next refresh comes after five minutes.
+Its own scan ends that belief within a second, and renews it 30 s later. So it takes an answer within such a second, as when the application calls `list_topics`. In four runs without that call, the producer recovered.
 
 **Cures that were weighed, and not built.**
 

@@ -270,7 +270,7 @@ def test_librdkafka_writes_again_soon_after_its_topic_is_back(start_cluster):
     time.sleep(6)  # It believes in a deletion only once it has known the topic for that long.
     operator.run("topic delete scans")
     producer.list_topics("scans", 30)
-    time.sleep(7)  # A second later it doubts that again, for as long.
     operator.run("topic undelete scans")
+    producer.list_topics("scans", 30)
     time.sleep(10)
     assert takes_a_record(), "it still takes the topic for deleted"
