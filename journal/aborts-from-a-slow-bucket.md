@@ -8,4 +8,4 @@
 
 **Test.** `lists_of_aborts_are_downloaded_once_though_every_search_gives_up_before_they_come`, `a_committed_read_of_the_bucket_stops_where_the_aborts_are_known_and_names_them_all`
 
-**Cost.** A lookup may hold a fetch for 3 s, where it was 2. While a catalog lags, a reader still waits at a committed transaction whose marker lies beyond its response.
+**Cost.** A lookup may hold a fetch for 3 s, where it was 2. [A marker beyond the response](a-marker-beyond-the-response.md) came later.

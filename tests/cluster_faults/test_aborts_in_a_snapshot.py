@@ -81,7 +81,6 @@ def test_a_leader_that_slept_through_an_abort_does_not_serve_its_records_as_comm
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, reason="a leader whose catalog lags knows a transaction's fate only from a marker in the response")
 def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_fetch(start_cluster, ports):
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"})
     with relays_between(cluster, ports) as network:

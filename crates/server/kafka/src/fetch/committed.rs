@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_types::{
-    Aborted, Batch, BatchView, Decision, MarkerTag, Offset, ProducerEpoch, ProducerId, Sequence,
-    batches, batches_below, stamp,
+    Aborted, Batch, BatchView, Decision, Demand, MarkerTag, Offset, ProducerEpoch, ProducerId,
+    Sequence, batches, batches_below, stamp,
 };
 
 use super::gather::READ_AGAIN_AFTER;
@@ -27,6 +27,8 @@ use crate::offsets::end_in_the_bucket;
 
 /// How far a lookup may go beyond the hold of its fetch, whose records may have come at the last moment.
 const LONGEST_OVERRUN: Duration = Duration::from_secs(2);
+/// How far a broker whose catalog lags reads on to learn how a transaction ended (I5).
+const MOST_BYTES_TO_A_MARKER: usize = 64 << 20;
 
 /// Records whose aborts are not known in time are not ready. The downloads go on, and serve the next fetch.
 pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
@@ -62,7 +64,15 @@ async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Op
     // A catalog that lags has yet to hear of some markers, which the shard has already dropped.
     (known_end < sealed_end).then_some(())?;
     look_up_below(call, served, known_end).await?;
-    if let Some(first) = first_of_unknown_fate(served) {
+    let mut open = of_unknown_fate(served);
+    // Without an abort below `known_end`, a marker there is a commit.
+    let start = served.batches().next()?.base_offset();
+    if let Some((&producer, _)) = open.iter().find(|(_, first)| **first == start)
+        && find_marker(call, served, producer, known_end).await.is_some()
+    {
+        open.remove(&producer);
+    }
+    if let Some(first) = open.into_values().min() {
         cut(served, first);
     }
     Some(())
@@ -81,8 +91,34 @@ async fn look_up_below<B: Backend>(
     Some(())
 }
 
-/// The first batch of a transaction that neither ends among these records nor is known to be aborted.
-fn first_of_unknown_fate(served: &Served) -> Option<Offset> {
+/// Reads on behind the records, and below `end`, until it meets a marker of that producer's.
+async fn find_marker<B: Backend>(
+    call: &Call<'_, B>,
+    served: &Served,
+    of: Option<ProducerId>,
+    end: Offset,
+) -> Option<()> {
+    let (user, connection, partition) =
+        (call.client.sharer(), call.client.connection, served.asked.partition);
+    let (mut next, mut left) = (end_of(&served.records)?, MOST_BYTES_TO_A_MARKER);
+    loop {
+        next = Some(call.view().catalog.past_holes(partition, next)).filter(|&it| it < end)?;
+        let demand = Demand { max_bytes: 1 << 20, fills: false };
+        let records =
+            call.wire.backend.read_cold(&user, connection, partition, next, demand).await?;
+        let is_it = |it: BatchView| {
+            it.is_marker() && it.base_offset() < end && it.sequence().map(|it| it.producer) == of
+        };
+        if records.iter().flat_map(|it| batches(it)).any(is_it) {
+            return Some(());
+        }
+        next = end_of(&records)?;
+        left = left.checked_sub(records.iter().map(|it| it.len()).sum())?;
+    }
+}
+
+/// The first batch of each transaction that neither ends among these records nor is known to be aborted.
+fn of_unknown_fate(served: &Served) -> BTreeMap<Option<ProducerId>, Offset> {
     let mut open = BTreeMap::new();
     for batch in served.batches().filter(|it| it.is_transactional()) {
         let producer = batch.sequence().map(|it| it.producer);
@@ -97,7 +133,7 @@ fn first_of_unknown_fate(served: &Served) -> Option<Offset> {
             open.remove(&Some(it.producer));
         }
     }
-    open.into_values().min()
+    open
 }
 
 fn cut(served: &mut Served, end: Offset) {
