@@ -14,3 +14,6 @@ A stand-in also keeps its open parts across a hole. It used to drop them, which 
 and `test_a_restore_from_a_copy_names_the_transaction_that_it_aborts_and_every_lost_offset`.
 
 **Cost.** A restore from an incomplete copy reads up to eight more checkpoints for each range that it lacks. If those are missing too, or are of an earlier era, it aborts what is in doubt, as before.
+
+**A second reader** found no cure for that. A stored batch does not bear its transaction's number, and a classic producer keeps its epoch and its sequence through a marker.
+So a debit, a lost abort and a committed credit leave the same records as one transaction around another's lost abort. The commit's marker numbers only its own transaction, not the debit's.

@@ -38,7 +38,6 @@ def begin(cluster, id, started):
     return ask(cluster, "AddPartitionsToTxn", 3, first, **fields)["ErrorCode"]
 
 
-@pytest.mark.xfail(strict=False, reason="the room for transactions falls with the shard's quota, while idle ids stay for a week")
 def test_a_producer_that_has_its_id_can_still_transact_once_shards_are_added(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     wire.create_topic(cluster.brokers[0].kafka, "output", 1)
@@ -52,7 +51,6 @@ def test_a_producer_that_has_its_id_can_still_transact_once_shards_are_added(sta
     assert begin(cluster, "billing", started) == 0
 
 
-@pytest.mark.xfail(strict=False, reason="pending offsets have a quarter of the room that committed ones have")
 def test_a_transaction_can_commit_the_offsets_that_its_group_has_already(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS | {"log.capacity": "170MiB"})
     wire.create_topic(cluster.brokers[0].kafka, "input", 1500)

@@ -46,6 +46,11 @@ impl Groups {
         Ok(offsets.iter().map(judge).collect())
     }
 
+    /// What offsets that replace the present ones may weigh while they are pending, out of the room that the groups leave.
+    pub fn room_for_replacements(&self, limit: usize) -> usize {
+        self.weight().min(limit.max(self.kept_room).saturating_sub(self.weight()))
+    }
+
     /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7).
     pub fn publish(&mut self, name: &str, user: &str, offsets: &[(PartitionId, Committed)]) {
         let publish = |group: &mut Group, _| {

@@ -62,13 +62,16 @@ impl IdState {
 
     /// At least the bytes that it takes in a checkpoint, and that its parts take in others.
     pub fn weight(&self, id: &str) -> usize {
-        let transactions = self.transactions().map(|it| weight_of(id, it.participants.iter()));
         let outputs = self.last_outputs.as_ref().map_or(0, |(.., it)| it.0.len());
         limits::ID_OVERHEAD
             + id.len()
             + self.user.len()
-            + transactions.sum::<usize>()
+            + self.weight_of_transactions(id)
             + outputs * limits::OUTPUT_OVERHEAD
+    }
+
+    pub fn weight_of_transactions(&self, id: &str) -> usize {
+        self.transactions().map(|it| weight_of(id, it.participants.iter())).sum()
     }
 
     pub fn transactions(&self) -> impl Iterator<Item = &Transaction> {

@@ -20,6 +20,8 @@ pub struct TransactionalIds {
     ids: immutable_chunkmap::map::Map<Arc<str>, Arc<IdState>, 32>,
     /// What each user's ids weigh.
     weights: Shares,
+    /// How much of that their transactions are.
+    busy: Shares,
     /// The highest that an entry has had.
     pub(crate) losses: u64,
     /// How many of the catalog's ends of logs have had their effect.
@@ -46,7 +48,10 @@ impl TransactionalIds {
                 return Ok(outcome);
             }
         }
-        let room = self.weights.room(&self.find(id, split)?.user, limit);
+        let user = &self.find(id, split)?.user;
+        // The limit falls when shards are added, while idle ids stay for a week.
+        let kept = if is_at_version_6 { self.busy.room(user, limit / 2) } else { 0 };
+        let room = self.weights.room(user, limit).max(kept);
         let outcome = self.edit(id, |state| {
             match change {
                 Change::Init(init) => state.init(init, is_at_version_6)?,
@@ -168,6 +173,7 @@ impl TransactionalIds {
 
     pub(crate) fn insert(&mut self, id: Arc<str>, state: IdState) {
         self.weights.replace(&state.user, 0, state.weight(&id));
+        self.busy.replace(&state.user, 0, state.weight_of_transactions(&id));
         assert!(self.ids.insert_cow(id, Arc::new(state)).is_none(), "an id is inserted once");
     }
 
@@ -194,12 +200,18 @@ impl TransactionalIds {
     fn edit<T>(&mut self, id: &str, edit: impl FnOnce(&mut IdState) -> T) -> T {
         let state = Arc::make_mut(self.ids.get_mut_cow(id).expect("it was just found"));
         let (user, weight) = (state.user.clone(), state.weight(id));
+        let busy = state.weight_of_transactions(id);
         let result = edit(state);
-        if user == state.user {
-            self.weights.replace(&user, weight, state.weight(id));
-        } else {
-            self.weights.replace(&user, weight, 0);
-            self.weights.replace(&state.user, 0, state.weight(id));
+        for (shares, old, new) in [
+            (&mut self.weights, weight, state.weight(id)),
+            (&mut self.busy, busy, state.weight_of_transactions(id)),
+        ] {
+            if user == state.user {
+                shares.replace(&user, old, new);
+            } else {
+                shares.replace(&user, old, 0);
+                shares.replace(&state.user, 0, new);
+            }
         }
         result
     }

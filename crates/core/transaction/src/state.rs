@@ -11,6 +11,7 @@ use weir_types::{
 
 use crate::{
     Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionKey, TransactionalIds,
+    limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -127,11 +128,13 @@ impl Transactions {
         is_at_version_6: bool,
     ) -> GroupOutcome {
         let rules = self.parts.rules(is_at_version_6);
+        let lent = if is_at_version_6 { groups.room_for_replacements(charge.limit) } else { 0 };
+        let limit = charge.limit.saturating_add(lent * limits::PENDING_SHARE);
         let held = groups.screen_pending(rules, group, charge, offsets).and_then(|results| {
             let passed = offsets.iter().zip(&results).filter(|(_, result)| result.is_ok());
             self.parts.hold_offsets(
                 (group, instance),
-                charge,
+                &Charge { limit, ..charge.clone() },
                 is_at_version_6,
                 passed.map(|(it, _)| it),
             )?;

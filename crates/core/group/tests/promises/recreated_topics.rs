@@ -429,3 +429,22 @@ fn a_lapsed_members_transaction_is_refused_in_a_recreated_topic_by_the_next_coor
     stage.fail_over();
     assert_eq!(stage.ask(late), refusal, "its old position is let through");
 }
+
+#[test]
+fn a_refused_commit_does_not_undo_one_in_another_partition_that_is_still_on_its_way() {
+    let mut stage = Stage::new();
+    let (late, recreated) =
+        (lapse_in_a_recreated_topic(&mut stage), stage.topics.named("scans").unwrap());
+    stage.topics.resize(recreated, 2);
+    let other = PartitionId::new(recreated, 1);
+    stage.is_slow = true;
+    stage.send(late);
+    // The coordinator has seen no offset there, and the log has this one first.
+    let (group, charge, offsets) = (GROUP.into(), Charge::default(), vec![(other, at(7))]);
+    stage.groups.apply(&GroupChange::Commit { group, charge, from_member: true, offsets });
+    assert!(stage.log.len() >= 2, "the rest is not started");
+    while !stage.log.is_empty() {
+        stage.decide(true);
+    }
+    assert_eq!(stage.groups.committed(GROUP, other), Some(&at(7)));
+}
