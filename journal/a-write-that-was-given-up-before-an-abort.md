@@ -18,3 +18,6 @@ A raw client that writes without awaiting ApiVersions can still be late, if a pr
 **Tests.** `test_a_late_write_of_an_aborted_transaction_is_not_stored_in_the_next`, `test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next`. Kafka 4.4 fails both.
 
 **Cost.** A classic producer pays one retry on each connection after an abort. That transaction took 640 ms instead of 54 with librdkafka, and 221 instead of 18 with sarama.
+
+**A second reader** ran KafkaJS's case on Kafka 4.4, which stored the late write too. It comes on a live connection with the bytes of a present one, so no broker can tell.
+Followers could note aborts for the next leader. That was not built, since [each such refusal can hang a client](a-second-abort-that-hung.md), and Kafka makes none.

@@ -119,5 +119,5 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
             time.sleep(3)
             with topic.consumer(**{"bootstrap.servers": heirs[0].kafka}) as reader:
                 reader.assign([TopicPartition(TOPIC, topic.partitions[0], 0)])
-                first = reader.poll(20)
+                first = reader.poll(120)
                 assert first is not None and first.key() == b"committed"

@@ -374,6 +374,8 @@ impl Checking {
         }
         let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
         let last_heard = &client.producer.last_heard;
+        // librdkafka's abort hangs if a write that is in flight then is refused retriably.
+        let may_be_asked = !client.profile.get().keeps_asking_for_its_coordinator();
         if transactor.is_some() {
             request.writes().for_each(|it| last_heard.note_arrived(it));
         }
@@ -383,7 +385,7 @@ impl Checking {
             Some(it) => wire.backend.ask(Request::ProduceInTransaction(
                 it,
                 std::mem::take(&mut valid),
-                WriteAge { held: waited, sent: Some(last_heard.age()) },
+                WriteAge { held: waited, sent: may_be_asked.then(|| last_heard.age()) },
             )),
         });
         if let Some(answer) = answer.as_mut().filter(|_| request.acks == 0) {
