@@ -13,3 +13,4 @@
 **Cost.** While the catalog lags, each such fetch may read up to 64 MiB more, mostly from the cache.
 
 **Test.** `test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_fetch`.
+It now fetches from the leader itself. Its stock consumer sometimes asked only a broker on the other side of the cut, which knew of no leader.

@@ -13,6 +13,7 @@ from chaos.probe import Router
 from chaos.relays import Relays
 from chaos.stage import Stage
 from cluster import SMALL_LOG, claim_ports, wait_until
+from kits import any_request as wire
 from kits.single_links import between, relays_between, take_the_catalog_from
 from traffic import Topic
 
@@ -116,8 +117,12 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
             with network.cut(between(heirs[1], [leader])):
                 write()
                 leader.kill()
-            time.sleep(3)
-            with topic.consumer(**{"bootstrap.servers": heirs[0].kafka}) as reader:
-                reader.assign([TopicPartition(TOPIC, topic.partitions[0], 0)])
-                first = reader.poll(120)
-                assert first is not None and first.key() == b"committed"
+
+            # A stock client may ask the outsiders who leads, and they know of nobody.
+            def served_by(heir):
+                asked = [{"Topic": TOPIC, "Partitions": [{"Partition": topic.partitions[0], "PartitionMaxBytes": 1 << 20}]}]
+                answer = wire.ask(heir.kafka, "Fetch", 12, IsolationLevel=1, MaxWaitMs=500, MinBytes=1, Topics=asked)
+                return [part for it in answer["Responses"] for part in it["Partitions"] if part["Records"]]
+
+            (part,) = wait_until(lambda: served_by(heirs[0]) or served_by(heirs[1]), "the transaction's first records")
+            assert part["Records"][:8] == bytes(8) and b"committed" in part["Records"] and not part["AbortedTransactions"]
