@@ -24,3 +24,13 @@ The wait doubles each time that it runs out, so a disk that is merely slow is st
 **Cost.** A thread is started for each such read, which was not measured.
 
 **What is left,** by reading. A write still waits for a read that it needs: once the log has no free segment, or when a new leader overwrites uncommitted entries.
+
+**A second reading found no cure, and none was built.** A segment is freed by copying what is live in it, such as the catalog's entries and the checkpoints. Each way to do that without a read fails:
+
+| way | why not |
+|---|---|
+| Keep those bytes in memory | What is live can be the whole log, as when the bucket is down. |
+| Make more segments | That breaks `log.capacity`, and only puts off the stop until the disk is full. |
+| Drop them, and fetch them from a peer | The third replica is gone, so for a while acknowledged entries would be on one disk only. |
+
+A disk that cannot be read has failed, so two of that shard's three replicas have. It goes on once reads return. `test_a_shard_goes_on_though_a_broker_whose_reads_hang_has_used_every_segment` is expected to fail.

@@ -34,3 +34,10 @@ Let the cluster's bucket be down, and the others be restarted on a copy that is 
 **Test.** `the_missing_marker_of_a_broker_that_has_lost_the_bucket_stops_no_other` is expected to fail.
 
 **Since cluster version 5 the cure is in.** It looks for the restore's claim with one GET, and only if there is a marker to delete. Its test is `a_survivor_of_a_restore_leaves_the_marker_of_the_restored_broker_with_its_id`. The test above still stands for a marker that somebody else deletes.
+
+## A second reading
+
+One more cure was thought through, and not built. A broker that has lost the bucket could withdraw its question once a segment has been archived since it wrote its marker. Any whole copy that has that segment would have had the marker too.
+
+But a copy that is still being made, or that leaves out `markers/`, has the one without the other. And a majority that was restarted on a copy while that broker was cut off has archived such segments there.
+In both cases the missing marker is all that stops sealing into the copy, after which the logs drop those records. So that cure trades a hang for a loss, and the argument above holds. The bug stays open.

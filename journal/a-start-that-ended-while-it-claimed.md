@@ -11,3 +11,17 @@
 **Cost.** The mark has a new field, so this needs cluster version 6. A machine that loses its mark in those seconds still rejoins.
 
 **Test.** `test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority`.
+
+## A clean stop in those seconds
+
+**Who found it.** The independent tester of the operator's tools.
+
+**How it showed.** The broker was told to stop after its claim had landed, and its machine was then rebooted. The proof was spent, the mark was gone, and two brokers of three served nobody.
+
+**Cause.** A stop left no new proof while the old one seemed unclaimed, and did not wait for the claim.
+
+**Fix.** A broker that is stopping begins no claim. It waits for one that is under way, and then publishes a new proof.
+
+**Test.** `test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_a_majority`.
+
+**Cost.** Such a stop may take 9 s. A claim and a proof take five requests, so over a bucket that takes 2 s for each, a stop at the very start of a claim still leaves things as a crash does.

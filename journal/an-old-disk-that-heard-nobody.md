@@ -33,3 +33,6 @@ Nor does any change of format help, for each place in which the difference could
 | in a promise never to grow | That is a vouch, given beforehand. |
 
 To start it is safe only on the operator's word, and `weir vouch` is that.
+
+**A second reader confirms this.** The two starts get the same inputs, so no rule can treat them differently. Growth is not even needed: a copy from before any later seal is such a disk too, and would give out sealed offsets again.
+To skip ahead in the offsets would not help, since two starts of one copy would skip alike.

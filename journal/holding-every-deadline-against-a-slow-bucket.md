@@ -22,4 +22,7 @@ Of the tasks that could forget their progress or fall behind, [retention and del
 Each ordered stream of reads runs to its end, and has no deadline of its own. One slow answer there costs time, and nothing else.
 
 **The tests.** 126 system tests of restarts, repairs, moves, restores and upgrades were run once over a bucket with a median of 200 ms and a p99 of 2 s, before any of these fixes. None failed that was not expected to.
-`tests/history/test_slow_bucket.py` keeps a repair, a move, a restore and an upgrade over such a bucket. `test_sealing_goes_on_through_restarts_over_a_slow_bucket` is the restart.
+45 were run at a steady 2 s, and two of those ran out of their own time. A catalog's revival passed when it was given longer. The other waits for the previous release to write 512 segments.
+[Sealing after restarts](restarts-over-a-slow-bucket.md) held once on nine brokers, with 500 topics and 18 restarts.
+
+`tests/history/test_slow_bucket.py` keeps a repair, a move, a restore and an upgrade at that p99. `test_sealing_goes_on_through_restarts_over_a_slow_bucket` is the restart.

@@ -12,3 +12,5 @@ It also ignored a log that was known to have lost writes.
 **Test.** `test_reading_out_fails_if_the_last_write_is_damaged_and_the_mark_is_gone`.
 
 **Cost.** It fails for a write that a power cut really tore, too. A last write that has left no trace at all cannot be noticed.
+
+The independent tester of the operator's tools found the same for a newest segment that is truncated or missing. That log is known to have lost writes, so this fix covers it.

@@ -1,5 +1,6 @@
 """A broker that was stopped cleanly needs only a majority, and no copy of its disk can use that (P9)."""
 
+import os
 import shutil
 import signal
 import threading
@@ -13,7 +14,7 @@ import raw_kafka
 from cluster import wait_until
 from kits.file_systems import LOGS_ALONE, FaultyDisks, last_words, takes_a_record
 from kits.file_systems import troubles_of as troubles_listed_by
-from kits.old_disks import first_acknowledgement, image_of, kill_at_once, put_back, troubles_of
+from kits.old_disks import first_acknowledgement, image_of, kill_at_once, put_back, reboot, troubles_of
 from kits.settling import is_whole, restart_with
 from kits.single_links import preload_faults
 from relay import Tap
@@ -111,6 +112,32 @@ def test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority(star
         wait_until(has_claimed.is_set, "its claim")
         restarted.restart()
         assert takes_a_record([well, restarted], topic.name, 20), troubles_of(well)
+
+
+def test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_a_majority(start_cluster):
+    cluster, has_claimed = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
+    well, rebooted, missing = cluster.brokers
+
+    def stop_it(_, line):
+        if line.startswith("PUT") and "-taken" in line and not has_claimed.is_set():
+            os.kill(rebooted.pid, signal.SIGTERM)
+            has_claimed.set()
+            time.sleep(1)  # The bucket is slow to answer.
+
+    with Tap(cluster.bucket.url) as tap:
+        restart_with(cluster, f"bucket.endpoint={tap.url}")
+        topic = Topic(cluster, partitions=1)
+        topic.write(1)
+        missing.kill()
+        rebooted.kill(signal.SIGTERM)
+        reboot(cluster, rebooted)
+        tap.after = stop_it
+        rebooted.restart()
+        wait_until(has_claimed.is_set, "its claim")
+        rebooted.child.wait(120)
+        reboot(cluster, rebooted)
+        rebooted.restart()
+        assert takes_a_record([well, rebooted], topic.name, 30), troubles_of(well)
 
 
 def test_a_clean_reboot_waits_for_the_bucket_and_then_goes_on(start_cluster):

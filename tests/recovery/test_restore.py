@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import raw_kafka
-from cluster import WEIR, Cluster, wait_until, weir
+from cluster import ROOT, WEIR, Cluster, pause_all, wait_until, weir
 from kits.any_request import ask, commit
 from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
@@ -284,6 +284,30 @@ def test_one_old_disk_of_three_can_be_read_out_after_a_restore(start_cluster, tm
     records = [json.loads(line) for line in weir(*read_out).splitlines()]
     assert records == written and len(records) == 5
     assert [json.loads(line) for line in weir(*read_out, "--partition=0", "--from=3").splitlines()] == written[3:]
+
+
+def test_the_runbook_keeps_what_was_acknowledged_though_another_disk_goes_further(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "1h"})
+    topic = Topic(cluster, partitions=1)
+    topic.write(1)
+    unacknowledged = raw_kafka.produce_frame(topic.name, 0, raw_kafka.batch(raw_kafka.record(b"never acknowledged")))
+    deposed = cluster.leader()
+    others = [it for it in cluster.brokers if it is not deposed]
+    with raw_kafka.connect(deposed.kafka) as link:
+        pause_all(others)
+        link.sendall(unacknowledged * 3)
+        holds_within(5, lambda: any(b"never acknowledged" in it.read_bytes() for it in deposed.data_dir.glob("segment-*")))
+        kill_at_once(*cluster.brokers)
+    for broker in others:
+        broker.restart()
+    assert first_acknowledgement(others, topic.name, 0, b"acknowledged", seconds=60) is not None
+    kill_at_once(*others)
+
+    for name, broker in ("first", deposed), ("second", others[0]):
+        (tmp_path / f"{name}.json").write_text(weir("read-out", "--from=1", f"--config={cluster.dir}/broker-{broker.id}.toml"))
+    (merge,) = re.findall(r"keep the records of both: `(.+?)`", (ROOT / "docs/operations.md").read_text())
+    kept = subprocess.check_output(merge, shell=True, cwd=tmp_path, text=True)
+    assert "acknowledged" in [json.loads(line)["value"] for line in kept.splitlines()]
 
 
 def test_reading_out_fails_if_the_last_write_is_damaged_and_the_mark_is_gone(start_cluster):

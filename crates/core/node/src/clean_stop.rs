@@ -47,6 +47,10 @@ impl Claim {
         }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.try_at == Moment::NEVER
+    }
+
     pub fn failed(&mut self, now: Moment, why: BucketError) {
         (self.try_at, self.failure) = (now + CLAIM_AGAIN_AFTER, Some(why.to_string()));
     }

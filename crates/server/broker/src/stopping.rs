@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use weir_bucket::Bucket;
 use weir_jobs::publish_proof;
 use weir_log::CleanStop;
@@ -26,6 +26,8 @@ const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// The proof is published during those three steps.
 const PUBLISH_WITHIN: Duration = Duration::from_secs(5);
+/// If the start's claim must end first. Closing then has only the rest of the time.
+const CLAIM_AND_PUBLISH_WITHIN: Duration = Duration::from_secs(9);
 const CLOSE_WITHIN: Duration = Duration::from_secs(3);
 /// Docker kills a container so long after it has told it to stop.
 const KILLED_AFTER: Duration = Duration::from_secs(10);
@@ -33,6 +35,7 @@ const LEAVES_WITHIN: Duration =
     SEAL_WITHIN.saturating_add(TRANSFER_WITHIN).saturating_add(REDIRECT_FOR);
 assert_ascending!(LEAVES_WITHIN.saturating_add(CLOSE_WITHIN), KILLED_AFTER);
 assert_ascending!(PUBLISH_WITHIN.saturating_add(CLOSE_WITHIN), KILLED_AFTER);
+assert_ascending!(CLAIM_AND_PUBLISH_WITHIN, KILLED_AFTER);
 /// A bucket that is down should not make every stop slow.
 const TRIES: u32 = 3;
 
@@ -45,7 +48,8 @@ pub(crate) async fn stop_when_told(
 ) -> Result<()> {
     told.await;
     tracing::info!("handing over, then stopping");
-    let bucket_failed = Notify::new();
+    let (told_at, bucket_failed) = (Instant::now(), Notify::new());
+    node.tell(Event::PrepareToLeave);
     let leaving = async {
         tokio::select! {
             _ = timeout(SEAL_WITHIN, shorten_logs(node, config)) => {}
@@ -54,13 +58,18 @@ pub(crate) async fn stop_when_told(
         transfer_leadership(node).await;
     };
     let publishing = async {
-        let published = timeout(PUBLISH_WITHIN, publish(node, bucket, config.boot_id)).await;
+        let within =
+            if node.view().is_claiming { CLAIM_AND_PUBLISH_WITHIN } else { PUBLISH_WITHIN };
+        let published = timeout(within, publish(node, bucket, config.boot_id)).await;
         published
             .unwrap_or_else(|late| Err(late.into()))
             .inspect_err(|_| bucket_failed.notify_one())
     };
     let stopped = match tokio::join!(leaving, publishing).1 {
-        Ok(stop) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
+        Ok(stop) => {
+            let left = KILLED_AFTER.saturating_sub(told_at.elapsed());
+            timeout(CLOSE_WITHIN.min(left), close(node, log, stop)).await
+        }
         Err(why) => Ok(Err(why)),
     };
     match stopped.unwrap_or_else(|late| Err(late.into())) {
@@ -75,7 +84,6 @@ pub(crate) async fn stop_when_told(
 /// Whatever is unsealed, its successors must read back and its next start must scan. Here it is
 /// still in memory, and the shards have all their replicas.
 async fn shorten_logs(node: &NodeHandle, config: &NodeConfig) {
-    node.tell(Event::PrepareToLeave);
     let is_long = |unsealed| config.seal.is_worth_shortening(unsealed);
     node.wait_for(|view| !view.unsealed_on(node.me).any(is_long)).await;
 }
@@ -89,6 +97,12 @@ async fn transfer_leadership(node: &NodeHandle) {
 }
 
 async fn publish(node: &NodeHandle, bucket: &dyn Bucket, boot_id: BootId) -> Result<CleanStop> {
+    // That claim spends the last proof, so only a new one can stand in for the mark.
+    if node.view().awaits_clean_stop && node.fresh_view().await.is_claiming {
+        node.wait_for(|view| !view.is_claiming).await;
+        // The replicas note on the disk that it is proved.
+        sleep(REDIRECT_FOR).await;
+    }
     let proofs = Proofs::for_stop(&node.view(), node.me)?;
     for _ in 1..TRIES {
         if let Ok(stop) = publish_proof(bucket, &proofs, boot_id).await {

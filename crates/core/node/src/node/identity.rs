@@ -7,6 +7,7 @@ use std::time::Duration;
 use weir_index::BucketError;
 use weir_log::CleanStop;
 use weir_machine::disk_standing::{Doubt, Evidence};
+use weir_machine::duties::Stopping;
 use weir_raft::Trouble;
 use weir_types::{BrokerId, LogId, Moment};
 
@@ -136,7 +137,10 @@ impl Node {
         if self.bucket_check.is_shared(&self.peer_table)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
-            claim.try_if_due(now, proofs, &mut self.out);
+            // A broker that is stopping leaves the proof to its next start.
+            if self.stopping < Stopping::Soon {
+                claim.try_if_due(now, proofs, &mut self.out);
+            }
         } else if self.bucket_check.trouble().is_some() {
             claim.failure = Some("no other broker is known to have the same bucket".into());
             let stop = claim.stop;

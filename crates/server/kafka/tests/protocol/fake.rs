@@ -103,6 +103,7 @@ impl Fake {
                 lineage: None,
                 too_old_for: None,
                 awaits_clean_stop: false,
+                is_claiming: false,
                 logs,
                 brokers,
                 lingering: Default::default(),
