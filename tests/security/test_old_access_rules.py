@@ -352,6 +352,7 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of
         leaving, staying = [stack.enter_context(cluster.logged_in(lagging.kafka, it)) for it in [leaver, stayer]]
         administrator = cluster.login("admin", cluster.admin_password)
         as_admin = stack.enter_context(cluster.logged_in(informed.kafka, administrator))
+        probes = [stack.enter_context(cluster.logged_in(lagging.kafka, administrator)) for _ in range(30)]
         asked = raw_kafka.string(topic) + struct.pack(">iiqi", 1, 0, 0, 1000)
         fetch = raw_kafka.frame(FETCH, 4, struct.pack(">iiiib", -1, 0, 0, 1000, 0) + raw_groups.array([asked]))
         assert not (everybody_reads and is_denied(staying, topic, fetch, 20))
@@ -364,6 +365,10 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
+        # Until it has heard that nobody reaches the catalog, it sends even `admin` to the other brokers.
+        cluster.wait_for_all(lambda status: status["catalog"]["leader"] is None, "every broker to miss the leader")
+        no_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", 0))
+        wait_until(lambda: answer_to(probes.pop(), no_topic), "it to hear so", every=1)
 
         produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
         with ThreadPoolExecutor() as pool:

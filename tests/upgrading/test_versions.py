@@ -16,7 +16,7 @@ import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, wait_until, weir
-from kits.old_disks import holds_within, troubles_of
+from kits.old_disks import holds_within, status_of, troubles_of
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -169,6 +169,7 @@ def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(
         broker.command = command
     survivor.restart()
     replace_disks(returning, lost)
+    wait_until(lambda: status_of(survivor), "the survivor to start")
     follow_the_advice(survivor)
 
     returning.kill()
