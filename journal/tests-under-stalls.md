@@ -14,12 +14,13 @@
 
 **A second run.** At 88417794, with the doubling waits and beside a load of 60 to 250 on 32 cores, 21 of 1,434 failed.
 
-- Five took a broker's hang-up for a failure. The kit now creates topics in one place, which asks again, and two readers of raw answers try again.
+- Five took a broker's hang-up for a failure. The kit now creates topics in one place, which asks once more, and two readers of raw answers try again.
 - KafkaJS dropped a partition's records, which is its own fault at a change of leader. Those are sent once more.
 - The scrubber's test spoiled a record that a new leader had sealed. It failed 2 of 6 runs under stalls, and none of 8 with the bucket down meanwhile.
 - Four looked once at something that an election changes for a moment. They now wait for the same condition.
-- The count of orphans allows one range for each election that really took place.
 
-**What is left.** Some tests assert that there is no election, or that one connection gets no NOT_LEADER. Some lose a request at the broker that led a moment ago.
+A second reader found the first form of these too loose. The resending, the listing and the wait for ACLs now need proof of an election, and a count of orphans is exact again.
+
+**What is left.** Some tests assert that there is no election, or that one connection gets no NOT_LEADER. Two count orphans, which a deposed leader leaves. Some lose a request at the broker that led a moment ago.
 Three demand that kafka-go's consumer repeats nothing, and two that a producer which gives up quickly does not fail. An election can still fail each of these.
 Under stalls, a shard whose history a fork had sealed over once took a record just after the catalog's revival. Its leader's catalog probably lagged, but that was not shown.

@@ -88,8 +88,9 @@ def test_consumer_groups_lists_describes_with_lag_and_deletes(topic, assignor, k
     member = topic.start(LIBRDKAFKA, "consume", assignor=assignor)
     topic.wait_committed(read)
     # The tool asks each broker for its own groups, so it misses one whose coordinator changes meanwhile.
-    listing = f"consumer-groups --list --state --type {kind}"
-    wait_until(lambda: re.search(rf"{topic.group}\s+{kind}\s+Stable", tool(topic, listing)), "the group to be listed")
+    is_listed = lambda: re.search(rf"{topic.group}\s+{kind}\s+Stable", tool(topic, f"consumer-groups --list --state --type {kind}"))
+    epochs = topic.observer.epochs(topic.name)
+    assert is_listed() or (topic.observer.epochs(topic.name) != epochs and is_listed())
     in_use = tool(topic, "consumer-groups --delete-offsets --group GROUP --topic TOPIC", succeeds=None)
     assert "actively subscribed" in in_use
     members = tool(topic, "consumer-groups --describe --group GROUP --members")

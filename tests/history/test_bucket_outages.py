@@ -175,8 +175,6 @@ def test_ranges_of_many_objects_are_sealed_through_a_tight_throttle(start_cluste
     cluster = start_cluster(shards=3, settings=LONG_RANGES)
     topics = [Topic(cluster, f"topic-{n}", partitions=3) for n in range(40)]
     producer = topics[0].producer()
-    terms = lambda: sum(shard["term"] for shard in cluster.status()["shards"])
-    terms_before = terms()
     cluster.bucket.set_faults(requests_per_s=8)
     for topic in topics:
         topic.send(producer, 30)
@@ -187,10 +185,8 @@ def test_ranges_of_many_objects_are_sealed_through_a_tight_throttle(start_cluste
     assert cluster.bucket.stats()["errors"] > 0, "nothing was throttled"
     cluster.bucket.set_faults()
     report = wait_until(cluster.verify, "the report")
-    # A busy machine may depose a leader, whose successor uploads that range again.
-    elections = terms() - terms_before
-    assert report["records"] == 1200 and report["orphans"] + report["pending"] <= 41 * elections
-    assert cluster.bucket.stats()["put_bytes"] < 1.25 * (1200 + 400 * elections) * topics[0].record_size
+    assert (report["records"], report["orphans"], report["pending"]) == (1200, 0, 0)
+    assert cluster.bucket.stats()["put_bytes"] < 1.25 * 1200 * topics[0].record_size
 
 
 @contextlib.contextmanager

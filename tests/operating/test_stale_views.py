@@ -44,6 +44,8 @@ def lagging(network, head, broker, view):
 def test_weir_acl_delete_leaves_none_of_the_acls_that_it_was_asked_to_delete(scene, view):
     network, head, broker = scene
     operator = Operator(head)
+    term = lambda: head.status()["catalog"]["term"]
+    first_term = term()
     operator.run("acl create van --topic scans --operation read")
     with lagging(network, head, broker, view):
         operator.run("acl create van --topic payroll --operation read")
@@ -52,7 +54,7 @@ def test_weir_acl_delete_leaves_none_of_the_acls_that_it_was_asked_to_delete(sce
         time.sleep(0.5)
     code, said = finish(command)
     # After an election, the broker that is asked may hear of the deletion a moment late.
-    assert code != 0 or within(30, lambda: operator.acls() == []), said
+    assert code != 0 or operator.acls() == [] or within(30, lambda: term() > first_term and operator.acls() == []), said
 
 
 @pytest.mark.parametrize("view", VIEWS)
