@@ -14,3 +14,8 @@
 
 The independent tester of clients later saw kafka-python 2.0.2 raise `IndexError` in a hole, at every start. It takes the last record of each response, and that batch has none.
 That release gives no name, but it stops at Fetch v4, the oldest that Weir serves. So no fetch of that version gets the batch, at the same cost as for kafka-go. The first test above shows it.
+
+## A transaction that began in the hole
+
+The independent tester of the operator's tools saw `weir consume` time out after `--skip-missing`. An open transaction had begun among the skipped offsets, so the last stable offset lay inside the hole, and no batch was given.
+The batch now leads to wherever the reader must stop, in the hole or at its end. The same test shows it.

@@ -147,6 +147,13 @@ async fn list_each<B: Backend>(
                         view.catalog.holes(partition).flat_map(|hole| [hole.start, hole.end]);
                     (HOLES_TAG, edges.flat_map(|edge| edge.0.to_be_bytes()).collect())
                 });
+                let mut answer = answer;
+                if let (Ok((partition, _)), Ok(found), EARLIEST) =
+                    (question, &mut answer, asked.timestamp)
+                    && call.client.profile.get().resets_below_the_earliest_offset()
+                {
+                    found.start = view.catalog.before_holes(*partition, found.start);
+                }
                 listed(asked.timestamp, answer, request.isolation_level != 0, call.version())
                     .with_unknown_tagged_fields(holes.into_iter().collect())
                     .with_partition_index(asked.partition_index)

@@ -63,10 +63,11 @@ impl Part {
     /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
     pub fn lead_out_of_a_hole(&mut self) {
         let Ok(served) = &mut self.outcome else { return };
-        let hole_end = served.asked.offset;
-        let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
-        if is_in_a_hole && served.readable_end == hole_end && self.preferred.is_none() {
-            served.records = [empty_batch_before(hole_end)].into();
+        // A committed reader stops inside the hole, if a transaction that is still open began there.
+        let (at, stop, hole_end) =
+            (Offset(self.wanted.offset as u64), served.readable_end, served.asked.offset);
+        if at < stop && stop <= hole_end && self.preferred.is_none() {
+            served.records = [empty_batch_before(stop)].into();
         }
     }
 

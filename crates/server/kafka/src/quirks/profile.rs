@@ -113,6 +113,11 @@ impl ClientProfile {
         self.0 == Library::Librdkafka
     }
 
+    /// sarama does, without a fetch, which would have led it across a hole. By default it goes to the end.
+    pub fn resets_below_the_earliest_offset(self) -> bool {
+        self.0 == Library::Sarama
+    }
+
     /// Within half a second: see `held_commits`.
     pub fn gives_up_committing(self) -> bool {
         self.is_librdkafka()

@@ -412,6 +412,13 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     serve(&fake, vec![Ok(busy)]).await;
     assert_eq!(records_in(client.receive().await), records);
 
+    // If that began among the lost records, it is led only as far.
+    client.send(&fetch(&[(0, 5)]).with_isolation_level(1), 12).await;
+    let open = Isolation { stable: Offset(9), sealed_end: Offset(end), aborted: Vec::new() };
+    let busy = Fetched { end: Offset(end + 3), isolation: Some(Box::new(open)), ..idle.clone() };
+    serve(&fake, vec![Ok(busy)]).await;
+    assert_eq!(records_in(client.receive().await), weir_types::empty_batch_before(Offset(9)));
+
     client.send(&fetch(&[(0, 5)]), 4).await;
     serve(&fake, vec![Ok(idle.clone())]).await;
     assert_eq!(records_in(client.receive().await), Bytes::new(), "kafka-python 2.0 would crash");

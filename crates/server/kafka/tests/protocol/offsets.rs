@@ -148,3 +148,31 @@ async fn an_offset_comes_with_the_epoch_of_its_record_or_with_none() {
         assert_eq!(response.topics[0].partitions[0].leader_epoch, expected, "{time}");
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn sarama_is_told_an_earliest_offset_before_the_hole_that_ends_at_the_log_start() {
+    let end = UNSEALED_OFFSET_LIMIT;
+    for (software, start, earliest) in
+        [("sarama", end, 0), ("sarama", end + 1, end + 1), ("kgo", end, end)]
+    {
+        let fake = Fake::by_hand();
+        for (&shard, info) in fake.view().catalog.shards() {
+            let (incarnation, among) = (info.incarnation, Default::default());
+            fake.apply(Command::Revive { shard, incarnation, among, salvage: Box::default() })
+                .unwrap();
+        }
+        let archive = |segment| {
+            fake.apply(Command::Archived { segment, through: fake.view().catalog.version() })
+        };
+        if let Err(weir_catalog::Rejection::WrongSegment { next }) = archive(Default::default()) {
+            archive(next).unwrap();
+        }
+        let mut client = Client::of(&fake);
+        let greeting = kafka_protocol::messages::ApiVersionsRequest::default();
+        client.call(&greeting.with_client_software_name(software.into()), 3).await;
+        client.send(&list_offsets(-2), 7).await;
+        play_node(&fake, Found { start: Offset(start), end: Offset(end + 10), ..FOUND }).await;
+        let response: ListOffsetsResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].offset, earliest as i64);
+    }
+}
