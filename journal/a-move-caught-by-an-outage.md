@@ -1,28 +1,40 @@
-# A move that an outage of the bucket catches
+# A move that an outage catches
 
-**How it shows.** The bucket fails after the catalog has taken a hand-over, and before it is archived. The partition refuses reads and writes until the bucket is back (P8). This is still open.
+**How it showed.** The bucket failed after the catalog had taken a hand-over, and before that was archived. The partition refused reads and writes until the bucket was back (P8).
+An outage of the catalog did the same. It was a known issue for a long time, and moves are automatic.
 
-**Cause.** The source has stopped for good, and the target is told only once the hand-over is archived. Nobody knows whether the last PUT has landed, or will.
-A revived catalog believes the archive. So whichever shard went on meanwhile, the revival could give the partition to the other, at offsets that have been used.
+**Cause.** The source had stopped for good, and the target was told only once the hand-over was archived. Nobody knows whether the last PUT has landed, or will.
+A revived catalog believed the archive. So whichever shard went on meanwhile, the revival could give the partition to the other, at offsets that had been used.
 
 **What was considered.**
 
 | cure | why it is not safe |
 |---|---|
-| Open the target at the commit. | If the PUT is lost with the catalog, the revival cancels the move. The source goes on at the same offset, and the target drops its records. |
+| Open the target at the commit, and change nothing else. | It was tried. If the PUT is lost with the catalog, the revival cancels the move. The source goes on at the same offset, and the target drops its records. |
 | Give the partition back to the source after a while. | If the PUT has landed, the revival opens the target at the same offset, and the source drops its records. |
 | Archive one more step first. | The last PUT before the target opens has the same doubt. |
 | Open the target once every broker's copy of the catalog has the hand-over. | The copy that survives may be an old disk's. |
 
-**What was tried.** Only the first, which is two lines. The target opened at offset 5, where the sealed history ended. A revival from a copy without the hand-over then gave the partition back to the source, with no hole,
-and took it from the target. So that cure loses whatever the target has acknowledged, and was not kept. With the PUT landed, the same revival gave the partition to the target at 5, which is what rules out the second.
-This was seen in the catalog's assignments, without shards. `a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads_on` fails with that change, but 30 seeds that move partitions and revive the catalog did not.
-The other two were only reasoned about. Nothing here shows that no cure exists.
+**Fix.** From cluster version 6 the target opens at the commit, and a revived catalog asks the shards (`catalog/doubted_moves.rs`). The target's log keeps the hand-over and the source's last seal until they are archived, and gives both back.
+If the target is lost too and its survivor has neither, the source hands over again past a hole. A source is not revived before its target has answered or been revived, and `weir revive` takes the shards in that order.
 
-**What a cure needs.** A revival must ask the shard that may have gone on, as it does for topics, and keep the other closed until it has the answer. That is easy while both shards live.
-But disks that cost the catalog its majority often cost a shard its own. A revival of the source would have to put off its hole until the target has answered.
-One of the target would have to give the hand-over back from the survivor's log, before the salvage is recorded. None of that was built: a mistake there loses records, where the bug costs time.
+The protocol was modelled first (`weir_models::moving`). With two revivals of the catalog, an old catalog that lives on, the loss of both shards and commands that arrive at any time, it has 4.8 million states. Each of its ten rules has a counterexample.
 
-An outage of the catalog at that moment does the same, since the catalog must record that the hand-over is archived.
+Two mistakes were found on the way.
 
-**Tests.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down` and `a_partition_that_was_being_moved_takes_records_while_the_catalog_is_down`, which are expected to fail.
+- The first design let any `HandOver` through once the target was lost. One of the model's traces showed that a source may have gone on after a cancellation that the catalog then lost, so a late hand-over would drop its records. A move in doubt now has a new name.
+- Seed 7 of the simulator's new twist showed a target that reported the source's last records as sealed, and then lost them with both shards. ListOffsets now calls an offset tiered only once it is archived.
+
+**What is left.**
+
+- The catalog can still fail between two of its commits: that of the source's last seal, and that of the hand-over. That is a few milliseconds, and longer for a partition whose producers go in several chunks, which the target must also have heard of.
+  The partition is then down until the catalog is back. The source cannot go on by itself. Without the model's rule `FinalWaits`, it sends the hand-over, thaws and takes a record; the catalog then commits the hand-over, and the target uses the same offset.
+  A cure needs the two shards to agree without the catalog, and clients to find a partition without it. That was not built.
+- Two revivals must not wait for each other. So a move that would close a circle of moves waits for the archive as before. Only an operator can order one.
+
+**Cost.** After a revival of the catalog, a partition that was being handed over waits for both shards, and gets a hole if the target was lost. A target's assignments and checkpoints carry the source's unarchived seals, up to 256 KiB.
+By reading, a hand-over that is given back has only its last chunk of producers in the catalog. If the target's log is lost as well before its next seal, the others' retries can be stored twice.
+
+**Tests.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down` and `a_partition_that_was_being_moved_takes_records_while_the_catalog_is_down` failed before.
+`a_target_gives_a_lost_hand_over_back_though_the_source_is_lost_too` and its neighbours show the revivals, and `weir-sim run --wild hand-overs` aims every loss of the catalog at a hand-over.
+`so_it_does_if_the_catalog_fails_just_before_it_commits_the_hand_over` is expected to fail.

@@ -19,7 +19,7 @@ The independent tester of this change found three things that it left.
   A fold's object is looked for only after one more such segment (`no_fold_is_recorded_whose_object_went_to_a_copy_of_the_bucket`).
 - **A range could not be uploaded again once a topic's settings had changed,** because those decide which records share an object. It is now laid out by the recorded seal.
 - **A seal took four round trips after it was recorded,** where it had taken one. At 400 ms a request that outlasted a move's freeze of 2 s.
-  The first two looks now run side by side. A freeze that follows a failed one may still last up to 20 s. Three ways to keep every freeze to 2 s were built, and a second tester broke each:
+  The first two looks now run side by side. A freeze that follows a failed one could still last up to 20 s, until [a later fix](a-long-pause-over-a-slow-bucket.md). Three ways to keep every freeze to 2 s were built, and a second tester broke each:
 
   | attempt | result |
   |---|---|

@@ -87,7 +87,6 @@ def test_a_partition_moves_over_a_slow_bucket(start_cluster):
     topic.check()
 
 
-@pytest.mark.xfail(strict=False, reason="a freeze needs four round trips to the bucket")
 def test_a_move_over_a_slow_bucket_pauses_its_partition_for_two_seconds_at_most(start_cluster):
     cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
     topic = Topic(cluster, TOPIC, partitions=1)
@@ -124,11 +123,6 @@ def test_partitions_move_by_themselves_until_the_load_is_even_and_then_stay(star
     assert shards_of(cluster) == settled
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="^for 45 s, with every broker up"),
-    reason="a hand-over waits for the archive; the test must catch it there",
-)
 def test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down(start_cluster):
     """While the bucket is down, a partition takes records until its log is full (P8)."""
     cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})

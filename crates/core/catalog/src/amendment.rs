@@ -44,7 +44,12 @@ impl ShardAssignment {
         let mut purged_topics = [&last.topics[..], &last.deleted_topics].concat();
         purged_topics.retain(|&id| !self.has_topic(id));
         purged_topics.sort();
+        let mut unarchived_arrivals = self.unarchived_arrivals.clone();
+        if unarchived_arrivals.seals == last.unarchived_arrivals.seals {
+            unarchived_arrivals.seals.clear();
+        }
         Self {
+            unarchived_arrivals,
             topics: added(&self.topics, &last.topics),
             deleted_topics: added(&self.deleted_topics, &last.deleted_topics),
             partitions: self.partitions.iter().filter(is_told).copied().collect(),

@@ -167,7 +167,10 @@ impl Catalog {
             Command::ReserveProducerIds => {
                 self.check_room_for_ids().map(|()| self.reserve_producer_ids())
             }
-            Command::Seal(seal) => self.record_seal(seal),
+            Command::Seal(seal) => {
+                let shard = seal.range.shard;
+                self.record_seal(seal).inspect(|_| self.tell_source_of_seal(shard, version))
+            }
             Command::Resume => Ok(self.resume(version)),
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
@@ -216,6 +219,9 @@ impl Catalog {
                 self.carry_producers(partition, id, after, chunks)
             }
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),
+            Command::SettleMove { partition, id, arrival } => {
+                self.settle_move(partition, id, arrival, version)
+            }
             Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)

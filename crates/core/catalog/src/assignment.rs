@@ -10,7 +10,7 @@ use weir_types::{
     CatalogVersion, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
+use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedArrivals, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -22,6 +22,8 @@ pub struct ShardAssignment {
     pub incarnation: Incarnation,
     /// How far the shard's log is recorded and archived.
     pub sealed: LogIndex,
+    /// A partition that was frozen up to here may be handed over, though that is not yet archived.
+    pub recorded: LogIndex,
     pub writable: bool,
     /// Every live topic, sorted: a shard's groups commit offsets for partitions of any shard.
     pub topics: Vec<TopicId>,
@@ -35,6 +37,8 @@ pub struct ShardAssignment {
     pub move_roles: BTreeMap<PartitionId, MoveRole>,
     /// What the shard would have to give back if the catalog were lost now. Nearly always empty.
     pub unarchived: UnarchivedTopics,
+    /// Likewise.
+    pub unarchived_arrivals: UnarchivedArrivals,
     /// The catalog has been revived or restored. A partition that was given back after an upgrade, or
     /// restored from a copy, may have higher leader epochs than before, and is the same for all that.
     pub may_shift_epochs: bool,
@@ -88,6 +92,7 @@ impl Catalog {
             version: self.assignment_version(shard),
             incarnation: progress.incarnation,
             sealed: progress.sealed,
+            recorded: self.recorded_for_moves(shard),
             writable: self.is_writable() && progress.began <= archived,
             topics,
             deleted_topics,
@@ -95,6 +100,7 @@ impl Catalog {
             partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
             unarchived: self.unarchived_topics(),
+            unarchived_arrivals: self.unarchived_arrivals(shard),
             may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
             keeps_log_digest: true,
             has_producer_table: self.cluster_version.has_producer_table(),
@@ -133,7 +139,7 @@ impl Catalog {
                 topic.partitions().zip(topic.shards.iter().zip(&topic.placement_epochs))
             {
                 let (on, placement_epoch) =
-                    self.unarchived_hand_over(id).unwrap_or((on, placement_epoch));
+                    self.untold_hand_over(id, shard).unwrap_or((on, placement_epoch));
                 if on != shard {
                     continue;
                 }
@@ -149,18 +155,28 @@ impl Catalog {
         assignments
     }
 
-    /// The source hears of a move once it is archived, and the target once its hand-over is.
+    /// Where the partition was, if that shard is not yet to hear of its hand-over.
+    fn untold_hand_over(
+        &self,
+        partition: PartitionId,
+        shard: ShardId,
+    ) -> Option<(ShardId, PlacementEpoch)> {
+        self.unarchived_hand_over(partition).filter(|_| !self.opens_at_once(partition, shard))
+    }
+
+    /// The source hears of a move once it is archived.
     fn move_roles(&self, shard: ShardId) -> BTreeMap<PartitionId, MoveRole> {
         let mut move_roles = BTreeMap::new();
         for (&partition, Move { id, from, to, producers, .. }) in self.moves.iter() {
             let is_archived = id.0 <= self.archive.through;
-            let role =
-                match producers.as_ref().filter(|_| self.unarchived_hand_over(partition).is_none())
-                {
-                    None if *from == shard && is_archived => MoveRole::Leaving(*id),
-                    Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
-                    _ => continue,
-                };
+            let role = match producers
+                .as_ref()
+                .filter(|_| self.untold_hand_over(partition, shard).is_none())
+            {
+                None if *from == shard && is_archived => MoveRole::Leaving(*id),
+                Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
+                _ => continue,
+            };
             move_roles.insert(partition, role);
         }
         move_roles

@@ -150,6 +150,12 @@ pub enum Command {
         partition: PartitionId,
         id: MoveId,
     },
+    /// A shard's word on a move that is in doubt. With no `arrival`, it is cancelled. Since cluster version 6.
+    SettleMove {
+        partition: PartitionId,
+        id: MoveId,
+        arrival: Option<crate::Arrival>,
+    },
     Access(weir_access::AccessChange),
     /// Since cluster version 5.
     AlterQuotas {
@@ -282,6 +288,7 @@ impl Command {
             | Self::ChooseVoters(_)
             | Self::SplitGroups { .. }
             | Self::CancelMove { .. }
+            | Self::SettleMove { .. }
             | Self::HandOver(_) => Urgency::DigsOut,
             _ => Urgency::Ordinary,
         }

@@ -221,6 +221,8 @@ impl Catalog {
             return Err(Rejection::NotArchivedYet);
         }
 
+        self.check_no_target_is_awaited(shard)?;
+
         // Either seal may be rejected, and then nothing must have changed.
         let mut next = Self { version, ..self.clone() };
         next.record_salvaged(shard, salvage.committed)?;
@@ -245,6 +247,7 @@ impl Catalog {
         self.forget_lost_moves(|catalog, partition| {
             catalog.stored_shard_of(partition) == Some(shard)
         });
+        self.give_up_on_target(shard, version);
         // Like any seal's, this changes the shard's assignment. It then learns that it may take
         // records.
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))
@@ -272,7 +275,7 @@ impl Catalog {
         }
     }
 
-    fn make_holes(
+    pub(crate) fn make_holes(
         &mut self,
         lost: impl Fn(PartitionId, ShardId) -> bool,
         disasters: u32,
@@ -297,7 +300,7 @@ impl Catalog {
 
     /// Notes which leader epochs precede the holes that were `made` just now. Their shards must have
     /// their new incarnations.
-    fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
+    pub(crate) fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
         if !self.cluster_version.has_epochs_of_holes() {
             return;
         }

@@ -28,7 +28,8 @@ impl Catalog {
         let (shard, to, cut_at) = (seal.range.shard, seal.range.to, seal.cut_at);
         self.check_generation(seal.range.generation)?;
         self.check_incarnation(shard, seal.range.incarnation)?;
-        if self.revival.is_some() && seal.extents().any(|it| self.may_be_recovered(it.partition)) {
+        let is_awaited = |id| self.may_be_recovered(id) || self.may_have_arrived(id, shard);
+        if self.revival.is_some() && seal.extents().any(|it| is_awaited(it.partition)) {
             return Err(Rejection::AwaitsShards);
         }
         let (topics, version) = (&self.topics, self.version);

@@ -4,23 +4,25 @@
 //! |---|---|---|
 //! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
 //! | `CarryProducers` | the source, if the partition has many | the catalog keeps them for the target |
-//! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
+//! | `HandOver` | the source | the target opens at the sealed end, with the source's producers |
 //! | `Arrived` | the target, once its arrival is sealed | the catalog forgets those producers |
 //!
 //! Invariant (P3): `HandOver` is the one step at which the partition changes shards, and it is
 //! accepted only at exactly the sealed end. So the two shards never hand out the same offset, and a
 //! restore or a revival, which skips on from the sealed end, need not know how far a move had come.
+//!
+//! A revival of the catalog may lose a hand-over that the target has acted on. See `doubted_moves`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::{CatalogVersion, PartitionId, ShardId};
+use weir_types::{CatalogVersion, Incarnation, PartitionId, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
 use crate::{Catalog, Outcome, Rejection};
-use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
+use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, Opening, PlacementEpoch};
 
 /// A broker that has not yet heard of a hand-over goes on showing clients the source's epoch, and
 /// clients never go back to a lower one. This many elections would have to pass that broker by.
@@ -62,6 +64,7 @@ impl Catalog {
                         chunks: Arc::default(),
                         producers: None,
                         left: None,
+                        opening: self.opening_between(from, to),
                     },
                 );
             }
@@ -82,6 +85,9 @@ impl Catalog {
         id: MoveId,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        if self.moves.get(&partition).is_some_and(|it| it.doubted_since().is_some()) {
+            return Err(Rejection::AwaitsShards);
+        }
         let from = self.leaving(partition, id)?.from;
         Arc::make_mut(&mut self.moves).remove(&partition);
         self.rebrief(from, version);
@@ -108,34 +114,48 @@ impl Catalog {
         HandOver { partition, id, end, term, producers }: HandOver,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let Move { from, to, chunks, .. } = self.leaving(partition, id)?.clone();
+        let &Move { to, opening, .. } = self.leaving(partition, id)?;
         let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
         if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
         }
 
-        let first_epoch = before.shift.epoch(term) + EPOCH_GAP;
+        let is_past_a_hole = matches!(opening, Opening::PastAHole(_));
+        let lost_epochs = if is_past_a_hole { Incarnation::TERMS } else { 0 };
+        let first_epoch = before.shift.epoch(term) + EPOCH_GAP + lost_epochs;
         let first_term = self.progress(to).incarnation.first_term();
         let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
         let placement_epoch =
             PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
-        Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
-
-        let handed_over = Move {
-            id,
-            from,
-            to,
-            chunks,
-            producers: Some(producers),
-            left: Some((version, before)),
-        };
-        Arc::make_mut(&mut self.moves).insert(partition, handed_over);
+        let opening = if is_past_a_hole { Opening::OnceArchived } else { opening };
+        self.transfer(partition, placement_epoch, producers, opening, version);
+        if is_past_a_hole {
+            self.make_holes(|it, _| it == partition, 1, version);
+            self.end_epochs_at_holes(version);
+        }
         Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
     }
 
-    /// The shard and the placement epoch that assignments still give a partition whose hand-over is
-    /// not archived. Were the target told sooner, a catalog that lost the hand-over would give the
-    /// partition back to the source, without the records that the target had taken.
+    pub(crate) fn transfer(
+        &mut self,
+        partition: PartitionId,
+        placement_epoch: PlacementEpoch,
+        producers: Bytes,
+        opening: Opening,
+        version: CatalogVersion,
+    ) {
+        let left = self.placement_epoch(partition).map(|before| (version, before));
+        let moving = Arc::make_mut(&mut self.moves).get_mut(&partition).expect("it is leaving");
+        (moving.producers, moving.left, moving.opening) = (Some(producers), left, opening);
+        let to = moving.to;
+        Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
+        if opening == Opening::AtOnce {
+            self.rebrief(to, version);
+        }
+    }
+
+    /// The shard and the placement epoch that a partition had before a hand-over that is not archived.
+    /// The source keeps it meanwhile, since a catalog that lost the hand-over may give it back.
     pub(crate) fn unarchived_hand_over(
         &self,
         partition: PartitionId,
@@ -180,7 +200,9 @@ impl Catalog {
     }
 
     fn leaving(&self, partition: PartitionId, id: MoveId) -> Result<&Move, Rejection> {
-        let leaving = self.moves.get(&partition).filter(|it| it.id == id && it.producers.is_none());
+        let leaving = self.moves.get(&partition).filter(|it| {
+            it.name() == id && it.producers.is_none() && !matches!(it.opening, Opening::InDoubt(_))
+        });
         leaving.ok_or(Rejection::NotLeaving(partition))
     }
 }

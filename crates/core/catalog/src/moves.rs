@@ -23,6 +23,35 @@ pub struct Move {
     pub producers: Option<Bytes>,
     /// Likewise: the version that handed it over, and the placement epoch that this ended.
     pub(crate) left: Option<(CatalogVersion, PlacementEpoch)>,
+    pub opening: Opening,
+}
+
+/// When a move's target may take records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    OnceArchived,
+    /// As soon as the hand-over is committed. Since cluster version 6.
+    AtOnce,
+    /// Perhaps it has already, by a hand-over that was lost in the catalog's revival of this version.
+    InDoubt(CatalogVersion),
+    /// Likewise, but its log is lost too. The source has been asked since this version.
+    PastAHole(CatalogVersion),
+}
+
+impl Move {
+    /// A shard's word on the move counts only once it has logged an assignment of this version.
+    pub fn doubted_since(&self) -> Option<CatalogVersion> {
+        match self.opening {
+            Opening::InDoubt(since) | Opening::PastAHole(since) => Some(since),
+            Opening::OnceArchived | Opening::AtOnce => None,
+        }
+    }
+
+    /// What commands must call it. A doubt voids those that are on their way, since the source may
+    /// have gone on after a cancellation that is lost.
+    pub fn name(&self) -> MoveId {
+        self.doubted_since().map_or(self.id, MoveId)
+    }
 }
 
 /// Where the catalog has a partition.

@@ -138,6 +138,11 @@ pub enum Rejection {
     )]
     AwaitsShards,
     #[error(
+        "shard {0} has yet to say whether it took a partition from this one; if it has lost its \
+         majority too, revive it first"
+    )]
+    AwaitsTarget(ShardId),
+    #[error(
         "this cluster has a single broker, so broker {0} cannot join; stop broker {0}, or stop the \
          single one and run `weir grow`"
     )]
@@ -165,6 +170,7 @@ impl Rejection {
                 | Self::Superseded
                 | Self::RevivalCalledOff
                 | Self::AwaitsShards
+                | Self::AwaitsTarget(_)
                 | Self::TooFewVoters
         )
     }

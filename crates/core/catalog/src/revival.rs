@@ -9,8 +9,8 @@
 //! | raised the version, or given out ids | They skip ahead, as at a restore. |
 //! | created, grown, deleted, brought back or purged a topic | Assignments carry such changes until they are archived, and each shard gives them back. |
 //! | raised a log start | The shard that logged it gives that back too. |
-//! | handed a partition over | No shard is told of that before it is archived. |
-//! | cancelled a move | Every move that is not handed over is cancelled. |
+//! | handed a partition over | The target gives that back, or was not told (`doubted_moves`). |
+//! | cancelled a move | Every move that is not handed over is cancelled, or in doubt. |
 //! | granted a seed | No seed that was outstanding is granted. |
 //! | closed or reopened a shard | Every shard is reopened, which voids any `Revive` on its way. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
@@ -142,7 +142,7 @@ impl Catalog {
             info.unseeded.clear();
             info.closed = None;
         });
-        Arc::make_mut(&mut self.moves).retain(|_, moving| moving.producers.is_some());
+        self.doubt_moves(version);
 
         let first_lost = self.topics.next_id;
         let deleted = BTreeSet::new();
@@ -336,6 +336,7 @@ fn is_repeated(command: &Command) -> bool {
         | CancelMove { .. }
         | HandOver(_)
         | CarryProducers { .. }
+        | SettleMove { .. }
         | ReserveProducerIds
         | Archived { .. }
         | Fence { .. }

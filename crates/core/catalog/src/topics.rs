@@ -259,8 +259,10 @@ impl Topics {
         let Some(topic) = self.get_mut(partition.topic) else { return };
         let from = std::mem::replace(&mut topic.shards[partition.index as usize], to);
         topic.placement_epochs[partition.index as usize] = placement_epoch;
-        self.partitions_on.entry(from).and_modify(|count| *count -= 1);
-        *self.partitions_on.entry(to).or_default() += 1;
+        if topic.is_live() {
+            self.partitions_on.entry(from).and_modify(|count| *count -= 1);
+            *self.partitions_on.entry(to).or_default() += 1;
+        }
     }
 
     /// For a change of a topic's name, or of whether it is deleted.

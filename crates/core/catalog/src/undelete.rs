@@ -114,7 +114,10 @@ impl Catalog {
             topic.lifecycle = deleted;
         });
         // One that was handed over has its producers nowhere else, and so still arrives.
-        self.forget_moves(|catalog, it| it.topic == id && catalog.moves[&it].producers.is_none());
+        self.forget_moves(|catalog, it| {
+            let moving = &catalog.moves[&it];
+            it.topic == id && moving.producers.is_none() && moving.doubted_since().is_none()
+        });
         self.assignments_version = version;
     }
 

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
+use weir_catalog::{Command, FinalSeals, LoggedArrivals, Outcome, Rejection, UnarchivedTopics};
 use weir_index::{BucketError, HistoryRejection, Seal};
 use weir_machine::Refusal;
 use weir_machine::duties::Duty;
@@ -58,6 +58,7 @@ struct ShardRevival {
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     adopted: CatalogVersion,
+    arrivals: LoggedArrivals,
     try_at: Moment,
     failure: Option<String>,
 }
@@ -183,7 +184,8 @@ impl ShardRevival {
             return;
         }
         self.recorded = recorded;
-        if let Some(lost) = turn.catalog.lost_change(&self.unarchived, self.adopted) {
+        let lost_topic = turn.catalog.lost_change(&self.unarchived, self.adopted);
+        if let Some(lost) = lost_topic.or_else(|| turn.catalog.lost_hand_over(id, &self.arrivals)) {
             return self.propose(turn, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
@@ -274,6 +276,7 @@ impl ShardRevival {
         match range {
             Ok(range) => {
                 (self.unarchived, self.adopted) = (range.unarchived.clone(), range.adopted);
+                self.arrivals = range.arrivals.clone();
                 self.step = Step::Upload(rest, range);
             }
             // The log has changed under the salvage, which begins again.

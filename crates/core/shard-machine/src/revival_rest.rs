@@ -1,9 +1,11 @@
 //! The part of a survivor's log that its revival has yet to seal, and how much of that is committed.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
-use weir_types::{Incarnation, LogIndex, ShardId};
+use weir_types::{Incarnation, LogIndex, Offset, ShardId};
 
 use crate::replica::ShardReplica;
 use crate::turn::Turn;
@@ -33,7 +35,12 @@ impl Rest {
         let is_trimmed =
             certainty == uncertain && catalog.cluster_version().trims_salvaged_records();
         let partitions = is_trimmed.then(|| catalog.assignment(shard).partitions);
-        let starts = partitions.iter().flatten().map(|it| (it.id, it.start)).collect();
+        let own = partitions.iter().flatten().map(|it| (it.id, it.start));
+        // Entries that were never committed may bring a partition whose hand-over has since been denied.
+        let all = catalog.stored_topics().filter(|_| is_trimmed).flat_map(|it| it.partitions());
+        let elsewhere = all.filter(|&id| !catalog.may_have_arrived(id, shard));
+        let mut starts = BTreeMap::from_iter(elsewhere.map(|id| (id, Offset(u64::MAX))));
+        starts.extend(own);
         Salvage { from: self.from, before: self.before.clone(), through, certainty, starts }
     }
 

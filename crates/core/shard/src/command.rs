@@ -63,6 +63,7 @@ impl ShardCommand {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "it lives only while its entry is applied")]
 pub(crate) enum Decoded<'a> {
     NewLeader,
     Batches(Body<'a>),

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use weir_catalog::UnarchivedTopics;
+use weir_catalog::{LoggedArrivals, UnarchivedTopics};
 use weir_index::{FinishedRun, RetentionClass};
 use weir_log::Entry;
 use weir_transaction::AbortedByPartition;
@@ -54,6 +54,7 @@ pub struct Salvaged {
     pub unarchived: UnarchivedTopics,
     /// The version of the assignment that had those.
     pub adopted: CatalogVersion,
+    pub arrivals: LoggedArrivals,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +144,18 @@ impl Salvage {
         let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
         let (adopted, log_digest, contents) =
             (shard.adopted(), shard.log_digest(), contents.finish());
-        Ok(Salvaged { to: last, log_digest, end, contents, aborted, after, unarchived, adopted })
+        let arrivals = shard.logged_arrivals();
+        Ok(Salvaged {
+            to: last,
+            arrivals,
+            log_digest,
+            end,
+            contents,
+            aborted,
+            after,
+            unarchived,
+            adopted,
+        })
     }
 }
 

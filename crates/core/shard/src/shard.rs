@@ -208,6 +208,16 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Adopt(assignment)) => {
                 self.open.last_assignment = footprint(entry.data.len());
+                // Their parts' last records are in the archive only once this entry is.
+                let known = &self.ledger.unarchived_arrivals.partitions;
+                if assignment
+                    .unarchived_arrivals
+                    .partitions
+                    .keys()
+                    .any(|id| !known.contains_key(id))
+                {
+                    self.last_transactional_write = entry.position.index;
+                }
                 self.adopt(assignment)
             }
             Decoded::Command(ShardCommand::Group(change)) => {
@@ -362,6 +372,10 @@ impl Shard {
         &self.ledger.unarchived
     }
 
+    pub fn logged_arrivals(&self) -> weir_catalog::LoggedArrivals {
+        self.ledger.logged_arrivals()
+    }
+
     pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
         self.ledger.bounds(partition)
     }
@@ -435,6 +449,11 @@ impl Shard {
     /// The partition's first offset that is still in the log.
     pub fn sealed_end(&self, partition: PartitionId) -> Offset {
         self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
+    }
+
+    /// The same, but just after a move, whose last seal may not be archived.
+    pub fn archived_end(&self, partition: PartitionId) -> Offset {
+        self.ledger.unarchived_from(partition).unwrap_or_else(|| self.sealed_end(partition))
     }
 
     /// False while it keeps its producers as version 4 does.

@@ -67,6 +67,7 @@ impl StandIn {
             outgoing_moves: _,
             last_undeletion: _,
             unarchived: _,
+            unarchived_arrivals: _,
             // These follow from the partitions.
             census: _,
             sweep: _,

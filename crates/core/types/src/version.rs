@@ -123,6 +123,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether a move's target may take records before the hand-over is archived.
+    pub fn moves_without_the_archive(self) -> bool {
+        self >= Self::SIXTH
+    }
+
     /// Whether the catalog records where a disaster has cut each log off.
     pub fn records_log_ends(self) -> bool {
         self >= Self::SIXTH

@@ -349,6 +349,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Superseded
         | Rejection::RevivalCalledOff
         | Rejection::AwaitsShards
+        | Rejection::AwaitsTarget(_)
         | Rejection::TooFewVoters
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)

@@ -66,6 +66,7 @@ pub type Question = Result<(PartitionId, Lookup), Code>;
 struct Answer {
     start: Offset,
     sealed_end: Offset,
+    archived_end: Offset,
     stable: Offset,
     end: Offset,
     epoch: LeaderEpoch,
@@ -225,8 +226,8 @@ async fn answer<B: Backend>(
 
 impl Answer {
     fn of(found: &Found, record: Option<RecordTime>) -> Self {
-        let Found { start, sealed_end, end, epoch, .. } = *found;
-        Self { start, sealed_end, stable: found.stable(), end, epoch, record }
+        let Found { start, sealed_end, archived_end, end, epoch, .. } = *found;
+        Self { start, sealed_end, archived_end, stable: found.stable(), end, epoch, record }
     }
 }
 
@@ -326,15 +327,15 @@ fn listed(
     };
     // Clients order positions by epoch first, so it must be the record's own, or else unknown.
     let at = |offset| (offset, -1, (offset == found.end).then_some(found.epoch));
-    let has_sealed = found.start < found.sealed_end;
+    let has_sealed = found.start < found.archived_end;
     let readable_end = if committed_only { found.stable } else { found.end };
     let record = found.record.filter(|it| !committed_only || it.offset < found.stable);
     let (offset, timestamp, appended_in) = match (time, record) {
         (LATEST, _) => at(readable_end),
         (EARLIEST, _) => at(found.start),
         (EARLIEST_LOCAL, _) => at(found.sealed_end),
-        (LATEST_TIERED, _) if has_sealed => at(Offset(found.sealed_end.0 - 1)),
-        (EARLIEST_PENDING_UPLOAD, _) if has_sealed => at(found.sealed_end),
+        (LATEST_TIERED, _) if has_sealed => at(Offset(found.archived_end.0 - 1)),
+        (EARLIEST_PENDING_UPLOAD, _) if has_sealed => at(found.archived_end),
         (_, Some(record)) => (record.offset, record.timestamp.0, Some(record.epoch)),
         (_, None) => return nothing,
     };

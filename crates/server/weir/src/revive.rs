@@ -77,7 +77,9 @@ pub async fn run(args: Args) -> Result<()> {
     // Afterwards the shards soon forget them.
     let report = &mut RevivalReport::default();
     print_transactions(report, &admin, &targets).await;
-    for plan in &args.plan {
+    let mut left = Vec::from_iter(&args.plan);
+    while !left.is_empty() {
+        let plan = left.remove(next_in_order(&admin, &left).await);
         let target = Target(plan.shard);
         let refused = || format!("{target} was not revived; a new --dry-run says what is at stake");
         let (survivor, status) =
@@ -92,6 +94,16 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A shard cannot be revived before one that may have taken a partition from it.
+async fn next_in_order(admin: &Admin, plans: &[&RevivalPlan]) -> usize {
+    if plans.len() == 1 || plans[0].shard.is_none() {
+        return 0;
+    }
+    let mut moves = admin.status().await.map(|it| it.moves).unwrap_or_default();
+    moves.retain(|it| it.in_doubt && plans.iter().any(|plan| plan.shard == Some(it.to)));
+    plans.iter().position(|plan| moves.iter().all(|it| plan.shard != Some(it.from))).unwrap_or(0)
 }
 
 async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result<()> {

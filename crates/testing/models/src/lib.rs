@@ -7,6 +7,7 @@
 
 pub mod copying;
 pub mod identity;
+pub mod moving;
 pub mod regrowth;
 pub mod rejoining;
 pub mod sealing;

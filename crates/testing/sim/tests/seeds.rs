@@ -44,6 +44,24 @@ fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
 }
 
 #[test]
+fn every_promise_holds_when_the_catalog_loses_a_hand_over_that_its_target_has_logged() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 10);
+    run_many(
+        0..seeds,
+        threads,
+        |seed| Plan::of(seed).twisted(Twist::HandOvers),
+        |run| {
+            counts += run.counts;
+            failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+        },
+    );
+    let (failures, replay) = (failures.join("\n"), "weir-sim replay --wild hand-overs SEED");
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
+    assert!(counts.hand_overs_lost > seeds / 5, "little was tried: {counts:?}");
+}
+
+#[test]
 fn every_transaction_is_read_wholly_or_not_at_all() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 5);

@@ -4,6 +4,7 @@ use weir_index::{pack_partitions, rows_in, unpack_partitions};
 use weir_proto::catalog as proto;
 use weir_proto::catalog::shard_assignment;
 use weir_proto::catalog::shard_assignment::move_role::Role;
+use weir_proto::catalog::unarchived_arrivals::Arrival;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{PartitionId, TopicId};
@@ -13,7 +14,8 @@ use super::topics::{
 };
 use super::{require, rows};
 use crate::{
-    Amendment, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedTopics,
+    Amendment, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedArrival,
+    UnarchivedArrivals, UnarchivedTopics,
 };
 
 impl Format for ShardAssignment {
@@ -24,6 +26,7 @@ impl Format for ShardAssignment {
             version,
             incarnation,
             sealed,
+            recorded,
             writable,
             topics,
             deleted_topics,
@@ -31,6 +34,7 @@ impl Format for ShardAssignment {
             partitions,
             move_roles,
             unarchived,
+            unarchived_arrivals,
             may_shift_epochs,
             keeps_log_digest,
             has_producer_table,
@@ -46,6 +50,7 @@ impl Format for ShardAssignment {
             version: version.to_proto(),
             incarnation: incarnation.to_proto(),
             sealed_index: sealed.to_proto(),
+            recorded_index: recorded.to_proto(),
             is_writable: *writable,
             topics: topics.to_proto(),
             deleted_topics: deleted_topics.to_proto(),
@@ -58,6 +63,7 @@ impl Format for ShardAssignment {
             ),
             moves: move_roles.iter().map(pack_move_role).collect(),
             unarchived_topics: pack_unarchived_topics(unarchived),
+            unarchived_arrivals: unarchived_arrivals.pack(),
             may_shift_epochs: *may_shift_epochs,
             keeps_log_digest: *keeps_log_digest,
             has_producer_table: *has_producer_table,
@@ -85,6 +91,7 @@ impl Format for ShardAssignment {
             version: live(proto.version)?,
             incarnation: live(proto.incarnation)?,
             sealed: live(proto.sealed_index)?,
+            recorded: live(proto.recorded_index)?,
             writable: proto.is_writable,
             topics: live(proto.topics)?,
             deleted_topics: live(proto.deleted_topics)?,
@@ -92,12 +99,41 @@ impl Format for ShardAssignment {
             partitions: partitions.collect::<Decoded<_>>()?,
             move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
+            unarchived_arrivals: live(proto.unarchived_arrivals.unwrap_or_default())?,
             may_shift_epochs: proto.may_shift_epochs,
             keeps_log_digest: proto.keeps_log_digest,
             has_producer_table: proto.has_producer_table,
             is_at_version_6: proto.is_at_version_6,
             amends: live(proto.amends)?,
         })
+    }
+}
+
+impl UnarchivedArrivals {
+    /// With none, it takes no bytes.
+    pub fn pack(&self) -> Option<proto::UnarchivedArrivals> {
+        (!self.partitions.is_empty()).then(|| self.to_proto())
+    }
+}
+
+impl Format for UnarchivedArrivals {
+    type Proto = proto::UnarchivedArrivals;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { partitions, seals } = self;
+        let arrivals = partitions.iter().map(|(id, UnarchivedArrival { producers, records })| {
+            let (partition, producers) = (Some(id.to_proto()), producers.clone());
+            Arrival { partition, producers, record_count: *records }
+        });
+        Self::Proto { arrivals: arrivals.collect(), seals: seals.clone() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let unpack = |Arrival { partition, producers, record_count: records }| {
+            Ok((required(partition)?, UnarchivedArrival { producers, records }))
+        };
+        let partitions = proto.arrivals.into_iter().map(unpack).collect::<Decoded<_>>()?;
+        Ok(Self { partitions, seals: proto.seals })
     }
 }
 

@@ -13,7 +13,7 @@ use weir_types::format::{Decoded, Format, live, required};
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::client_quotas::{pack_quotas, unpack_quotas};
 use super::{require, rows};
-use crate::{Command, FinalSeals, HandOver, Retention};
+use crate::{Arrival, Command, FinalSeals, HandOver, Retention};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -151,6 +151,12 @@ impl Format for Command {
                 })
             }
             Self::HandOver(hand_over) => Kind::HandOver(hand_over.to_proto()),
+            Self::SettleMove { partition, id, arrival } => Kind::SettleMove(SettleMove {
+                partition: Some(partition.to_proto()),
+                id: id.to_proto(),
+                placement_epoch: arrival.as_ref().map(|it| it.placement_epoch.to_proto()),
+                producers: arrival.as_ref().map(|it| it.producers.clone()).unwrap_or_default(),
+            }),
             Self::Arrived { partition, id } => {
                 Kind::Arrived(MoveName { partition: Some(partition.to_proto()), id: id.to_proto() })
             }
@@ -301,6 +307,12 @@ impl Format for Command {
                 chunks: it.chunks,
             },
             Kind::HandOver(it) => Self::HandOver(live(it)?),
+            Kind::SettleMove(SettleMove { partition, id, placement_epoch, producers }) => {
+                let placement_epoch: Option<_> = live(placement_epoch)?;
+                let arrival =
+                    placement_epoch.map(|placement_epoch| Arrival { placement_epoch, producers });
+                Self::SettleMove { partition: required(partition)?, id: live(id)?, arrival }
+            }
             Kind::Arrived(it) => {
                 Self::Arrived { partition: required(it.partition)?, id: live(it.id)? }
             }

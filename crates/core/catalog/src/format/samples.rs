@@ -160,6 +160,7 @@ fn catalog() -> Catalog {
         chunks: Default::default(),
         producers: None,
         left: None,
+        opening: crate::Opening::OnceArchived,
     };
     let (producers, left) = (Some("producers".into()), Some((CatalogVersion(51), PLACEMENT_EPOCH)));
     let handed_over = Move { from: SHARD, to: ShardId(0), producers, left, ..leaving.clone() };
@@ -377,6 +378,31 @@ fn unanswered_deletions_keep_their_encoding() {
 }
 
 #[test]
+fn moves_that_do_not_wait_for_the_archive_keep_their_encoding() {
+    use crate::Opening::{AtOnce, InDoubt, PastAHole};
+    let openings = [AtOnce, InDoubt(CatalogVersion(60)), PastAHole(CatalogVersion(61))];
+    let moves = (0..).zip(openings).map(|(index, opening)| {
+        let (from, to, chunks) = (ShardId(0), SHARD, Arc::default());
+        let moving = Move { id: MOVE, from, to, chunks, producers: None, left: None, opening };
+        (PartitionId::new(TOPIC, index), moving)
+    });
+    let (topics, moves) = (Arc::new(topics()), Arc::new(moves.collect()));
+    check_sample("catalog/doubted-moves", &Catalog { topics, moves, ..Catalog::found(FOUNDING) });
+
+    let arrival =
+        Some(crate::Arrival { placement_epoch: PLACEMENT_EPOCH, producers: "producers".into() });
+    let settle = Command::SettleMove { partition: PARTITION, id: MOVE, arrival };
+    check_sample("catalog/commands/settle-move", &settle);
+
+    let arrival = crate::UnarchivedArrival { producers: "producers".into(), records: 5 };
+    let (partitions, seals) = ([(PARTITION, arrival)].into(), vec!["a seal".into()]);
+    let unarchived_arrivals = crate::UnarchivedArrivals { partitions, seals };
+    let assignment =
+        ShardAssignment { recorded: LogIndex(90), unarchived_arrivals, ..Default::default() };
+    check_sample("catalog/assignment-with-arrivals", &assignment);
+}
+
+#[test]
 fn renamed_topics_keep_their_encoding() {
     let (mut topics, renamed_at) = (topics(), Some(TopicId(8)));
     topics.change(TOPIC, |it| (it.renamed_at, it.sole_holder_since) = (renamed_at, renamed_at));
@@ -470,6 +496,8 @@ fn an_assignment_keeps_its_encoding() {
         ],
         move_roles: [(id, MoveRole::Leaving(MOVE)), (PARTITION, arriving)].into(),
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
+        recorded: LogIndex(0),
+        unarchived_arrivals: Default::default(),
         may_shift_epochs: true,
         keeps_log_digest: true,
         has_producer_table: false,

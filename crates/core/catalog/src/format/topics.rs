@@ -6,7 +6,8 @@ use std::sync::Arc;
 use weir_index::rows_in;
 use weir_proto::catalog as proto;
 use weir_proto::catalog::lifecycle::{Deleted, Kind};
-use weir_proto::catalog::r#move::HandedOver;
+use weir_proto::catalog::r#move::{self, HandedOver};
+use weir_proto::records::Unit;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
@@ -14,7 +15,7 @@ use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 use super::require;
 use crate::numbering::{Hole, Numbering};
 use crate::topics::Topics;
-use crate::{Lifecycle, Move, PlacementEpoch, Topic, TopicSettings};
+use crate::{Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
     require(stored.is_sorted_by(|a, b| a.id < b.id))?;
@@ -194,7 +195,7 @@ impl Format for PlacementEpoch {
 }
 
 pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {
-    let Move { id, from, to, chunks, producers, left } = moving;
+    let Move { id, from, to, chunks, producers, left, opening } = moving;
     assert_eq!(producers.is_some(), left.is_some(), "a hand-over sets both");
     let handed_over =
         producers.clone().zip(*left).map(|(producers, (version, placement_epoch))| {
@@ -208,6 +209,12 @@ pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Mo
         to_shard: to.to_proto(),
         handed_over,
         chunks: chunks.to_vec(),
+        opening: match opening {
+            Opening::OnceArchived => None,
+            Opening::AtOnce => Some(r#move::Opening::AtOnce(Unit {})),
+            Opening::InDoubt(since) => Some(r#move::Opening::InDoubtSinceVersion(since.0)),
+            Opening::PastAHole(since) => Some(r#move::Opening::PastAHoleSinceVersion(since.0)),
+        },
     }
 }
 
@@ -216,9 +223,15 @@ pub(super) fn unpack_move(proto: proto::Move) -> Decoded<(PartitionId, Move)> {
         Some(it) => (Some(it.producers), Some((live(it.version)?, required(it.placement_epoch)?))),
         None => (None, None),
     };
+    let opening = match proto.opening {
+        None => Opening::OnceArchived,
+        Some(r#move::Opening::AtOnce(Unit {})) => Opening::AtOnce,
+        Some(r#move::Opening::InDoubtSinceVersion(since)) => Opening::InDoubt(live(since)?),
+        Some(r#move::Opening::PastAHoleSinceVersion(since)) => Opening::PastAHole(live(since)?),
+    };
     let (id, from, to) = (live(proto.id)?, live(proto.from_shard)?, live(proto.to_shard)?);
     Ok((
         required(proto.partition)?,
-        Move { id, from, to, chunks: proto.chunks.into(), producers, left },
+        Move { id, from, to, chunks: proto.chunks.into(), producers, left, opening },
     ))
 }

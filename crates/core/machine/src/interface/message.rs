@@ -57,6 +57,10 @@ impl PeerMessage {
         }
     }
 
+    pub fn is_of_the_catalog(&self) -> bool {
+        matches!(self.body, Body::Replica(LogId::Catalog, ..))
+    }
+
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),

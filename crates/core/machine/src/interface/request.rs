@@ -133,6 +133,8 @@ pub enum Lookup {
 pub struct Found {
     pub start: Offset,
     pub sealed_end: Offset,
+    /// A restore would keep the records below this. It is lower than `sealed_end` only just after a move.
+    pub archived_end: Offset,
     pub end: Offset,
     /// Where its oldest open transaction begins.
     pub open_from: Option<Offset>,

@@ -656,6 +656,8 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
     let mut producer = Producer::start(broker, "biller", EpochForEach).await;
     producer.write(broker, SCANS).await;
     producer.commit_offset(broker, 1).await;
+    // A move that meets one in the other direction waits for the archive.
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![PARCELS], to: SHARD })).await;
     broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
     // The archive stops at the hand-over, so the partition does not arrive.
     for turns in 0.. {

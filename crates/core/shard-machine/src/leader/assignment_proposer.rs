@@ -41,18 +41,28 @@ impl AssignmentProposer {
         Self { proposed: shard.adopted(), last: None, withheld: None, giving_back: None }
     }
 
-    /// A revived catalog may lack topics that this log has taken records for, and its assignment
+    /// A revived catalog may lack topics or hand-overs that this log has taken records for, and its assignment
     /// would drop them. So it is told of them first. Returns whether its assignments may go in.
-    pub fn give_back_lost_changes(&mut self, turn: &mut Turn, shard: &Shard) -> bool {
+    pub fn give_back_lost_changes(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        shard: &Shard,
+        takes_chunks: bool,
+    ) -> bool {
         if turn.catalog.revived_at().is_none_or(|revived| self.proposed >= revived) {
             return true;
         }
-        // An assignment of the lost catalog may still be on its way through the log.
-        if shard.adopted() < self.proposed {
+        // An assignment of the lost catalog may still be on its way through the log. So may the
+        // chunks after which a partition takes records.
+        if shard.adopted() < self.proposed || takes_chunks {
             return false;
         }
         let lost_topic = turn.catalog.lost_change(shard.unarchived_topics(), shard.adopted());
-        let Some(lost) = lost_topic.or_else(|| lost_starts(turn.catalog, shard)) else {
+        let lost_hand_over = || turn.catalog.lost_hand_over(id, &shard.logged_arrivals());
+        let Some(lost) =
+            lost_topic.or_else(lost_hand_over).or_else(|| lost_starts(turn.catalog, shard))
+        else {
             self.giving_back = None;
             return true;
         };

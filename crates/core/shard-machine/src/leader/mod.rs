@@ -305,8 +305,12 @@ impl ShardLeader {
     }
 
     fn follow_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
-        if self.assignment_proposer.give_back_lost_changes(turn, shard)
-            && replica.takes_proposals()
+        if self.assignment_proposer.give_back_lost_changes(
+            turn,
+            self.id,
+            shard,
+            self.mover.takes_chunks(),
+        ) && replica.takes_proposals()
             && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
         {
             self.assignment_proposer.offer(turn, assignment, shard, replica);

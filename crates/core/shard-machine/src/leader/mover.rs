@@ -1,6 +1,6 @@
 //! A shard leader's part in moving partitions: it sees them off, and tells the catalog of arrivals.
 //!
-//! A partition is frozen for as long as one range takes to seal. To keep that range small, all
+//! A partition is frozen for as long as one range takes to upload. To keep that range small, all
 //! before it is sealed first. The mover keeps nothing that matters: the shard's log and the catalog
 //! say how far each move has come, so a new leader carries on from there.
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId};
+use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId, Opening};
 use weir_log::footprint;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::shard_event::Purpose;
@@ -22,11 +22,14 @@ use super::version_4;
 use crate::reads::Reads;
 use crate::turn::Turn;
 
-/// If sealing takes longer than this, the producers get their partition back for a while.
+/// If that upload takes longer than this, the producers get their partition back for a while.
 const LONGEST_FREEZE: Duration = Duration::from_secs(2);
-/// The next freeze may last twice as long as the seal before it took, up to this. Or no partition would
-/// ever move over a slow bucket.
-const LONGEST_SECOND_FREEZE: Duration = Duration::from_secs(20);
+/// After so many freezes in a row were too short, the bucket is taken to be unable to answer a PUT in that time.
+const SHORT_FREEZES: u32 = 2;
+/// No partition would ever move over such a bucket, unless the freezes after those could last this long.
+const LONGEST_LAST_RESORT: Duration = Duration::from_secs(5);
+/// Of the bucket, in a row, for a freeze that waits for the archive.
+const ANSWERS_UNTIL_ARCHIVED: u32 = 4;
 const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A refusal waits for the move to end, so that it can name the new leader, and so that a client
 /// with few retries does not spend them all on one pause.
@@ -49,8 +52,8 @@ pub(crate) struct Mover {
     here: ShardId,
     term: Term,
     stage: Stage,
-    /// The last freeze was too short.
-    has_thawed: bool,
+    /// How many freezes in a row were too short.
+    thaws: u32,
     /// When the catalog may be told of each partition again, unless it has more than so many chunks by then.
     tell_at: BTreeMap<PartitionId, (Moment, usize)>,
     /// Likewise, when each move whose hand-over has begun is given up.
@@ -75,9 +78,9 @@ enum Stage {
     /// No move is begun before `until`.
     Idle { until: Moment },
     /// All up to `cut` is being sealed, while the partitions still take records.
-    Clearing { cut: LogIndex, since: Moment },
+    Clearing { cut: LogIndex },
     /// That is done, which shows that the bucket works.
-    Cleared { since: Moment },
+    Cleared,
     /// The partitions take no records, and their last range, up to `cut`, is being sealed.
     Frozen { cut: LogIndex, thaw_at: Moment },
 }
@@ -93,7 +96,7 @@ impl Mover {
             here,
             term,
             stage,
-            has_thawed: false,
+            thaws: 0,
             tell_at: BTreeMap::new(),
             cancel_at: BTreeMap::new(),
             unfit_since: BTreeMap::new(),
@@ -112,11 +115,16 @@ impl Mover {
         self.held.into_iter().map(|held| held.slot)
     }
 
+    /// Whether it has proposed chunks that are not yet applied.
+    pub fn takes_chunks(&self) -> bool {
+        !self.chunks_proposed.is_empty()
+    }
+
     pub fn sealed(&mut self, through: LogIndex) {
-        if let Stage::Clearing { cut, since } = self.stage
+        if let Stage::Clearing { cut } = self.stage
             && cut <= through
         {
-            self.stage = Stage::Cleared { since };
+            self.stage = Stage::Cleared;
         }
     }
 
@@ -147,7 +155,9 @@ impl Mover {
     }
 
     fn watch_targets(&mut self, turn: &Turn) {
-        let is_leaving = |it: &&Move| it.from == self.here && it.producers.is_none();
+        let is_leaving = |it: &&Move| {
+            it.from == self.here && it.producers.is_none() && it.doubted_since().is_none()
+        };
         let targets = turn.catalog.moves().values().filter(is_leaving).map(|it| it.to);
         self.unfit_since = targets
             .filter(|&to| !turn.view.takes_writes(to))
@@ -166,6 +176,9 @@ impl Mover {
         let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
             && replica.fullness() < Room::SLOW_FROM
             && self.unfit_since.is_empty();
+        if shard.outgoing_moves().stages().next().is_none() {
+            self.thaws = 0;
+        }
         let is_any_frozen =
             shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
         let mut propose =
@@ -173,22 +186,27 @@ impl Mover {
         let next = match self.stage {
             Stage::Idle { until } if may_go && now >= until => {
                 propose(ShardCommand::Cut { age: Duration::ZERO, first_at: None })
-                    .map(|cut| Stage::Clearing { cut, since: now })
+                    .map(|cut| Stage::Clearing { cut })
             }
-            Stage::Cleared { since } if may_go => {
-                let most = if self.has_thawed { LONGEST_SECOND_FREEZE } else { LONGEST_FREEZE };
-                let thaw_at = now + ((now - since) * 2).clamp(LONGEST_FREEZE, most);
+            Stage::Cleared if may_go => {
+                let is_slow = |it: &Move| it.from == self.here && it.opening != Opening::AtOnce;
+                let most = match turn.catalog.moves().values().any(is_slow) {
+                    _ if self.thaws < SHORT_FREEZES => LONGEST_FREEZE,
+                    false => LONGEST_LAST_RESORT,
+                    true => LONGEST_LAST_RESORT * ANSWERS_UNTIL_ARCHIVED,
+                };
+                let thaw_at = now + most;
                 propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
                     .map(|cut| Stage::Frozen { cut, thaw_at })
             }
-            Stage::Cleared { .. } => Some(Stage::Idle { until: now }),
+            Stage::Cleared => Some(Stage::Idle { until: now }),
             // Only an assignment ends a freeze, and it may come well after the range was dropped.
             Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
-                self.has_thawed = false;
+                self.thaws = 0;
                 Some(Stage::Idle { until: now })
             }
             Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
-                self.has_thawed = true;
+                self.thaws += 1;
                 propose(ShardCommand::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
             }
             Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,
@@ -281,7 +299,24 @@ impl Mover {
                 continue;
             }
             let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
+            let stage = outgoing.map(|(_, stage)| stage);
+            let doubt = moving.doubted_since();
+            let denial = CatalogCommand::SettleMove { partition, id: moving.name(), arrival: None };
             let command = match outgoing {
+                // This may be a catalog that was given up, and that the target still hears.
+                _ if catalog.is_revived_by(shard.adopted()) => None,
+                _ if doubt > Some(shard.adopted()) => None,
+                _ if doubt.is_some() && to == here => {
+                    let is_asked = catalog.may_have_arrived(partition, here);
+                    (is_asked && shard.bounds(partition).is_none()).then_some(denial)
+                }
+                _ if doubt.is_some() && stage != Some(MoveStage::Final) => Some(denial),
+                _ if doubt.is_some() => {
+                    if matches!(moving.opening, Opening::PastAHole(_)) {
+                        self.hand_over(turn, shard, partition, moving);
+                    }
+                    None
+                }
                 Some((_, stage)) if self.gives_up_on(now, to, stage) => {
                     tracing::warn!(%partition, "cannot move a partition: shard {to} takes no writes");
                     Some(CatalogCommand::CancelMove { partition, id })
@@ -313,7 +348,7 @@ impl Mover {
     /// Sends the next of the partition's producers, or hands it over with the last, or cancels the move.
     /// Of the last two, the catalog takes whichever comes first and rejects the other.
     fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, partition: PartitionId, moving: &Move) {
-        let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.id, moving.chunks.len());
+        let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.name(), moving.chunks.len());
         let in_catalog = moves::room_in_catalog(catalog);
         let most = MOST_CHUNK_BYTES
             .min(in_catalog / 4)
@@ -343,6 +378,11 @@ impl Mover {
                 )
             }
         };
+        // The source cannot go on where the lost target may have, so this move is never cancelled.
+        if moving.doubted_since().is_some() {
+            self.tell_at.insert(partition, (now + again_after, sent));
+            return turn.out.propose(command, Purpose::Unwatched);
+        }
         let bytes = size(&moving.chunks) + more;
         let carried = catalog.moves().values().map(|it| size(&it.chunks)).sum::<u64>() + more;
         let fits = match shard.has_producer_table() {

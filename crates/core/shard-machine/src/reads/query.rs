@@ -178,6 +178,7 @@ impl Source<'_> {
         Ok(batches.ok().map(|batches| Found {
             start,
             sealed_end,
+            archived_end: shard.archived_end(id).max(start),
             end,
             open_from: shard.open_from(id),
             epoch,

@@ -33,6 +33,7 @@ impl Format for Ledger {
             deleted_topics,
             last_undeletion,
             unarchived,
+            unarchived_arrivals,
             partitions,
             has_producer_table,
             is_at_version_6,
@@ -54,6 +55,7 @@ impl Format for Ledger {
             deleted_topics: deleted_topics.to_proto(),
             last_undeletion_version: last_undeletion.to_proto(),
             unarchived_topics: pack_unarchived_topics(unarchived),
+            unarchived_arrivals: unarchived_arrivals.pack(),
             partitions: partitions
                 .into_iter()
                 .map(|it| pack_partition(it, clock.horizon))
@@ -110,6 +112,7 @@ impl Ledger {
             deleted_topics: live(proto.deleted_topics)?,
             last_undeletion: live(proto.last_undeletion_version)?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
+            unarchived_arrivals: live(proto.unarchived_arrivals.unwrap_or_default())?,
             partitions,
             has_producer_table,
             is_at_version_6: proto.is_at_version_6,

@@ -47,6 +47,8 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         partitions: (0..4).map(told).collect(),
         move_roles: (1..=leaving).map(leaves).collect(),
         unarchived: [(TopicId(5), None)].into(),
+        recorded: Default::default(),
+        unarchived_arrivals: Default::default(),
         may_shift_epochs: false,
         keeps_log_digest: false,
         ..ShardAssignment::default()

@@ -4,6 +4,7 @@
 //! read-back days later, gives each batch the same offset.
 
 pub(crate) mod allowance;
+mod arrivals;
 mod eviction;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
+use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedArrivals, UnarchivedTopics};
 use weir_group::Groups;
 use weir_transaction::Transactions;
 use weir_types::prefetch_whole;
@@ -72,6 +73,8 @@ pub(crate) struct Ledger {
     pub last_undeletion: CatalogVersion,
     /// As of the last assignment.
     pub unarchived: UnarchivedTopics,
+    /// Likewise, with the producers that came with each.
+    pub unarchived_arrivals: UnarchivedArrivals,
     pub partitions: FxHashMap<PartitionId, Partition>,
     /// At version 4, what the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
@@ -321,7 +324,9 @@ impl Ledger {
         }
         self.is_at_version_6 |= assignment.is_at_version_6;
         self.allowance.sealed(assignment.sealed);
-        self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
+        self.outgoing_moves
+            .adopt(&assignment.move_roles, assignment.sealed.max(assignment.recorded));
+        self.adopt_arrivals(&assignment);
         self.adopt_partitions(&assignment);
         self.note_arrivals(assignment.move_roles.keys().copied());
         self.adopt_topics(assignment);

@@ -1,7 +1,7 @@
 //! The partitions that are leaving a shard, and how far each has come. A part of the ledger.
 //!
 //! ```text
-//! Open ── Freeze ──► Frozen ── assignment: that cut is sealed ──► Final
+//! Open ── Freeze ──► Frozen ── assignment: that cut is recorded ► Final
 //!   ▲                  │
 //!   └────── Thaw ──────┘
 //! ```
@@ -25,7 +25,7 @@ pub enum MoveStage {
     Open,
     /// It has taken no record since this cut.
     Frozen(LogIndex),
-    /// All its records are sealed, and only the catalog can give it back.
+    /// The catalog has recorded all its records, and only the catalog can give it back.
     Final,
 }
 

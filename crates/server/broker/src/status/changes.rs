@@ -15,24 +15,39 @@ pub struct MoveStatus {
     pub to: ShardId,
     /// It can no longer be cancelled.
     pub handed_over: bool,
+    /// The catalog was revived, and the shards have yet to say how far the move had come.
+    #[serde(default)]
+    pub in_doubt: bool,
 }
 
 impl fmt::Display for MoveStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { topic, partition, from, to, handed_over } = self;
-        let stage = if *handed_over { "handed over" } else { "being sealed" };
+        let Self { topic, partition, from, to, handed_over, in_doubt } = self;
+        let stage = match (handed_over, in_doubt) {
+            (true, _) => "handed over",
+            (false, true) => {
+                "in doubt since the catalog's revival, until both shards have a leader"
+            }
+            (false, false) => "being sealed",
+        };
         write!(f, "partition {topic}/{partition} moves from shard {from} to {to}: {stage}")
     }
 }
 
 pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
     let moves = view.catalog.moves().iter().filter_map(|(partition, under_way)| {
+        let in_doubt = under_way.doubted_since().is_some();
+        let topic = view
+            .catalog
+            .stored_topic(partition.topic)
+            .filter(|it| in_doubt || view.catalog.topic_by_id(it.id).is_some())?;
         Some(MoveStatus {
-            topic: view.catalog.topic_by_id(partition.topic)?.name.clone(),
+            topic: topic.name.clone(),
             partition: partition.index,
             from: under_way.from,
             to: under_way.to,
             handed_over: under_way.producers.is_some(),
+            in_doubt,
         })
     });
     moves.collect()

@@ -25,6 +25,7 @@ pub const FOUND: Found = Found {
     open_from: None,
     start: Offset(10),
     sealed_end: Offset(50),
+    archived_end: Offset(50),
     end: Offset(90),
     epoch: LeaderEpoch(TERM.0),
     batches: Vec::new(),

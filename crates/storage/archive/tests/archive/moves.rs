@@ -1,6 +1,10 @@
-use weir_catalog::{Command, HandOver, MoveRole, Rejection};
+use weir_archive::{revive, verify};
+use weir_catalog::{
+    Arrival, Catalog, Command, FinalSeals, HandOver, LoggedArrivals, MoveRole, Opening, Rejection,
+};
 use weir_types::{
-    Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term, UNSEALED_OFFSET_LIMIT as HOLE,
+    BootId, BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
+    UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
 use crate::cluster::{Cluster, SHARD as SOURCE, settle};
@@ -24,7 +28,7 @@ async fn archive(cluster: &Cluster) {
 }
 
 fn hand_over(cluster: &Cluster, partition: PartitionId, end: u64) -> Command {
-    let (id, producers) = (cluster.now().moves()[&partition].id, "producers".into());
+    let (id, producers) = (cluster.now().moves()[&partition].name(), "producers".into());
     Command::HandOver(HandOver { partition, id, end: Offset(end), term: TERM, producers })
 }
 
@@ -53,7 +57,7 @@ async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads
 
     // A catalog that lost the hand-over must find the partition where it was.
     assert!(matches!(cluster.now().assignment(SOURCE).move_roles[&scans], MoveRole::Leaving(_)));
-    assert!(cluster.now().assignment(TARGET).partitions.is_empty());
+    assert!(cluster.now().assignment(TARGET).unarchived_arrivals.partitions.keys().eq([&scans]));
     archive(&cluster).await;
     assert!(cluster.now().assignment(SOURCE).partitions.is_empty());
     assert_eq!(
@@ -104,6 +108,126 @@ async fn reviving_either_end_of_a_move_makes_a_hole_only_where_records_may_be_lo
         assert_eq!(cluster.apply(late).is_ok(), !handed_over && revived == TARGET);
         archive(&cluster).await;
         assert_eq!(first(&cluster, scans).1, if revived == holder { 5 + HOLE } else { 5 });
+    }
+}
+
+fn revival_of(shard: ShardId) -> Command {
+    Command::Revive {
+        shard,
+        incarnation: Incarnation(0),
+        among: [].into(),
+        salvage: Box::default(),
+    }
+}
+
+async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {
+    let catalog = revive(&old.bucket, survivor, [BrokerId(2)].into(), BootId(old.draw())).await;
+    old.succeeded_by(catalog.unwrap())
+}
+
+/// The catalog is revived without the source's last two seals and the hand-over, which the target has logged.
+async fn in_doubt() -> (Cluster, PartitionId, LoggedArrivals) {
+    let (old, scans) = moving().await;
+    archive(&old).await;
+    let survivor = old.now();
+    old.seal(SOURCE, 2).await;
+    assert_eq!(old.now().assignment(SOURCE).recorded, old.now().recorded_end(SOURCE));
+    old.apply(hand_over(&old, scans, 7)).unwrap();
+    let told = old.now().assignment(TARGET);
+    assert_eq!(told.unarchived_arrivals.partitions[&scans].records, 2);
+    let placement_epoch = told.partitions[0].placement_epoch;
+    let arrivals = [(scans, Arrival { placement_epoch, producers: "producers".into() })].into();
+    let logged = LoggedArrivals { arrivals, seals: told.unarchived_arrivals.seals };
+    (revived(&old, &survivor).await, scans, logged)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_gives_a_lost_hand_over_back_though_the_source_is_lost_too() {
+    let (cluster, scans, logged) = in_doubt().await;
+    archive(&cluster).await;
+    let cancel = Command::CancelMove { partition: scans, id: cluster.now().moves()[&scans].id };
+    assert_eq!(cluster.apply(cancel), Err(Rejection::AwaitsShards));
+    assert_eq!(cluster.apply(revival_of(SOURCE)), Err(Rejection::AwaitsTarget(TARGET)));
+
+    while let Some(lost) = cluster.now().lost_hand_over(TARGET, &logged) {
+        cluster.apply(lost).unwrap();
+    }
+    cluster.apply(revival_of(SOURCE)).unwrap();
+    assert_eq!(cluster.now().placement_epoch(scans), Some(logged.arrivals[&scans].placement_epoch));
+    cluster.seal(TARGET, 2).await;
+    archive(&cluster).await;
+    assert!(cluster.read(scans).await.into_keys().eq((0..9).map(Offset)));
+    assert!(verify(&cluster.bucket).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_target_that_is_lost_with_the_catalog_gets_the_partition_again_only_past_a_hole() {
+    let (old, scans) = moving().await;
+    archive(&old).await;
+    let (survivor, late) = (old.now(), hand_over(&old, scans, 5));
+    old.apply(late.clone()).unwrap();
+    let new = revived(&old, &survivor).await;
+    new.apply(revival_of(TARGET)).unwrap();
+    archive(&new).await;
+
+    assert_eq!(new.apply(late), Err(Rejection::NotLeaving(scans)));
+    new.apply(hand_over(&new, scans, 5)).unwrap();
+    assert!(new.now().assignment(TARGET).partitions.is_empty());
+    archive(&new).await;
+    assert_eq!(first(&new, scans).1, 5 + HOLE);
+    assert!(first(&new, scans).0 >= first(&old, scans).0 + Incarnation::TERMS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hand_over_is_given_back_though_its_topic_is_deleted() {
+    let (cluster, scans, logged) = in_doubt().await;
+    cluster.apply(Command::DeleteTopicById(scans.topic)).unwrap();
+    while let Some(lost) = cluster.now().lost_hand_over(TARGET, &logged) {
+        cluster.apply(lost).unwrap();
+    }
+    assert_eq!(cluster.now().stored_shard_of(scans), Some(TARGET));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_would_close_a_circle_waits_for_the_archive() {
+    let cluster = Cluster::found(2);
+    let topic = cluster.topic("scans", 2, &[]);
+    let [there, back] = [0, 1].map(|index| PartitionId::new(topic, index));
+    let to = cluster.now().shard_of(there).unwrap();
+    cluster.apply(Command::Move { partitions: vec![there], to: ShardId(1 - to.0) }).unwrap();
+    cluster.apply(Command::Move { partitions: vec![back], to }).unwrap();
+    assert_eq!(cluster.now().moves()[&there].opening, Opening::AtOnce);
+    archive(&cluster).await;
+    cluster.apply(hand_over(&cluster, back, 0)).unwrap();
+    assert!(cluster.now().assignment(to).partition(back).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hand_over_that_overtakes_its_targets_revival_keeps_its_producers() {
+    for is_begun_first in [true, false] {
+        let cluster = Cluster::found(2);
+        let scans = PartitionId::new(cluster.topic("scans", 1, &[]), 0);
+        cluster.seal(SOURCE, 5).await;
+        let begin = Command::Move { partitions: vec![scans], to: TARGET };
+        if is_begun_first {
+            cluster.apply(begin.clone()).unwrap();
+        }
+        let (shard, incarnation) = (TARGET, Incarnation(0));
+        cluster.apply(Command::CloseShard { shard, incarnation, by: BrokerId(1) }).unwrap();
+        let closed_at = cluster.now().shards()[&shard].closed.map(|it| it.at);
+        let salvage = Box::new(FinalSeals { closed_at, ..FinalSeals::default() });
+        let held_up = Command::Revive { shard, incarnation, among: [].into(), salvage };
+
+        cluster.apply(begin).unwrap();
+        archive(&cluster).await;
+        cluster.apply(hand_over(&cluster, scans, 5)).unwrap();
+        assert_eq!(cluster.apply(held_up.clone()), Err(Rejection::NotArchivedYet));
+        archive(&cluster).await;
+        cluster.apply(held_up).unwrap();
+        archive(&cluster).await;
+        let role = &cluster.now().assignment(TARGET).move_roles[&scans];
+        assert_eq!(*role, MoveRole::Arriving("producers".into()));
+        assert_eq!(first(&cluster, scans).1, 5 + HOLE);
     }
 }
 

@@ -79,8 +79,8 @@ pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) 
         take_bounds(&world, &broker, expected, found.start..found.end);
         world.oracle.borrow_mut().records.leader_epoch(expected, found.epoch);
         watch_groups(&found);
-        if found.sealed_end > found.start {
-            world.oracle.borrow_mut().records.sealed(expected, found.sealed_end);
+        if found.archived_end > found.start {
+            world.oracle.borrow_mut().records.sealed(expected, found.archived_end);
         }
 
         let catalog = broker.node_client.view().catalog.clone();

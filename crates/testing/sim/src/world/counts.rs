@@ -28,6 +28,8 @@ pub struct Counts {
     pub revivals: u64,
     pub vouches: u64,
     pub partitions_moved: u64,
+    /// Those that a target had logged, and the archive lacked, when the catalog was lost.
+    pub hand_overs_lost: u64,
     pub brokers_replaced: u64,
     pub illnesses_endured: u64,
     pub limps_outlasted: u64,
@@ -121,6 +123,7 @@ impl AddAssign for Counts {
         self.revivals += more.revivals;
         self.vouches += more.vouches;
         self.partitions_moved += more.partitions_moved;
+        self.hand_overs_lost += more.hand_overs_lost;
         self.brokers_replaced += more.brokers_replaced;
         self.illnesses_endured += more.illnesses_endured;
         self.limps_outlasted += more.limps_outlasted;

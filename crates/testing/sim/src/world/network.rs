@@ -4,7 +4,7 @@
 //! message to a later boot of its receiver.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub struct Network {
     pub cuts: RefCell<BTreeMap<(BrokerId, BrokerId), Cut>>,
     /// The proposals that this broker forwards now arrive only then. All else passes.
     pub held_proposals: Cell<Option<(BrokerId, Instant)>>,
+    /// These get nothing of the catalog's log. All else passes.
+    pub deaf_to_the_catalog: RefCell<BTreeSet<BrokerId>>,
     sent: Cell<u64>,
 }
 
@@ -48,6 +50,9 @@ impl Network {
     pub fn send(&self, world: &World, sender: &Machine, to: &Machine, message: PeerMessage) {
         let (from, lane) = (sender.id, message.lane());
         world.note(format_args!("{from} > {} {message:?}", to.id));
+        if message.is_of_the_catalog() && self.deaf_to_the_catalog.borrow().contains(&to.id) {
+            return;
+        }
         let held = self.held_proposals.get().filter(|it| it.0 == from && message.is_proposal());
         let mut parts = Vec::new();
         message.encode(&mut parts);
