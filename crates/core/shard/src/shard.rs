@@ -405,9 +405,11 @@ impl Shard {
         self.ledger.can_move(partition, most_producers)
     }
 
-    /// None are counted at version 4.
+    /// None are counted at version 4. The bytes include its parts, which move with them.
     pub fn producer_count(&self, partition: PartitionId) -> Option<ProducerCount> {
-        Some(self.ledger.partitions.get(&partition)?.producers.count(self.ledger.clock))
+        let count = self.ledger.partitions.get(&partition)?.producers.count(self.ledger.clock);
+        let bytes = count.bytes + self.ledger.transactions.parts.bytes_to_move(partition);
+        Some(ProducerCount { bytes, ..count })
     }
 
     pub fn rows_by_partition(&self) -> impl Iterator<Item = (PartitionId, usize)> {

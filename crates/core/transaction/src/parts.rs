@@ -218,6 +218,13 @@ impl Parts {
         MovedParts(self.of(&Participant::Partition(id)).cloned().collect())
     }
 
+    /// About what [`Self::depart`] would encode to, and no less.
+    pub fn bytes_to_move(&self, id: PartitionId) -> u64 {
+        const BESIDES_THE_ID: usize = 48;
+        let parts = self.of(&Participant::Partition(id));
+        parts.map(|it| (it.key.id.len() + BESIDES_THE_ID) as u64).sum()
+    }
+
     /// These take the place of any that the partition had.
     pub fn arrive(&mut self, id: PartitionId, MovedParts(parts): MovedParts) {
         let participant = Participant::Partition(id);

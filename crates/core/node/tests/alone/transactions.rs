@@ -687,6 +687,22 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_is_refused_if_its_open_transactions_do_not_fit_in_the_target() {
+    let broker = &mut Broker::found_with(128 * CAPACITY).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.run_and_archive().await;
+    for teller in 0..18 {
+        let mut producer = Producer::start(broker, &format!("{teller:x<1000}"), EpochForEach).await;
+        producer.write(broker, SCANS).await;
+    }
+    let mut view = View::clone(broker.view.as_ref().unwrap());
+    assert_eq!(moves::check_reported(&view, SCANS, ShardId(1)), Ok(()));
+    view.logs.get_mut(&LogId::Shard(ShardId(1), Incarnation(0))).unwrap().quota = Some(30_000);
+    let refusal = moves::check_reported(&view, SCANS, ShardId(1));
+    assert!(matches!(refusal, Err(moves::NoRoom::InLog { bytes: 18_000.., .. })), "{refusal:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transaction_keeps_its_age_under_a_new_leader() {
     let mut broker = two_shards().await;
     Producer::start(&mut broker, "stuck", EpochForEach).await.write(&mut broker, SCANS).await;

@@ -27,6 +27,8 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// A report names so many partitions at most, each with at least so many rows.
 const MOST_REPORTED: usize = 8;
 const REPORTED_FROM_ROWS: usize = 1024;
+/// So many bytes of a partition's parts count as one of those rows.
+const BYTES_PER_ROW: u64 = 16;
 
 pub(crate) fn size(config: &NodeConfig, shard: &Shard, replica: &Replica) -> ProducerTableSize {
     let (rows, bytes) = (shard.census().rows(), shard.census().bytes());
@@ -47,8 +49,9 @@ fn limits(config: &NodeConfig, replica: &Replica) -> TableLimits {
 }
 
 fn report(shard: &Shard, most_rows: usize) -> ProducerReport {
-    let mut many =
-        Vec::from_iter(shard.rows_by_partition().filter(|it| it.1 >= REPORTED_FROM_ROWS));
+    let parts = |id| (shard.transactions().parts.bytes_to_move(id) / BYTES_PER_ROW) as usize;
+    let weights = shard.rows_by_partition().map(|(id, rows)| (id, rows + parts(id)));
+    let mut many = Vec::from_iter(weights.filter(|it| it.1 >= REPORTED_FROM_ROWS));
     many.sort_unstable_by_key(|&(id, rows)| (std::cmp::Reverse(rows), id));
     let counts = many.into_iter().filter_map(|(id, _)| Some((id, shard.producer_count(id)?)));
     let room = room_for_arrivals(shard.census().rows(), most_rows) as u64;
