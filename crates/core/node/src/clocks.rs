@@ -43,6 +43,8 @@ pub(crate) struct Clocks {
     bucket: Witness,
     /// The bucket has accepted the clock that this process believes.
     was_accepted: bool,
+    /// Its last word on that clock was a refusal.
+    was_refused: bool,
     /// Of the brokers that are up.
     peers: BTreeMap<BrokerId, (Moment, ClockReading)>,
     /// Since when its own has been far from the others, and how far from the middle one of those.
@@ -63,10 +65,16 @@ impl Clocks {
             self.jumped_at = Some(now);
         }
         let has_stood = self.jumped_at.is_some_and(|at| now - at >= DOUBT_A_JUMP_FOR);
-        let without_jump = if between(wall, expected) < LEAST_JUMP || (has_stood && bucket_answers)
+        // Otherwise a clock that was ahead would go on dating records after it has been set right.
+        let is_set_right = wall + FAR_APART <= expected
+            && ((self.was_refused && bucket_answers) || self.most_peers_vouch_for(now, wall));
+        let without_jump = if between(wall, expected) < LEAST_JUMP
+            || (has_stood && bucket_answers)
+            || is_set_right
         {
             (self.believed, self.jumped_at) = (Some((now, wall)), None);
             self.was_accepted |= bucket_answers;
+            self.was_refused = !bucket_answers && (self.was_refused || bucket == Witness::Refuses);
             wall
         } else {
             expected
@@ -78,6 +86,14 @@ impl Clocks {
         }
         self.bucket = bucket;
         self.own = Some((now, ClockReading { wall, without_jump }));
+    }
+
+    /// Two at least. One that has jumped there too does not count.
+    fn most_peers_vouch_for(&self, now: Moment, wall: Timestamp) -> bool {
+        let vouches = |&&(at, it): &&(Moment, ClockReading)| {
+            [it.wall, it.without_jump].iter().all(|&it| between(it + (now - at), wall) < FAR_APART)
+        };
+        2 * self.peers.values().filter(vouches).count() > self.peers.len() + 1
     }
 
     /// For the peers. If the clock is doubted both ways, they are told the time that expires least.
@@ -263,6 +279,30 @@ mod tests {
                 assert_eq!(agreed.for_expiry(), Some(wall.min(other)));
                 assert_eq!(agreed.for_records(now, wall), wall.max(other));
             }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_started_ahead_dates_nothing_once_the_bucket_or_most_peers_show_it_set_right() {
+        let ahead = DAY + 8;
+        // Each peer shows the right time, and would show this without a jump.
+        for (bucket, peers, expected) in [
+            ([Refuses, Accepts], &[][..], 8),
+            ([Silent, Silent], &[8, 8], 8),
+            ([Accepts, Accepts], &[], ahead),
+            ([Silent, Silent], &[8], ahead),
+            ([Silent, Silent], &[ahead, ahead], ahead),
+        ] {
+            let mut clocks = Clocks::default();
+            clocks.read(at(0), time(DAY), bucket[0]);
+            for (id, &without_jump) in (1..).zip(peers) {
+                let reading = ClockReading { wall: time(8), without_jump: time(without_jump) };
+                clocks.hear(at(8), BrokerId(id), Some(reading));
+            }
+            bucket.into_iter().for_each(|it| clocks.read(at(8), time(8), it));
+            clocks.compare(at(8), |it| it == BrokerId(1));
+            let date = clocks.agreed(false).for_records(at(8), time(8));
+            assert_eq!(date, time(expected), "{peers:?}");
         }
     }
 
