@@ -17,7 +17,7 @@ from cluster import WEIR, wait_until
 from kits.late_commands import within
 from kits.old_disks import status_of, troubles_of
 from kits.settling import restart_with
-from kits.single_links import preload_faults
+from kits.single_links import between, catalog_leader, preload_faults, relays_between
 from relay import ForgetfulBucket, Relay
 from traffic import MB, Topic
 
@@ -47,6 +47,25 @@ def give_each_broker_a_way(cluster):
         broker.restart()
         cluster.wait_in_sync()
     return ways
+
+
+def test_every_shard_seals_beside_a_cut_link_though_the_third_broker_has_lost_the_bucket(start_cluster, ports):
+    cluster = start_cluster(shards=3, settings=QUICK)
+    ways = give_each_broker_a_way(cluster)
+    middle, one, other = cluster.brokers
+    with relays_between(cluster, ports) as network:
+        topic = Topic(cluster, partitions=3)
+        topic.write(30)
+        ways[middle.id].fault = "cut"
+        leads_a_shard = lambda: middle.id in [it["leader"] for it in middle.status()["shards"]]
+        wait_until(lambda: catalog_leader(cluster) is not middle and not leads_a_shard(), "it to stand aside")
+        with network.cut(between(one, [other])):
+            topic.write(300)
+            is_sealed = lambda: all(it["unsealed_bytes"] == 0 for it in middle.status()["shards"])
+            wait_until(lambda: "does not reach broker" in troubles_of(middle), "the cut to be named")
+            wait_until(is_sealed, "every shard to be sealed")
+        ways[middle.id].fault = None
+        topic.check()
 
 
 @pytest.mark.parametrize("fault", ["cut", "denied"])

@@ -324,6 +324,13 @@ fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
     let better = raft.in_sync(turn.now).into_iter().filter(is_better);
     if let Some(voter) = better.max_by_key(|&it| raft.is_fit_to_lead(it, turn.now)) {
         raft.transfer_leadership(Some(voter), TransferReason::Unfit);
+        // One that has lost the bucket avoids leading, but can pass the lead on across a lasting cut.
+        let has_lost_the_bucket = view.bucket_standing(voter) == BucketStanding::Confirmed
+            && view.brokers.get(&voter).is_some_and(|it| !it.bucket.is_in_reach);
+        let mut beyond_a_cut = view.own.cut_from.intersection(&raft.membership().voters);
+        if has_lost_the_bucket && beyond_a_cut.any(|&it| Links(&view.brokers).reaches(voter, it)) {
+            raft.transfer_leadership_through(voter, TransferReason::Unfit);
+        }
     }
 }
 

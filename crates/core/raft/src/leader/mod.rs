@@ -98,9 +98,28 @@ impl LeaderState {
         to: Option<BrokerId>,
         why: TransferReason,
     ) -> bool {
-        let Some(transfer) = LeadershipTransfer::to(raft, self.followers(), to) else {
-            return false;
-        };
+        let transfer = LeadershipTransfer::to(raft, self.followers(), to);
+        self.begin_transfer(raft, transfer, why)
+    }
+
+    /// Likewise, to a voter that may avoid leading.
+    pub fn transfer_leadership_through(
+        &mut self,
+        raft: &mut RaftCore,
+        voter: BrokerId,
+        why: TransferReason,
+    ) -> bool {
+        let transfer = LeadershipTransfer::through(raft, self.followers(), voter);
+        self.begin_transfer(raft, transfer, why)
+    }
+
+    fn begin_transfer(
+        &mut self,
+        raft: &mut RaftCore,
+        transfer: Option<LeadershipTransfer>,
+        why: TransferReason,
+    ) -> bool {
+        let Some(transfer) = transfer else { return false };
         if self.transfer.is_none() {
             raft.tell(RaftEvent::Transferring { to: transfer.transferee, why });
             self.transfer = Some(transfer);

@@ -35,9 +35,20 @@ impl LeadershipTransfer {
             let is_well = !raft.orders.quarantined.contains(&voter);
             (follower.is_ready(), is_wanted, is_well, raft.raft_rs.matched(voter))
         })?;
+        Some(Self::begin(raft, transferee))
+    }
+
+    /// To that voter, even if it avoids leading.
+    pub fn through(raft: &RaftCore, followers: &Followers, voter: BrokerId) -> Option<Self> {
+        let mut sound = followers.staying_voters(raft).filter(|(_, it)| !it.report.is_damaged);
+        (sound.any(|(it, _)| it == voter) && followers.is_live(raft, voter))
+            .then(|| Self::begin(raft, voter))
+    }
+
+    fn begin(raft: &RaftCore, transferee: BrokerId) -> Self {
         let (now, matched) = (raft.now, raft.raft_rs.matched(transferee));
         let deadline = now + raft.config.timing.election_min;
-        Some(Self { transferee, began: now, drained_at: now, matched, call_at: now, deadline })
+        Self { transferee, began: now, drained_at: now, matched, call_at: now, deadline }
     }
 
     /// Sends TimeoutNow, if that is due. Returns whether the transferee may yet campaign.

@@ -79,6 +79,13 @@ impl Replica {
         }
     }
 
+    /// Likewise, though the voter may avoid leading. It is expected to pass the lead on.
+    pub fn transfer_leadership_through(&mut self, voter: BrokerId, why: TransferReason) {
+        if let Role::Leader(leader) = &mut self.role {
+            self.is_stirred |= leader.transfer_leadership_through(&mut self.raft, voter, why);
+        }
+    }
+
     /// Its broker is shutting down: it goes on voting, but no longer campaigns.
     pub fn leave(&mut self) {
         self.raft.orders.is_leaving = true;
