@@ -19,3 +19,8 @@ That release gives no name, but it stops at Fetch v4, the oldest that Weir serve
 
 The independent tester of the operator's tools saw `weir consume` time out after `--skip-missing`. An open transaction had begun among the skipped offsets, so the last stable offset lay inside the hole, and no batch was given.
 The batch now leads to wherever the reader must stop, in the hole or at its end. The same test shows it.
+
+## A false "message too large"
+
+An independent tester of fixes saw librdkafka report MSG_SIZE_TOO_LARGE once at a hole. It doubles its fetch size at each response that has nothing for its application, and ten of aborted records had taken that to its limit.
+It exempts control batches, so its empty batch is now marked as one. Other clients keep the plain batch, since some look for a control batch's record. The same test shows it.

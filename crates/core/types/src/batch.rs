@@ -351,6 +351,14 @@ pub fn empty_batch_before(offset: Offset) -> Bytes {
     Bytes::copy_from_slice(&batch)
 }
 
+/// Likewise, but what compaction leaves of a transaction's marker.
+pub fn empty_control_batch_before(offset: Offset) -> Bytes {
+    let mut batch = empty_batch_before(offset).to_vec();
+    put(&mut batch, at::ATTRIBUTES, [0, 0x20]);
+    renew_checksum(&mut batch);
+    batch.into()
+}
+
 /// Gives the batch at the front of `batch` its place in a partition.
 #[inline]
 pub fn stamp(batch: &mut [u8], base: Offset, epoch: LeaderEpoch) {

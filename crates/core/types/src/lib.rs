@@ -39,7 +39,7 @@ pub use arrival_time::ArrivalTime;
 pub use bad_batch::BadBatch;
 pub use batch::{
     Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, empty_batch_before,
-    stamp,
+    empty_control_batch_before, stamp,
 };
 pub use builder::BatchBuilder;
 pub use checksum::{Crc32c, crc32c};

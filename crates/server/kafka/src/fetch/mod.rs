@@ -125,7 +125,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     // Clients that stop at the oldest version may not know batches of no records. kafka-python 2.0 crashes at one.
     if call.version() > 4 && !profile.starts_again_at_an_empty_batch(call.version()) {
-        parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+        parts
+            .iter_mut()
+            .for_each(|it| it.lead_out_of_a_hole(profile.takes_an_empty_batch_for_too_large()));
     }
     if withholds_aborted {
         parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(committed::withhold_aborted);

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
-use weir_types::{Aborted, BatchView, BrokerId, Offset, batches, empty_batch_before};
+use weir_types::{
+    Aborted, BatchView, BrokerId, Offset, batches, empty_batch_before, empty_control_batch_before,
+};
 
 use super::{Position, Wanted};
 use crate::codes::Code;
@@ -61,13 +63,14 @@ impl Part {
 
     /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
     /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
-    pub fn lead_out_of_a_hole(&mut self) {
+    pub fn lead_out_of_a_hole(&mut self, as_control: bool) {
         let Ok(served) = &mut self.outcome else { return };
         // A committed reader stops inside the hole, if a transaction that is still open began there.
         let (at, stop, hole_end) =
             (Offset(self.wanted.offset as u64), served.readable_end, served.asked.offset);
         if at < stop && stop <= hole_end && self.preferred.is_none() {
-            served.records = [empty_batch_before(stop)].into();
+            let batch = if as_control { empty_control_batch_before } else { empty_batch_before };
+            served.records = [batch(stop)].into();
         }
     }
 

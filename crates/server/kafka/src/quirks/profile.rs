@@ -118,6 +118,11 @@ impl ClientProfile {
         self.0 == Library::Sarama
     }
 
+    /// Once responses without records have doubled its fetches to their limit. A control batch never counts.
+    pub fn takes_an_empty_batch_for_too_large(self) -> bool {
+        self.0 == Library::Librdkafka
+    }
+
     /// Within half a second: see `held_commits`.
     pub fn gives_up_committing(self) -> bool {
         self.is_librdkafka()

@@ -419,6 +419,17 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     serve(&fake, vec![Ok(busy)]).await;
     assert_eq!(records_in(client.receive().await), weir_types::empty_batch_before(Offset(9)));
 
+    let mut librdkafka = Client::of(&fake);
+    librdkafka
+        .call(&ApiVersionsRequest::default().with_client_software_name("librdkafka".into()), 3)
+        .await;
+    librdkafka.send(&fetch(&[(0, 5)]), 12).await;
+    serve(&fake, vec![Ok(idle.clone())]).await;
+    assert_eq!(
+        records_in(librdkafka.receive().await),
+        weir_types::empty_control_batch_before(Offset(end))
+    );
+
     client.send(&fetch(&[(0, 5)]), 4).await;
     serve(&fake, vec![Ok(idle.clone())]).await;
     assert_eq!(records_in(client.receive().await), Bytes::new(), "kafka-python 2.0 would crash");
