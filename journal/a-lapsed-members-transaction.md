@@ -16,5 +16,6 @@ To refuse them all for that long would stop the successor, which cannot be told 
 **What is left.** The note is only in memory, so `a_lapsed_members_transaction_is_refused_in_a_recreated_topic_by_the_next_coordinator_too` is expected to fail.
 A copier that is busy for over ten minutes, or that sends the same offset again after its abort, is still believed.
 
-**A second reader** weighed two cures, and built neither. A note in the group's metadata goes with the group, which has neither members nor offsets once its only copier has lapsed and its topic is deleted.
-To refuse every first commit in a recreated topic needs no note, but would fail sound copiers that were started afresh. A cure needs a table of lapses in the ledger that outlives the groups.
+**A second reader** cured the case with no successor, which needs no note. If a group has no member, and has offsets in a deleted namesake, its first transactional commit in the new topic is refused.
+That costs one abort to a sound copier that assigns itself partitions. The test is `a_lapsed_member_with_no_successor_is_refused_once_by_any_coordinator_however_late`.
+To refuse it beside live members too would fail every copier that was started afresh. A note in the group's metadata would go with the group, which is empty once its copier has lapsed and its topic is deleted.

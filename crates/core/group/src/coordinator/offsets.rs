@@ -50,6 +50,7 @@ impl Coordinator {
             None => TopicIdFence::NONE,
         };
         let lapsed = self.outbox.lapsed.doubt(now, &commit, topics);
+        let lapsed = lapsed.or_else(|| self.fence_of_nobody(groups, &commit, topics));
         let is_fenced = |it: PartitionId| {
             lapsed.into_iter().chain([fence]).any(|fence| fence.excludes(it.topic, topics))
         };
@@ -96,6 +97,33 @@ impl Coordinator {
             self.outbox.propose(change, Awaited::Nobody);
         }
         Ok(None)
+    }
+
+    /// With no member left, a transaction may work for one that lapsed long ago, or under another coordinator.
+    /// The log start that its refusal stores lets the next one through.
+    fn fence_of_nobody(
+        &self,
+        groups: &Groups,
+        commit: &Commit,
+        topics: &dyn KnownTopics,
+    ) -> Option<TopicIdFence> {
+        let group = &*commit.group;
+        if commit.transactor.is_none() || self.live.get(group).is_some_and(LiveGroup::has_members) {
+            return None;
+        }
+        let had_offsets_in = |topic| {
+            groups.get(group).is_some_and(|it| it.partitions_of(topic).next().is_some())
+                || groups.deleted.of_group(group, Some(topic)..=Some(topic)).next().is_some()
+        };
+        let firsts = commit.offsets.iter().filter(|(it, _)| groups.position(group, *it).is_none());
+        let firsts = BTreeSet::from_iter(firsts.map(|(it, _)| it.topic));
+        firsts.first()?;
+        let mut recreated = Vec::new();
+        topics.each_deleted(&mut |name, old, _| {
+            recreated
+                .extend(topics.named(name).filter(|it| firsts.contains(it) && had_offsets_in(old)))
+        });
+        Some(TopicIdFence(Some(recreated.into_iter().map(|it| topics.named_at(it)).min()?)))
     }
 
     /// Nothing less makes a consumer drop its positions. A transaction that names no member may be any of theirs.

@@ -448,3 +448,17 @@ fn a_refused_commit_does_not_undo_one_in_another_partition_that_is_still_on_its_
     }
     assert_eq!(stage.groups.committed(GROUP, other), Some(&at(7)));
 }
+
+#[test]
+fn a_lapsed_member_with_no_successor_is_refused_once_by_any_coordinator_however_late() {
+    let (mut stage, refusal) = (Stage::new(), GroupReply::Each(vec![Err(UnknownMember)]));
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    stage.ask(commit(Some(&member), &[(SCANS, 800)]));
+    stage.topics.kept = Some(SCANS.topic);
+    let recreated = stage.topics.create("scans");
+    stage.wait(SESSION * 2);
+    stage.fail_over();
+    let late = in_transaction(commit(None, &[(recreated, 900)]));
+    assert_eq!((stage.ask(late.clone()), stage.committed(recreated)), (refusal.clone(), Some(0)));
+    assert_ne!(stage.ask(late), refusal);
+}
