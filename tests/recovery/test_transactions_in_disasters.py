@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
@@ -166,6 +167,30 @@ def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_out
         wait_until(lambda: copy_one() == b"third", "the last copy")
     wait_until(lambda: "third" in read(cluster), "its marker")
     assert set(read(cluster)) == {"first", "second", "third"}
+
+
+@pytest.mark.xfail(strict=False, reason="a trim is in the bucket before the transaction that justified it")
+def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trimmed_behind_it(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
+    for topic in "orders", "payments", "filler":
+        wire.create_topic(cluster.bootstrap, topic)
+    client = {"bootstrap.servers": cluster.bootstrap}
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    filler, admin = Producer(client), AdminClient(client)
+    for _ in range(4):
+        filler.produce("filler", os.urandom(300_000))
+        assert filler.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"], "the input's seal")
+    copier, position = begin(cluster, "copier", "first"), TopicPartition("orders", 0, 1)
+    with closing(Consumer(client | {"group.id": "copiers"})) as member:
+        copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    for trim in admin.delete_records([position]).values():
+        trim.result()
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
 
 
 def abort_in_an_object_of_its_own(cluster, producer, records):
