@@ -384,14 +384,7 @@ def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_clu
 # --- A change of leader at any earlier time keeps no client from a topic that is created again.
 
 
-LOWER_EPOCHS = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="no record gets into"),
-    reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name",
-)
-
-
-@pytest.mark.parametrize("former", ["deleted", pytest.param("purged", marks=LOWER_EPOCHS)])
+@pytest.mark.parametrize("former", ["deleted", "purged", "moved"])
 def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(start_cluster, former):
     cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
     settle(cluster)
@@ -409,6 +402,9 @@ def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(st
         producer.purge()
         return left
 
+    if former == "moved":
+        for shard in (0, 1):
+            weir("move", "--topic=scans", "--partition=0", f"--to={shard}", f"--dir={cluster.dir}")
     wait_until(lambda: not unwritten(), "the first records")
     observer = Observer(cluster.bootstrap)
     observer.admin.delete_topics(["scans"])["scans"].result()

@@ -127,6 +127,7 @@ impl Catalog {
         }
         self.next_producer = self.next_producer.max(ProducerId(floor.producer));
         let topics = Arc::make_mut(&mut self.topics);
+        topics.purged = Arc::default();
         topics.next_id = topics.next_id.max(TopicId(floor.topic as u32));
         for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
@@ -184,7 +185,8 @@ impl Catalog {
 
     /// Bounds on what the logs may have given out, also in a partition that is added to any shard.
     fn used(&self) -> Numbers {
-        let (mut offset, mut shift) = (Offset(0), EpochShift(0));
+        let purged = self.topics.purged.iter().flat_map(|it| it.places.iter().map(|it| it.1));
+        let (mut offset, mut shift) = (Offset(0), purged.fold(EpochShift(0), Ord::max));
         for topic in self.topics.iter() {
             let ends = topic.partitions().map(|it| self.sealed_end_past_holes(it));
             offset =

@@ -48,6 +48,7 @@ mod lifecycle;
 mod limits;
 mod move_commands;
 mod moves;
+mod namesakes;
 mod numbering;
 mod placement;
 mod quota_commands;

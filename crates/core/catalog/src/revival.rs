@@ -122,7 +122,12 @@ impl Catalog {
             matches!(outline, Some(TopicOutline { lifecycle: Lifecycle::Undeleted { .. }, .. }))
                 && self.topic_by_id(id).is_none()
         })?;
-        Some(Command::RecoverTopic { id, outline: outline.clone(), as_of: Some(as_of) })
+        let mut outline = outline.clone();
+        // This catalog may have lost the upgrade too.
+        if !self.cluster_version.tracks_topic_names() {
+            outline.iter_mut().for_each(|it| it.shifts.clear());
+        }
+        Some(Command::RecoverTopic { id, outline, as_of: Some(as_of) })
     }
 
     /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next segment.
@@ -176,7 +181,11 @@ impl Catalog {
     }
 
     pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
-        let outline = |id| (id, self.topics.get(id).map(TopicOutline::of));
+        let of = match self.cluster_version.tracks_topic_names() {
+            true => TopicOutline::with_shifts,
+            false => TopicOutline::of,
+        };
+        let outline = |id| (id, self.topics.get(id).map(of));
         BTreeSet::from_iter(self.backlog.changed_topics()).into_iter().map(outline).collect()
     }
 
@@ -256,7 +265,7 @@ impl Catalog {
         outline: TopicOutline,
         as_of: Option<CatalogVersion>,
     ) -> Result<(), Rejection> {
-        let TopicOutline { name, renamed_at, settings, mut partitions, .. } = outline;
+        let TopicOutline { name, renamed_at, settings, mut partitions, shifts, .. } = outline;
         // Earlier versions guessed, and took a shard that was revived before a second revival of
         // the catalog for one that had lost the partition.
         let guess = || self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
@@ -279,7 +288,9 @@ impl Catalog {
             let renamed_at = is_renamed.then(|| topics.take_id()).or(renamed_at);
             topics.get_mut(id).expect("it was just created").renamed_at = renamed_at;
         }
+        let known = topics.get(id).map_or(0, |it| it.shards.len());
         topics.extend(id, &partitions, fresh_start);
+        topics.raise_shifts(id, known, shifts.into_iter());
         Ok(())
     }
 

@@ -30,16 +30,15 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         let shards = self.shards_for_new_partitions(avoid);
-        // librdkafka ignores a leader epoch that is lower than it knows for the name, and another shard's
-        // term may be. So the partitions go where those of the last topic of that name are.
-        let namesake = self.deleted_topics().map(|(_, it)| it).rfind(|it| it.name == name);
-        let places = namesake.iter().flat_map(|it| &it.shards).take(partitions as usize);
-        let places = places.take_while(|it| shards.contains(it));
-        let places = Vec::from_iter(places.map(|&it| (it, Offset(0))));
+        let mut former = self.places_of_namesakes(name);
+        let usable = former.iter().take_while(|it| shards.contains(&it.0)).count();
+        former.truncate(usable.min(partitions as usize));
+        let places = Vec::from_iter(former.iter().map(|it| (it.0, Offset(0))));
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         if self.cluster_version.tracks_topic_names() {
             topics.extend(id, &places, Offset(0));
+            topics.raise_shifts(id, 0, former.iter().map(|it| it.1));
             topics.note_twin(name);
         }
         topics.grow(id, partitions, &shards);

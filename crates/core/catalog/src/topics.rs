@@ -100,6 +100,8 @@ pub(crate) struct Topics {
     deleted_partitions: usize,
     pub last_undeletion: CatalogVersion,
     pub next_id: TopicId,
+    /// Oldest first.
+    pub purged: Arc<std::collections::VecDeque<crate::namesakes::PurgedTopic>>,
 }
 
 impl Topics {
@@ -220,6 +222,19 @@ impl Topics {
             topic
                 .numberings
                 .push(Numbering::starting_at(first).raised_by(topic.unseen_offsets_end));
+        }
+    }
+
+    /// Raises the shifts of the topic's partitions from the `first` on. They must be new.
+    pub fn raise_shifts(
+        &mut self,
+        id: TopicId,
+        first: usize,
+        shifts: impl Iterator<Item = crate::EpochShift>,
+    ) {
+        let Some(topic) = self.get_mut(id) else { return };
+        for (epoch, shift) in topic.placement_epochs.iter_mut().zip(shifts).skip(first) {
+            epoch.shift = epoch.shift.max(shift);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{CatalogVersion, Offset, ShardId, TopicId};
 
-use crate::{Lifecycle, Topic, TopicSettings};
+use crate::{EpochShift, Lifecycle, Topic, TopicSettings};
 
 /// Kept from a revival until every shard has logged an assignment of the revived catalog.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct TopicOutline {
     pub(crate) settings: TopicSettings,
     /// Each partition's shard and first offset.
     pub(crate) partitions: Vec<(ShardId, Offset)>,
+    /// Each one's, which it may have from a namesake. Empty if all are 0, and before cluster version 6.
+    pub(crate) shifts: Vec<EpochShift>,
 }
 
 impl TopicOutline {
@@ -44,6 +46,15 @@ impl TopicOutline {
             renamed_at: topic.renamed_at,
             settings: topic.settings.clone(),
             partitions,
+            shifts: Vec::new(),
         }
+    }
+
+    pub(crate) fn with_shifts(topic: &Topic) -> Self {
+        let mut shifts = Vec::from_iter(topic.placement_epochs.iter().map(|it| it.shift));
+        if shifts.iter().all(|&it| it == EpochShift(0)) {
+            shifts.clear();
+        }
+        Self { shifts, ..Self::of(topic) }
     }
 }

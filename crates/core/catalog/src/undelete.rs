@@ -124,6 +124,7 @@ impl Catalog {
     /// For good, whether it is live or deleted.
     pub(crate) fn remove_topic(&mut self, id: TopicId, version: CatalogVersion) {
         self.hold_back_name(id, version);
+        self.remember_places(id);
         Arc::make_mut(&mut self.topics).remove(id);
         self.forget_moves(|_, partition| partition.topic == id);
         self.note_deletion(id);

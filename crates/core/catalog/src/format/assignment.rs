@@ -14,8 +14,8 @@ use super::topics::{
 };
 use super::{require, rows};
 use crate::{
-    Amendment, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedArrival,
-    UnarchivedArrivals, UnarchivedTopics,
+    Amendment, EpochShift, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline,
+    UnarchivedArrival, UnarchivedArrivals, UnarchivedTopics,
 };
 
 impl Format for ShardAssignment {
@@ -202,7 +202,7 @@ impl Format for TopicOutline {
     type Proto = proto::TopicOutline;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { name, lifecycle, renamed_at, settings, partitions } = self;
+        let Self { name, lifecycle, renamed_at, settings, partitions, shifts } = self;
         let (shard, first_offset) =
             partitions.iter().map(|(shard, first)| (shard.to_proto(), first.to_proto())).unzip();
         let settings = Some(settings.to_proto());
@@ -214,6 +214,7 @@ impl Format for TopicOutline {
             renamed_at: renamed_at.to_proto(),
             shard,
             first_offset,
+            leader_epoch_shift: shifts.iter().map(|it| it.0).collect(),
         }
     }
 
@@ -225,6 +226,7 @@ impl Format for TopicOutline {
             lifecycle,
             renamed_at: live(proto.renamed_at)?,
             settings: required(proto.settings)?,
+            shifts: proto.leader_epoch_shift.into_iter().map(EpochShift).collect(),
             partitions,
         })
     }

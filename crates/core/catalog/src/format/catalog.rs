@@ -87,6 +87,7 @@ impl Format for Catalog {
             shards: shards.collect(),
             assignments_version: assignments_version.to_proto(),
             topics: topics.iter().map(Format::to_proto).collect(),
+            purged_topics: topics.purged.iter().map(Format::to_proto).collect(),
             next_topic_id: topics.next_id.to_proto(),
             last_undeletion_version: topics.last_undeletion.to_proto(),
             deleted_topic_names: deleted_names.to_proto(),
@@ -109,6 +110,8 @@ impl Format for Catalog {
         let first_founding = required(proto.founding)?;
         let Shards { progress, placed, splits, losses } = unpack_shards(proto.shards)?;
         let mut topics = unpack_topics(proto.topics, live(proto.next_topic_id)?)?;
+        topics.purged =
+            Arc::new(proto.purged_topics.into_iter().map(live).collect::<Decoded<_>>()?);
         topics.last_undeletion = live(proto.last_undeletion_version)?;
         Ok(Self {
             founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },

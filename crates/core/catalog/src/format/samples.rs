@@ -76,6 +76,7 @@ fn settings() -> TopicSettings {
 fn outline() -> TopicOutline {
     let partitions = vec![(ShardId(0), Offset(0)), (SHARD, Offset(1 << 40))];
     TopicOutline {
+        shifts: Vec::new(),
         name: "scans".into(),
         lifecycle: Lifecycle::Created,
         renamed_at: None,
@@ -400,6 +401,19 @@ fn moves_that_do_not_wait_for_the_archive_keep_their_encoding() {
     let assignment =
         ShardAssignment { recorded: LogIndex(90), unarchived_arrivals, ..Default::default() };
     check_sample("catalog/assignment-with-arrivals", &assignment);
+}
+
+#[test]
+fn the_places_of_namesakes_keep_their_encoding() {
+    let (mut topics, places) = (topics(), [(SHARD, EpochShift(1030))].into());
+    let purged = crate::namesakes::PurgedTopic { id: TopicId(2), name_checksum: 0xfeed, places };
+    topics.purged = Arc::new([purged].into());
+    check_sample(
+        "catalog/purged-topic",
+        &Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) },
+    );
+    let shifts = vec![EpochShift(1030); outline().partitions.len()];
+    check_sample("catalog/outline-with-shifts", &TopicOutline { shifts, ..outline() });
 }
 
 #[test]

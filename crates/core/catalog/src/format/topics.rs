@@ -12,10 +12,11 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 
-use super::require;
+use super::{require, rows};
+use crate::namesakes::PurgedTopic;
 use crate::numbering::{Hole, Numbering};
 use crate::topics::Topics;
-use crate::{Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
+use crate::{EpochShift, Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
     require(stored.is_sorted_by(|a, b| a.id < b.id))?;
@@ -191,6 +192,23 @@ impl Format for PlacementEpoch {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (from, shift) = (live(proto.first_offset)?, live(proto.leader_epoch_shift)?);
         Ok(Self { moves: proto.epoch, from, shift })
+    }
+}
+
+impl Format for PurgedTopic {
+    type Proto = proto::PurgedTopic;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { id, name_checksum, places } = self;
+        let (shard, leader_epoch_shift) =
+            places.iter().map(|(shard, shift)| (shard.to_proto(), shift.0)).unzip();
+        Self::Proto { id: id.to_proto(), name_checksum: *name_checksum, shard, leader_epoch_shift }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let shifts = proto.leader_epoch_shift.into_iter().map(EpochShift).collect();
+        let places = rows(live(proto.shard)?, shifts)?.into();
+        Ok(Self { id: live(proto.id)?, name_checksum: proto.name_checksum, places })
     }
 }
 

@@ -232,6 +232,33 @@ async fn a_hand_over_that_overtakes_its_targets_revival_keeps_its_producers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_recreated_topic_has_no_lower_epochs_than_one_that_had_moved_also_after_a_revival() {
+    for is_purged in [false, true] {
+        let (old, scans) = moving().await;
+        archive(&old).await;
+        old.apply(hand_over(&old, scans, 5)).unwrap();
+        let place =
+            |cluster: &Cluster, id| cluster.now().place_of(id).map(|it| (it.shard, it.epoch.shift));
+        let before = place(&old, scans);
+        old.apply(Command::DeleteTopicById(scans.topic)).unwrap();
+        if is_purged {
+            let deletion = old.now().deleted_topics().next().unwrap().0;
+            old.apply(Command::PurgeTopic(deletion)).unwrap();
+        }
+        old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+        let survivor = old.now();
+        let again = PartitionId::new(old.topic("scans", 1, &[]), 0);
+        assert_eq!(place(&old, again), before);
+
+        let (logged, new) = (old.now().assignment(TARGET), revived(&old, &survivor).await);
+        while let Some(lost) = new.now().lost_change(&logged.unarchived, logged.version) {
+            new.apply(lost).unwrap();
+        }
+        assert_eq!(place(&new, again), before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn adding_shards_moves_no_group_and_they_outlive_a_restore() {
     let old = Cluster::found(2);
     let homes = |cluster: &Cluster| -> Vec<_> {
