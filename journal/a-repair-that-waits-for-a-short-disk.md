@@ -29,12 +29,12 @@ The planner goes by the first words of a message, `quotas::SHORT_DISK`.
   Spreading then offers the replica to the short disk again, and the shard keeps three voters while it waits.
 - A step of spreading was never taken back, since it would be planned again. It now goes to another spare if that is a better place than the voter that leaves, by racks and then by counts. So every step still gains, and nothing flaps.
 
-**What is left.** No record is lost in any of these. Free or grow the disk.
+**The last two cases.**
 
-- A step of spreading still waits if no other spare would gain anything. The seed above was not run again.
-- By reading, a broker says nothing until its shards fill half of their room or the disk is full. One large log among small ones can be too much for its share before that.
-
-To mend those, heartbeats would have to carry each broker's room.
+- A broker said nothing until its shards filled half of their room, though one large log among small ones can be too much for its share long before. It now names its disk once any log fills nine tenths of its share, and a newcomer is denied its vote only from nineteen twentieths.
+  `a_short_disk_is_named_if_one_log_among_empty_ones_is_too_large_for_its_share` shows that. It replaces a test of the planner that had no word from the broker to go by.
+- A step of spreading still waits if no other spare would gain anything. The shard has all its voters meanwhile, and to take the step back would only plan it again. The harm was that it counted as a copy under way, which stopped all balancing.
+  It no longer does: `a_newcomer_that_waits_for_a_short_disk_holds_up_no_balancing`. The seed above was not run again.
 
 **Another seed that fails.** Seed 93000013 of the same plan is stuck before the cluster does without a broker, with this fix and without. It is none of the cases above: the lost broker
 has been replaced, and no replica is moving. Broker 2 already votes in two shards, and its disk is too short for their unsealed logs, so it stays out of sync while sealing is behind.

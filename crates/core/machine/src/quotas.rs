@@ -35,6 +35,8 @@ const ROOM_FOR_ELECTIONS: u64 = 3;
 const LACK_LASTS_RENEWALS: u32 = 20;
 /// A short disk is worth a word once the shards have filled this share of it.
 const SHORT_MATTERS_FROM: f64 = 0.5;
+/// Or once one of them has filled this much of its own share. A little more keeps a newcomer from its vote.
+const SHORT_MATTERS_TO_ONE_FROM: f64 = 0.9;
 /// How that word begins. The planner goes by it, also in the heartbeats of other builds.
 pub const SHORT_DISK: &str = "disk: it has";
 
@@ -296,7 +298,10 @@ impl Quotas {
         let Space { disk_free, short_at, is_disk_full, checkpoints, pool, .. } = self.space;
         let (free, capacity) = (disk_free >> 20, self.log_capacity >> 20);
         let size = short_at.unwrap_or(self.log_capacity);
-        let matters = is_disk_full || used as f64 > shards_share(pool) as f64 * SHORT_MATTERS_FROM;
+        let largest = self.accounts.values().map(|it| it.usage.used).max().unwrap_or(0);
+        let matters = is_disk_full
+            || used as f64 > shards_share(pool) as f64 * SHORT_MATTERS_FROM
+            || largest as f64 > self.even_share() as f64 * SHORT_MATTERS_TO_ONE_FROM;
         if short_at.is_some() && matters {
             return Some(format!(
                 "{SHORT_DISK} {free} MiB free, so the log can take only {} of the {capacity} MiB of \
@@ -384,6 +389,19 @@ mod tests {
             let request = SpaceRequest { usage, appended, is_busy: true, has_replica: true };
             appended = quotas.grant(ShardId(0), request, &mut catalog).ceiling;
             assert!(appended + catalog.room_to_propose(0).unwrap() <= ROOM);
+        }
+    }
+
+    #[test]
+    fn a_short_disk_is_named_if_one_log_among_empty_ones_is_too_large_for_its_share() {
+        let mut quotas = three_shards();
+        (quotas.space.pool, quotas.space.short_at) = (ROOM, Some(ROOM));
+        let share = quotas.even_share();
+        for (used, is_named) in [(share / 2, false), (share, true)] {
+            let usage = Usage { used, unwritten: 0, lacks: 0 };
+            let request = SpaceRequest { usage, has_replica: true, ..Default::default() };
+            quotas.grant(ShardId(0), request, &mut catalog());
+            assert_eq!(quotas.trouble().is_some_and(|it| it.starts_with(SHORT_DISK)), is_named);
         }
     }
 

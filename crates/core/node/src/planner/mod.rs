@@ -112,8 +112,8 @@ impl Planner {
             return Vec::new();
         }
 
-        let mut layout = Layout::of(view, &health);
-        layout.repair(is_sealing, &self.short_disks);
+        let mut layout = Layout::of(view, &health, &self.short_disks);
+        layout.repair(is_sealing);
         if !health.is_unsteady {
             layout.spread();
         }

@@ -28,6 +28,7 @@ pub(super) struct Layout<'a> {
     pub steps: Vec<Command>,
     view: &'a View,
     health: &'a BrokerStates,
+    short_disks: &'a ShortDisks,
     /// Those that have a leader. The others have no majority, and could not change anyway.
     logs: Vec<PlannedLog<'a>>,
     /// How many shard replicas each broker should have.
@@ -52,7 +53,7 @@ impl PlannedLog<'_> {
 }
 
 impl<'a> Layout<'a> {
-    pub fn of(view: &'a View, health: &'a BrokerStates) -> Self {
+    pub fn of(view: &'a View, health: &'a BrokerStates, short_disks: &'a ShortDisks) -> Self {
         let catalog = &view.catalog;
         let replicas = catalog.replicas_wanted();
         let shards = catalog.shards().iter().map(|(&id, info)| {
@@ -67,12 +68,12 @@ impl<'a> Layout<'a> {
         for &broker in catalog.shards().values().flat_map(|info| &info.replicas) {
             *held.entry(broker).or_default() += 1;
         }
-        Self { steps: Vec::new(), view, health, logs: logs.collect(), held }
+        Self { steps: Vec::new(), view, health, short_disks, logs: logs.collect(), held }
     }
 
     /// While nothing is sealed, a broker that has taken on too much stays so. Its voters could then store
     /// no entry, and a shard that had a majority would lose its leader.
-    pub fn repair(&mut self, is_sealing: bool, short_disks: &ShortDisks) {
+    pub fn repair(&mut self, is_sealing: bool) {
         for at in 0..self.logs.len() {
             let log = &self.logs[at];
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
@@ -90,8 +91,8 @@ impl<'a> Layout<'a> {
                 && (is_sealing || self.has_room(spare, log))
             {
                 self.replace(at, out, Some(spare));
-            } else if let Some(short) = short_disks.overdue(log.id)
-                && let Some(spare) = self.second_choice(log, short, short_disks)
+            } else if let Some(short) = self.short_disks.overdue(log.id)
+                && let Some(spare) = self.second_choice(log, short)
                 && (is_sealing || self.has_room(spare, log))
             {
                 self.replace(at, Some(short), Some(spare));
@@ -184,12 +185,7 @@ impl<'a> Layout<'a> {
 
     /// Who may stand in for a newcomer that is stuck. If the log lacks a voter, anybody may. If not, it
     /// must be a better place than the voter that leaves, or spreading would undo the step.
-    fn second_choice(
-        &self,
-        log: &PlannedLog,
-        short: BrokerId,
-        short_disks: &ShortDisks,
-    ) -> Option<BrokerId> {
+    fn second_choice(&self, log: &PlannedLog, short: BrokerId) -> Option<BrokerId> {
         let voters = voters_of(self.view, log.id)?;
         let stays = |&&it: &&BrokerId| {
             !self.health.gone.contains(&it) && !self.view.catalog.is_draining(it)
@@ -200,7 +196,7 @@ impl<'a> Layout<'a> {
         let to_beat = leaving.map(|&it| crowding(it)).min();
         let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
         spares
-            .filter(|&it| short_disks.may_fit(self.view, log.id, it))
+            .filter(|&it| self.short_disks.may_fit(self.view, log.id, it))
             .filter(|&it| !self.is_doubtful(log, it))
             .filter(|&it| lacks_a_voter || Some(crowding(it)) < to_beat)
             .min_by_key(|&it| crowding(it))
@@ -232,12 +228,15 @@ impl<'a> Layout<'a> {
     }
 
     /// Whether a newcomer is fetching the log. One that is down, or cannot take it, does not count,
-    /// or it would hold up every other repair.
+    /// or it would hold up every other repair, and all balancing.
     fn is_copying(&self, log: &PlannedLog) -> bool {
         let LogReport { members, in_sync, .. } = log.report;
         let is_changing = !members.iter().eq(BTreeSet::from_iter(&log.wanted));
         let is_behind = |it: &BrokerId| {
-            self.view.is_up(*it) && !in_sync.contains(it) && self.view.can_take_replica(*it, log.id)
+            self.short_disks.overdue(log.id) != Some(*it)
+                && self.view.is_up(*it)
+                && !in_sync.contains(it)
+                && self.view.can_take_replica(*it, log.id)
         };
         log.id != LogId::Catalog && is_changing && log.wanted.iter().any(is_behind)
     }

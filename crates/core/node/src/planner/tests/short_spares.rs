@@ -141,14 +141,13 @@ fn spreading_takes_no_second_choice_that_gains_nothing() {
     assert_eq!(newcomers(&mut stage, &[3]), [3]);
 }
 
-/// A known issue, so it is expected to fail. A disk that is nearly empty does not say that it is short.
 #[test]
-#[should_panic(expected = "it waits for the short disk")]
-fn a_repair_passes_over_a_short_disk_that_the_status_does_not_name() {
-    let mut stage = with_spares_in(&[2, 2]);
-    stage.down.insert(2);
-    let unnamed = |view: &mut View| view.brokers.get_mut(&BrokerId(3)).unwrap().troubles.clear();
-    let tried = newcomers_if(&mut stage, &[3], unnamed);
-    assert_ne!(tried, [3], "it waits for the short disk");
-    assert_eq!(tried, [3, 4]);
+fn a_newcomer_that_waits_for_a_short_disk_holds_up_no_balancing() {
+    let mut stage = Stage::new(3, 2, 1);
+    stage.join(3, 2);
+    let last = std::cell::RefCell::new(stage.view());
+    assert_eq!(newcomers_if(&mut stage, &[3], |view| *last.borrow_mut() = view.clone()), [3]);
+    let view = last.into_inner();
+    let health = stage.planner.health(stage.now, &view);
+    assert!(Layout::of(&view, &health, &stage.planner.short_disks).is_at_rest());
 }
