@@ -21,7 +21,7 @@ use weir_types::{CatalogVersion, LogIndex, PartitionId, ShardId, format};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::{Catalog, Command, Move, MoveId, Opening, Outcome, PlacementEpoch, Rejection};
+use crate::{Arrival, Catalog, Command, Move, MoveId, Opening, Outcome, Rejection};
 
 /// Of one source's seals, in a target's assignment. A source that has more waits for the archive.
 const MOST_CARRIED_BYTES: usize = 256 << 10;
@@ -40,13 +40,6 @@ pub struct UnarchivedArrival {
     pub producers: Bytes,
     /// How many of its records the unarchived seals have.
     pub records: u64,
-}
-
-/// A hand-over, as its target has logged it.
-#[derive(Clone, Debug)]
-pub struct Arrival {
-    pub placement_epoch: PlacementEpoch,
-    pub producers: Bytes,
 }
 
 /// What a shard's log has of the unarchived hand-overs after which it may have taken records.

@@ -79,12 +79,12 @@ pub use client_quotas::{
 };
 pub use command::{Command, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
-pub use doubted_moves::{Arrival, LoggedArrivals, UnarchivedArrival, UnarchivedArrivals};
+pub use doubted_moves::{LoggedArrivals, UnarchivedArrival, UnarchivedArrivals};
 pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use lifecycle::{Lifecycle, TopicDeletion};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
-pub use moves::{EpochShift, HandOver, Move, MoveId, Opening, Place, PlacementEpoch};
+pub use moves::{Arrival, EpochShift, HandOver, Move, MoveId, Opening, Place, PlacementEpoch};
 pub use recent_changes::Subject;
 pub use rejection::Rejection;
 pub use retention::Retention;

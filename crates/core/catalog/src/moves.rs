@@ -108,3 +108,10 @@ pub struct HandOver {
     pub term: Term,
     pub producers: Bytes,
 }
+
+/// A hand-over, as its target has logged it.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    pub placement_epoch: PlacementEpoch,
+    pub producers: Bytes,
+}

@@ -7,19 +7,12 @@ use std::sync::Arc;
 
 use weir_types::{ShardId, TopicId, crc32c};
 
+use crate::topics::PurgedTopic;
 use crate::{Catalog, EpochShift, Topic};
 
 /// The catalog remembers the latest purged topics within both bounds, which is some 50 KB.
 const MOST_TOPICS: usize = 1000;
 const MOST_PARTITIONS: usize = 10_000;
-
-#[derive(Clone, Debug)]
-pub(crate) struct PurgedTopic {
-    pub id: TopicId,
-    /// The name itself is not kept. Another one that matches only takes these places for its own.
-    pub name_checksum: u32,
-    pub places: Arc<[(ShardId, EpochShift)]>,
-}
 
 impl Catalog {
     /// For each partition that a deleted or purged topic of that name had, its place in the latest.

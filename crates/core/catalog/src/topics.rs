@@ -3,7 +3,7 @@
 //! Invariant: a topic id is given out once, in all generations together.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -11,7 +11,7 @@ use weir_types::{CatalogVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId
 
 use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
-use crate::{Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
+use crate::{EpochShift, Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
@@ -86,6 +86,14 @@ pub fn check_topic_name(name: &str) -> Result<(), Rejection> {
     Ok(())
 }
 
+#[derive(Clone, Debug)]
+pub(crate) struct PurgedTopic {
+    pub id: TopicId,
+    /// The name itself is not kept. Another one that matches only takes these places for its own.
+    pub name_checksum: u32,
+    pub places: Arc<[(ShardId, EpochShift)]>,
+}
+
 /// Deleted ones are among them, but have no name to be found by, and count toward no limit.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
@@ -101,7 +109,7 @@ pub(crate) struct Topics {
     pub last_undeletion: CatalogVersion,
     pub next_id: TopicId,
     /// Oldest first.
-    pub purged: Arc<std::collections::VecDeque<crate::namesakes::PurgedTopic>>,
+    pub purged: Arc<VecDeque<PurgedTopic>>,
 }
 
 impl Topics {
@@ -230,7 +238,7 @@ impl Topics {
         &mut self,
         id: TopicId,
         first: usize,
-        shifts: impl Iterator<Item = crate::EpochShift>,
+        shifts: impl Iterator<Item = EpochShift>,
     ) {
         let Some(topic) = self.get_mut(id) else { return };
         for (epoch, shift) in topic.placement_epochs.iter_mut().zip(shifts).skip(first) {

@@ -406,7 +406,7 @@ fn moves_that_do_not_wait_for_the_archive_keep_their_encoding() {
 #[test]
 fn the_places_of_namesakes_keep_their_encoding() {
     let (mut topics, places) = (topics(), [(SHARD, EpochShift(1030))].into());
-    let purged = crate::namesakes::PurgedTopic { id: TopicId(2), name_checksum: 0xfeed, places };
+    let purged = crate::topics::PurgedTopic { id: TopicId(2), name_checksum: 0xfeed, places };
     topics.purged = Arc::new([purged].into());
     check_sample(
         "catalog/purged-topic",

@@ -13,9 +13,8 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 
 use super::{require, rows};
-use crate::namesakes::PurgedTopic;
 use crate::numbering::{Hole, Numbering};
-use crate::topics::Topics;
+use crate::topics::{PurgedTopic, Topics};
 use crate::{EpochShift, Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
