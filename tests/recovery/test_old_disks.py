@@ -1,5 +1,6 @@
 """No old disk leads while its peers or the bucket could tell it better (P1, P3, P9)."""
 
+import re
 import signal
 import time
 
@@ -11,6 +12,7 @@ from kits import any_request as wire
 from kits.old_disks import (
     LOGS_ALONE,
     QUICK_SEALS,
+    acknowledged_at,
     first_acknowledgement,
     forget_if_ended,
     grow,
@@ -26,7 +28,7 @@ from kits.old_disks import (
     vouch_when_asked,
     wait_until_whole,
 )
-from survivors import HOLE, assert_keeps, follow_the_advice
+from survivors import HOLE, assert_keeps, follow_the_advice, revive
 from traffic import Topic
 
 
@@ -160,6 +162,28 @@ def test_a_single_broker_whose_proof_is_spent_reuses_no_sealed_offset(start_clus
     broker.restart()
     holds_within(10, lambda: "old cop" in troubles_of(broker))
     assert_reuses_no_offset([broker], topic, seconds=10)
+
+
+def test_a_single_broker_whose_log_lost_its_end_after_a_clean_stop_reuses_no_offset(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(20)
+    lost = first_acknowledgement([broker], topic.name, 0, b"the last record", seconds=60)
+    broker.kill(signal.SIGTERM)
+    reboot(cluster, broker)
+    for file in broker.data_dir.glob("segment-*"):
+        held = file.read_bytes()
+        if (at := held.find(b"the last record")) >= 0:
+            file.write_bytes(held[: at - at % 4096].ljust(len(held), b"\0"))
+    broker.restart()
+
+    def next_offset():
+        # The catalog may have lost a write too.
+        if advised := re.search("`weir revive (.*?) --dry-run`", troubles_of(broker)):
+            revive(broker, *advised[1].split())
+        return acknowledged_at(broker, topic.name, 0, b"another")
+
+    assert wait_until(next_offset, "it to take a record") > lost
 
 
 @pytest.mark.parametrize("others_are", ["down", "up"])

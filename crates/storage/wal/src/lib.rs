@@ -34,6 +34,7 @@ mod disk;
 mod error;
 mod format;
 mod identity_files;
+mod last_stop;
 mod log;
 mod mark;
 mod reader;

@@ -39,6 +39,17 @@ pub fn advance(
     encoded: Bytes,
     stop: Option<CleanStop>,
 ) -> Result<(), LogError> {
+    let mark = of_write(identity, write, manifest, encoded, stop);
+    store(disk, identity.broker, manifest.cluster_version, mark, stop)
+}
+
+pub fn of_write(
+    identity: &DiskIdentity,
+    write: WriteName,
+    manifest: &Manifest,
+    encoded: Bytes,
+    stop: Option<CleanStop>,
+) -> Mark {
     let marked = |(&log, metadata): (&LogId, &ReplicaMetadata)| {
         let ReplicaMetadata { proven, vote, own_disk, .. } = *metadata;
         metadata.complete.then(|| Marked {
@@ -60,15 +71,7 @@ pub fn advance(
     let is_claiming = manifest.cluster_version >= ClusterVersion::SIXTH
         && manifest.replicas.values().any(|it| it.clean_stop.is_some());
     let claimant = manifest.claimant.filter(|_| is_claiming);
-    let mark = Mark {
-        disk: identity.secret,
-        write,
-        complete,
-        manifest: encoded,
-        clean_stop: None,
-        claimant,
-    };
-    store(disk, identity.broker, manifest.cluster_version, mark, stop)
+    Mark { disk: identity.secret, write, complete, manifest: encoded, clean_stop: None, claimant }
 }
 
 /// Has the mark give way to the proof of a clean stop. That takes no write to the disk, which may

@@ -173,7 +173,7 @@ impl Log {
                 log.writer.prepare()?;
                 log.writer.metadata(id).clean_stop = Some(stop);
             }
-            log.writer.flush()
+            log.writer.flush().map(|()| log.writer.note_last_stop())
         })
     }
 

@@ -23,10 +23,9 @@ use crate::format::frame::{SegmentId, StreamId, WriteNumber};
 use crate::format::identity::DiskIdentity;
 use crate::format::manifest::{Manifest, ReplicaMetadata};
 use crate::format::mark::Mark;
-use crate::mark;
 use crate::volume::Volume;
 use crate::writer::Resume;
-use crate::{Disk, LogConfig, LogError};
+use crate::{Disk, LogConfig, LogError, last_stop, mark};
 
 type Surveys = BTreeMap<StreamId, Survey>;
 
@@ -55,8 +54,11 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let full_size = open_segments(disk, config.broker, &volume)?;
     let written = WrittenSegment::all(&volume).map_err(unreadable)?;
     let (newest, broken) = scan::newest(disk, &volume, &written)?;
+    let last_stop = last_stop::read(disk, &volume.identity)?;
 
     let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
+    // So that the last stop is behind every later write, even if the log has lost a whole start.
+    let starts = starts.chain(last_stop.iter().map(|it| &it.write.number));
     let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
     let number = WriteNumber { start, count: 0 };
     let mut replicas = BTreeMap::new();
@@ -88,6 +90,9 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     } else if may_have_lost_writes(&volume, &newest, &broken, &full_size) {
         tracing::warn!(dir = disk.location(), "the end of the log is damaged");
         newest.manifest.replicas.values_mut().for_each(|metadata| metadata.complete = false);
+    } else if let Some(mark) = last_stop.filter(|it| it.write.number > newest.name.number) {
+        tracing::warn!(dir = disk.location(), "the log ends before its last clean stop");
+        doubt_what_differs(&mark, &mut newest.manifest);
     }
 
     let mut surveys =
@@ -134,12 +139,17 @@ fn hold_against(
         mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode(), stop)
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
-        for (&log, metadata) in &mut newest.manifest.replicas {
-            metadata.complete &= mark.agrees_with(log, metadata);
-        }
-        newest.manifest.lacked = mark.lacked_by(&newest.manifest);
+        doubt_what_differs(mark, &mut newest.manifest);
         Ok(())
     }
+}
+
+/// For a disk that lacks the write which the mark names.
+fn doubt_what_differs(mark: &Mark, manifest: &mut Manifest) {
+    for (&log, metadata) in &mut manifest.replicas {
+        metadata.complete &= mark.agrees_with(log, metadata);
+    }
+    manifest.lacked = mark.lacked_by(manifest);
 }
 
 /// Gives the segment map a place for every segment up to the last. Returns those that are not

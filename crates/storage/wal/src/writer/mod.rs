@@ -198,6 +198,23 @@ impl SegmentWriter {
         Ok(self.manifest.replicas.iter().filter(|(_, it)| it.proven).map(|(&log, _)| log).collect())
     }
 
+    /// Call after the last write. The stop is a clean one even if this fails.
+    pub fn note_last_stop(&self) {
+        let Manifest { cluster_version, previous, .. } = self.manifest;
+        let mark = mark::of_write(
+            &self.volume.identity,
+            previous,
+            &self.manifest,
+            Default::default(),
+            None,
+        );
+        if cluster_version >= ClusterVersion::SIXTH
+            && let Err(error) = crate::last_stop::note(&*self.disk, cluster_version, &mark)
+        {
+            tracing::warn!(%error, "could not note where the log ends");
+        }
+    }
+
     pub fn upgrade(&mut self, version: ClusterVersion) {
         self.changed = true;
         self.manifest.cluster_version = self.manifest.cluster_version.max(version);

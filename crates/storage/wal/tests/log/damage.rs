@@ -316,6 +316,32 @@ fn once_the_manifest_is_repeated_the_last_write_needs_no_mark() {
 }
 
 #[test]
+fn after_a_clean_stop_no_garbled_end_passes_for_a_torn_write() {
+    // The third write from the end is the first of its start.
+    for garbled in 0..5 {
+        let (disk, mut log) = seeded();
+        log.write(&[(A, Change::Upgrade(ClusterVersion::NEWEST))]).unwrap();
+        append(&mut log, B, 1, 1..=1, 30);
+        let mut log = open(&disk).0;
+        append(&mut log, B, 1, 2..=2, 30);
+        log.close(weir_log::CleanStop { number: 1, boot_id: BootId(7) }).unwrap();
+        disk.power_loss();
+        let (file, at) = disk.find(label(B, 1, 2).as_bytes()).unwrap();
+        let block = weir_wal::Disk::block_size(&disk) as u64;
+        let end = (at / block + 2) * block;
+        (end - garbled * block..end).for_each(|at| disk.flip_bit(&file, at));
+        for _ in 0..2 {
+            let expected = if garbled < 2 { Unproven } else { Incomplete };
+            assert_eq!(standings(&disk), [Unproven, expected], "{garbled} blocks");
+            disk.power_loss();
+        }
+        open(&disk).0.write(&[(B, vote(2)), (B, Change::Prove)]).unwrap();
+        disk.power_loss();
+        assert_eq!(standings(&disk), [Unproven; 2], "that stop is held against a later write");
+    }
+}
+
+#[test]
 fn two_spoiled_writes_at_the_end_are_damage_even_with_no_mark() {
     let (disk, _) = filled();
     spoil(&disk, &label(A, 1, 39));
