@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::format;
+use weir_types::{CatalogVersion, format};
 
 use super::{ArchiveSegment, Body};
-use crate::{Catalog, Command};
+use crate::{Catalog, Command, Lifecycle};
 
 impl Catalog {
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
@@ -28,7 +28,22 @@ impl Catalog {
             return;
         }
         for command in segment.commands() {
-            let _ = self.execute(command, segment.through());
+            self.guess(command, segment.through());
+        }
+    }
+
+    /// A deletion purges no other topic here. Which one had to make room, if any, depends on the gap.
+    fn guess(&mut self, command: Command, version: CatalogVersion) {
+        let deleted = match &command {
+            Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => {
+                self.topic(name)
+            }
+            Command::DeleteTopicById(id) => self.topic_by_id(*id),
+            _ => None,
+        };
+        match deleted.map(|topic| topic.id).filter(|_| self.cluster_version.can_undelete()) {
+            Some(id) => self.mark_deleted(id, Lifecycle::deleted(version), version),
+            None => _ = self.execute(command, version),
         }
     }
 

@@ -132,6 +132,29 @@ fn deleted_topics_crowd_out_no_live_one_and_a_user_who_churns_loses_only_its_own
 }
 
 #[test]
+fn a_restore_past_a_gap_empties_no_topic_for_a_purge_that_never_happened() {
+    let mut catalog = placed(3, 1, 2);
+    let churn = |catalog: &mut Catalog, number| {
+        catalog.apply(create(&format!("large-{number}"), 10_000, &[])).unwrap();
+        delete(catalog, &format!("large-{number}"))
+    };
+    let oldest = churn(&mut catalog, 0);
+    (1..21).for_each(|number| _ = churn(&mut catalog, number));
+    let mut guess = catalog.clone();
+    catalog.apply(undelete(oldest, "large-0")).unwrap();
+    let mut gap_end = catalog.archive_end();
+    (gap_end.through, gap_end.next_segment) = (catalog.version(), gap_end.next_segment.next());
+    churn(&mut catalog, 21);
+    assert!(catalog.topic("large-0").is_some());
+
+    let mut after_the_gap = catalog.next_segment(catalog.unarchived_beyond(gap_end).unwrap());
+    after_the_gap.number = gap_end.next_segment;
+    guess.replay_past_gaps(&after_the_gap);
+    assert!(guess.start(weir_types::PartitionId::new(oldest.topic, 0)).is_some());
+    assert_eq!(guess.deleted_topics().next_back().unwrap().1.name, "large-21");
+}
+
+#[test]
 fn a_deletion_is_for_good_until_the_upgrade_is_finished() {
     let mut catalog =
         Catalog::found(Founding { version: ClusterVersion::OLDEST, ..founding(1, 1, 1) });
