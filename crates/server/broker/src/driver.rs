@@ -10,7 +10,7 @@ use tokio::time::{sleep, sleep_until};
 use weir_bucket::Bucket;
 use weir_jobs::{BucketJobs, run_blocking};
 use weir_node::{Address, AnyMachine, Outbox, ShardEvent, View};
-use weir_types::ShardId;
+use weir_types::{Moment, ShardId};
 use weir_wal::LogReader;
 
 use crate::clock;
@@ -85,7 +85,7 @@ impl<E: Send + 'static> Driver<E> {
             }
             let outbox = self.machine.poll(now);
             let has_flush = outbox.flush.is_some();
-            self.outlets.carry_out(address, outbox, &self.log);
+            self.outlets.carry_out(now, address, outbox, &self.log);
             samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
             if has_flush {
                 // So that the machines which were woken with this one share its write.
@@ -127,7 +127,7 @@ impl<E: Send + 'static> Driver<E> {
 }
 
 impl Outlets {
-    fn carry_out(self: &Arc<Self>, from: Address, outbox: &mut Outbox, log: &Flushes) {
+    fn carry_out(self: &Arc<Self>, now: Moment, from: Address, outbox: &mut Outbox, log: &Flushes) {
         if let Some(flush) = outbox.flush.take() {
             log.push(from, flush);
         }
@@ -150,7 +150,8 @@ impl Outlets {
                 .spawn_blocking(move || node.post(from.done(run_blocking(job, &reader))));
         }
         for job in outbox.bucket_jobs.drain(..).filter_map(|job| self.bucket_jobs.admit(job)) {
-            let (node, bucket, wall) = (self.node.clone(), self.bucket.clone(), clock::wall());
+            let (node, bucket, wall) =
+                (self.node.clone(), self.bucket.clone(), self.node.clock.wall_before(now));
             self.background
                 .spawn(async move { node.post(from.done(job.run(&*bucket, wall).await)) });
         }

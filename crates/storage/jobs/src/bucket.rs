@@ -87,7 +87,7 @@ impl AdmittedJob {
         self.job.is_upload()
     }
 
-    /// `wall` is the time at which the node handed the job out.
+    /// `wall` is no later than the beginning of the turn that handed the job out.
     pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Done {
         let Self { job, window, pacer, abandoned } = self;
         match job {
