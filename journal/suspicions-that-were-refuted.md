@@ -25,6 +25,9 @@ Each of these was read in the code as it was before cluster version 4. Those tha
 **`weir drain --undo` takes back a broker whose build is too old.** It must: a retired broker cannot register, so it could never show a newer build. Until it runs one it exits at its start, and is just a broker
 that is down. What the catalog remembers of its build decides only whether the *next* upgrade may be finished. `test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_the_version`.
 
+**A restored cluster takes trims, purges of topics and deletions of groups before `weir resume`.** Each of those is somebody's request, and an operator may have to repeat one that the disaster undid. The cluster itself expires and purges nothing,
+and no record leaves the bucket, since every task that deletes waits for the resume (`Maintenance::tidy`). This was only read.
+
 **Late deletions, and writes to the bucket that are made twice,** had been tried once and did no harm. They now have tests, in `tests/cluster_faults/test_late_deletions.py`.
 Seals, hand-overs and plans on a link that holds them are left to the simulator.
 

@@ -8,7 +8,7 @@ use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, check_is_known};
 
 use crate::store::Archive;
 
-const PARALLEL_READS: usize = 16;
+pub(crate) const PARALLEL_READS: usize = 16;
 
 /// Also returns what is wrong with the archive but could be worked around.
 pub(crate) async fn read_catalog(

@@ -6,16 +6,17 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use weir_bucket::{
     Audit, Bucket, Checked, Counts, Findings, Judge, Listing, ObjectStatus, Problem, Scope,
     is_needed,
 };
-use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Era};
 use weir_index::{ObjectKey, ReadFailure};
 use weir_types::{ClusterId, Generation};
 
-use crate::replay::read_catalog;
+use crate::replay::{PARALLEL_READS, read_catalog};
 use crate::store::Archive;
 
 /// Beyond this many, problems and orphans are counted and not named.
@@ -341,7 +342,36 @@ async fn read_archive(bucket: &dyn Bucket, report: &mut Report) -> Result<Catalo
             report.note(error);
         }
     }
+    check_the_spare(archive).await?.iter().for_each(|error| report.note(error));
     Ok(catalog)
+}
+
+/// What is wrong with what a restore would read if the newest snapshot were damaged.
+async fn check_the_spare(archive: Archive<'_>) -> Result<Vec<ArchiveError>, ArchiveError> {
+    let snapshots = archive.snapshots().await?;
+    let (older, newest) = match snapshots[..] {
+        [] => return Ok(Vec::new()),
+        [newest] => (None, newest),
+        [.., older, newest] => (Some(older), newest),
+    };
+    let first = older.unwrap_or(ArchiveSegmentNumber::FIRST.next());
+    // A restore from a copy has given up the era before.
+    if Era::of_segment(first) != Era::of_segment(newest) {
+        return Ok(Vec::new());
+    }
+    let reads = stream::iter(first.0..newest.0)
+        .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
+        .buffered(PARALLEL_READS);
+    let mut errors = Vec::from_iter(reads.try_for_each(|_| async { Ok(()) }).await.err());
+    if let Some(older) = older {
+        errors.extend(archive.snapshot(older).await.err());
+    }
+    errors.retain(|it| !matches!(it, ArchiveError::TooOld(_)));
+    // A running cluster prunes them only after it has written a newer snapshot.
+    if !errors.is_empty() && archive.snapshots().await?.last() != Some(&newest) {
+        errors.clear();
+    }
+    Ok(errors)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

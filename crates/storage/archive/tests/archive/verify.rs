@@ -52,6 +52,22 @@ async fn every_object_that_matters_is_named_when_it_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_stands_in_for_the_newest_snapshot_is_checked_too() {
+    let (cluster, _) = sealed(30).await;
+    let older = cluster.keys("archive/snapshots").into_iter().nth_back(1).unwrap();
+    let segment = older.replace("snapshots", "slots");
+    let segment = cluster.keys("archive/slots").into_iter().find(|it| *it >= segment).unwrap();
+    let junk = || Some("junk".into());
+    for (key, damaged) in [(&older, junk()), (&segment, junk()), (&segment, None)] {
+        let sound = cluster.bucket.peek(key);
+        cluster.bucket.replace(key, damaged);
+        let problems = verify(&cluster.bucket).await.problems;
+        assert!(problems.iter().any(|problem| problem.contains(key)), "{key}: {problems:?}");
+        cluster.bucket.replace(key, sound);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_bucket_is_not_sound() {
     assert!(!verify(&MemoryBucket::new(1)).await.is_sound());
 }

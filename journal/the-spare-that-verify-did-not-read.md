@@ -1,0 +1,13 @@
+# `weir verify` did not read the archive's spare
+
+**How it showed.** The independent tester of the operator's tools removed or damaged segments from before the newest snapshot, and `weir verify` passed. A restore needs those if that snapshot is damaged.
+
+**Cause.** It read only what a restore reads first.
+
+**Fix.** It also reads the second newest snapshot and the segments between the two, unless an era begins between them.
+
+**No bug.** It still passes when the only snapshot is removed. No segment is pruned before there are two, so the archive is whole, and is just as it was before that snapshot was written.
+
+**Test.** `what_stands_in_for_the_newest_snapshot_is_checked_too`.
+
+**Cost.** About 512 more small reads, 16 at a time.
