@@ -411,6 +411,18 @@ def test_the_loser_of_two_foundings_at_once_succeeds_with_if_unused(tmp_path):
         assert loser.returncode == 0 and "none was founded" in said, said
 
 
+def test_a_stray_object_is_not_taken_for_a_cluster(tmp_path):
+    with Site(tmp_path, brokers=1) as site:
+        stray = site.bucket.dir / "weir/archive/2019.tar"
+        stray.parent.mkdir(parents=True)
+        stray.write_text("not Weir's")
+        refused = site.begin("found", "--if-unused")
+        said = refused.communicate(timeout=120)[0]
+        assert refused.returncode == 1 and "archive/2019.tar" in said, said
+        stray.unlink()
+        assert "Founded" in site.run("found", "--if-unused")
+
+
 def test_a_founding_that_was_killed_at_its_very_end_is_done(tmp_path):
     with Site(tmp_path, brokers=1) as site:
         cluster = site.found().status()["cluster"]

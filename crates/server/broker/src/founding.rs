@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_archive::{
     Arrived, archived_catalog, bare_claim, check_not_running, check_unused, claim_unused,
-    prepare_claim, restore_if_unchanged, restore_what_has_arrived,
+    is_claimed, prepare_claim, restore_if_unchanged, restore_what_has_arrived,
 };
 use weir_bucket::S3Bucket;
 use weir_catalog::{
@@ -71,7 +71,8 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Fou
         Err(taken @ (ArchiveError::InUse { .. } | ArchiveError::Foreign { .. })) => {
             match bare_claim(&bucket, cluster).await? {
                 Some(own) => own,
-                None => return Ok(Founded::Elsewhere(taken)),
+                None if is_claimed(&bucket).await? => return Ok(Founded::Elsewhere(taken)),
+                None => return Err(taken.into()),
             }
         }
         claimed => claimed?,

@@ -45,7 +45,7 @@ pub use ownership::{
 };
 pub use restore::{
     archived_catalog, archived_catalog_from, bare_claim, check_not_lately_running,
-    check_not_running, check_starting_point, check_unused, claim_unused, prepare_claim,
+    check_not_running, check_starting_point, check_unused, claim_unused, is_claimed, prepare_claim,
     rehearse_restore, restore, restore_if_unchanged,
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};

@@ -36,6 +36,11 @@ pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<Cata
     Ok(Catalog::found(held))
 }
 
+/// Whether any cluster has claimed the bucket. Objects that are not Weir's do not count.
+pub async fn is_claimed(bucket: &dyn Bucket) -> Result<bool, ArchiveError> {
+    Ok(Archive::find(bucket).await?.newest_segment().await?.is_some())
+}
+
 /// The catalog that [`claim_unused`] was given, if that was for `cluster` and nothing has followed.
 pub async fn bare_claim(
     bucket: &dyn Bucket,
