@@ -5,7 +5,8 @@
 //! that a log start has moved through since, however deep they lie.
 //!
 //! Invariants:
-//! - Any read error yields nothing to delete (I8).
+//! - No partition is swept past an index object that cannot be read (I8). If that is lost or damaged,
+//!   the partitions that have nothing due in it go on.
 //! - An index object is deleted after all that it names. So a released one that is missing has
 //!   been dealt with, and a sweep that was cut short can simply be repeated.
 
@@ -63,6 +64,8 @@ pub struct Sweep {
     pub swept: Swept,
     /// Whether the budget ran out before the work did.
     pub more: bool,
+    /// Why some partitions were left out.
+    pub obstacle: Option<ReadFailure>,
 }
 
 /// One step of deletion for one shard, which opens at most `budget` index objects of the lowest
@@ -76,6 +79,45 @@ pub async fn sweep(
     kept: LogIndex,
     budget: usize,
 ) -> Result<Option<Sweep>, ReadFailure> {
+    let (mut left_out, mut obstacle) = (BTreeMap::new(), None);
+    loop {
+        // One that is left out counts as live from where it has been swept to.
+        let starts = |partition| left_out.get(&partition).copied().or_else(|| starts(partition));
+        match try_sweep(bucket, history, shard, &starts, kept, budget).await {
+            Ok(Some(found)) if obstacle.is_none() || !found.swept.reached.is_empty() => {
+                return Ok(Some(Sweep { obstacle, ..found }));
+            }
+            Ok(_) => return obstacle.map_or(Ok(None), Err),
+            Err(Stuck {
+                why:
+                    why @ (ReadFailure::Missing(_)
+                    | ReadFailure::Corrupt(_)
+                    | ReadFailure::Unreadable(..)),
+                partitions,
+            }) => {
+                left_out.extend(partitions);
+                obstacle.get_or_insert(why);
+            }
+            Err(Stuck { why, .. }) => return Err(why),
+        }
+    }
+}
+
+/// An index object could not be read.
+struct Stuck {
+    why: ReadFailure,
+    /// Those with something due in it, and how far each has been swept.
+    partitions: Vec<(PartitionId, Offset)>,
+}
+
+async fn try_sweep(
+    bucket: &dyn Bucket,
+    history: &History,
+    shard: ShardId,
+    starts: Starts<'_>,
+    kept: LogIndex,
+    budget: usize,
+) -> Result<Option<Sweep>, Stuck> {
     let mut checkpoints = history.superseded_checkpoints(shard);
     checkpoints.retain(|key| key.range.to < kept);
     let checkpoints_through = checkpoints.last().map_or(LogIndex(0), |key| key.range.to);
@@ -98,7 +140,7 @@ pub async fn sweep(
     let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
     let swept =
         Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(walk.left) };
-    Ok((!is_idle).then_some(Sweep { doomed, swept, more }))
+    Ok((!is_idle).then_some(Sweep { doomed, swept, more, obstacle: None }))
 }
 
 fn lowest_level_first(doomed: BTreeMap<u8, Vec<ObjectKey>>) -> Vec<Vec<ObjectKey>> {
@@ -153,7 +195,7 @@ impl Walk<'_> {
         &mut self,
         roots: &[Root],
         released: &mut Vec<RootName>,
-    ) -> Result<Visit, ReadFailure> {
+    ) -> Result<Visit, Stuck> {
         for root in roots {
             if self.visit(&root.table).await? == Visit::OutOfBudget {
                 return Ok(Visit::OutOfBudget);
@@ -171,7 +213,7 @@ impl Walk<'_> {
     }
 
     /// Dooms the released objects in and under a table, and opens only those with something due.
-    async fn visit(&mut self, table: &Table) -> Result<Visit, ReadFailure> {
+    async fn visit(&mut self, table: &Table) -> Result<Visit, Stuck> {
         for (object, extents) in table.by_object() {
             let reaches: Vec<_> = extents.iter().filter_map(|extent| self.reach(extent)).collect();
             if reaches.is_empty() {
@@ -191,7 +233,10 @@ impl Walk<'_> {
                     }
                     // An earlier sweep deleted it, and so all under it, but was cut short.
                     Err(ReadFailure::Missing(_)) if released => {}
-                    Err(failure) => return Err(failure),
+                    Err(why) => {
+                        let partitions = reaches.iter().map(|&(it, _)| (it, self.due[&it].swept));
+                        return Err(Stuck { why, partitions: partitions.collect() });
+                    }
                 }
                 if level == 1 {
                     self.budget -= 1;

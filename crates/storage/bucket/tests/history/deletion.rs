@@ -59,6 +59,31 @@ async fn a_lost_index_object_dooms_nothing() {
 }
 
 #[tokio::test]
+async fn a_lost_or_damaged_index_object_holds_up_only_the_partitions_in_it() {
+    for damaged in [None, Some(vec![7; 4000].into())] {
+        let mut world = World::new(0);
+        world.fill(6, &[1, 2]).await;
+        let lost = world.keys().into_iter().filter(|key| key.kind == Kind::Index(1)).min().unwrap();
+        let (older, sound) = (world.data_keys(), world.bucket.peek(&lost.to_string()));
+        world.fill(10, &[3]).await;
+        world.bucket.replace(&lost.to_string(), damaged);
+        world.deleted.extend([partition(1), partition(3)]);
+        while let Ok(sweep) = world.next_sweep(SHARD).await {
+            let sweep = sweep.expect("the object is named for as long as it is in the way");
+            world.delete(sweep.doomed.iter().flatten());
+            world.history.forget(&sweep.swept);
+        }
+        assert_eq!(world.data_keys(), older);
+
+        world.bucket.replace(&lost.to_string(), sound);
+        world.sweep_all().await;
+        let live = world.live(partition(2)).into_iter().map(|it| it.object);
+        assert_eq!(world.data_keys(), live.collect());
+        assert!(world.audit().await.problems.is_empty());
+    }
+}
+
+#[tokio::test]
 async fn an_orphan_is_one_that_can_never_be_recorded() {
     let mut world = World::new(0);
     world.fill(8, &[1]).await;
