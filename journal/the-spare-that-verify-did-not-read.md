@@ -4,7 +4,9 @@
 
 **Cause.** It read only what a restore reads first.
 
-**Fix.** It also reads the second newest snapshot and the segments between the two, unless an era begins between them.
+**Fix.** It also reads the second newest snapshot and the segments between the two, unless an era begins between them, and names one that is damaged.
+
+**Not taken.** One that is missing is not named. If a snapshot lands late, the cluster may prune the spare while a sound copy of the bucket is being made.
 
 **No bug.** It still passes when the only snapshot is removed. No segment is pruned before there are two, so the archive is whole, and is just as it was before that snapshot was written.
 

@@ -360,17 +360,14 @@ async fn check_the_spare(archive: Archive<'_>) -> Result<Vec<ArchiveError>, Arch
         return Ok(Vec::new());
     }
     let reads = stream::iter(first.0..newest.0)
-        .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
+        .map(|number| archive.segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
     let mut errors = Vec::from_iter(reads.try_for_each(|_| async { Ok(()) }).await.err());
     if let Some(older) = older {
         errors.extend(archive.snapshot(older).await.err());
     }
-    errors.retain(|it| !matches!(it, ArchiveError::TooOld(_)));
-    // A running cluster prunes them only after it has written a newer snapshot.
-    if !errors.is_empty() && archive.snapshots().await?.last() != Some(&newest) {
-        errors.clear();
-    }
+    // What is missing may have been pruned, meanwhile or while this copy of the bucket was made.
+    errors.retain(|it| !matches!(it, ArchiveError::Missing { .. } | ArchiveError::TooOld(_)));
     Ok(errors)
 }
 

@@ -57,10 +57,9 @@ async fn what_stands_in_for_the_newest_snapshot_is_checked_too() {
     let older = cluster.keys("archive/snapshots").into_iter().nth_back(1).unwrap();
     let segment = older.replace("snapshots", "slots");
     let segment = cluster.keys("archive/slots").into_iter().find(|it| *it >= segment).unwrap();
-    let junk = || Some("junk".into());
-    for (key, damaged) in [(&older, junk()), (&segment, junk()), (&segment, None)] {
+    for key in [&older, &segment] {
         let sound = cluster.bucket.peek(key);
-        cluster.bucket.replace(key, damaged);
+        cluster.bucket.replace(key, Some("junk".into()));
         let problems = verify(&cluster.bucket).await.problems;
         assert!(problems.iter().any(|problem| problem.contains(key)), "{key}: {problems:?}");
         cluster.bucket.replace(key, sound);
