@@ -7,11 +7,12 @@
 //! quotas pays one load for all of this.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{Either, LocalBoxFuture, join_all, select};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Catalog, Command, QuotaKind};
 
@@ -24,6 +25,9 @@ const SHARE_OF_A_FETCH: f64 = 0.1;
 
 /// A fetch is then answered with no records. The least patient of the stock clients wait twice as long.
 const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(5);
+
+/// sarama sends no heartbeat while it is told to wait. The broker holds a consumer to its rate without its help.
+const LONGEST_TOLD_TO_A_CONSUMER: Duration = Duration::from_secs(2);
 
 pub type Throttled = LocalBoxFuture<'static, ()>;
 
@@ -66,17 +70,24 @@ impl Account {
         self.has_quotas().then(|| self.queue(thread, Api::Produce, bytes, patience()))?
     }
 
-    /// False if the fetch must be answered with no records.
-    pub async fn wait_for_turn_to_fetch(&self, thread: usize, place: &PlaceInLine) -> bool {
+    /// False if the fetch must be answered with no records. It is not held once it `holds_up_another` request.
+    pub async fn wait_for_turn_to_fetch(
+        &self,
+        thread: usize,
+        place: &PlaceInLine,
+        holds_up_another: impl Future<Output = ()>,
+    ) -> bool {
         let ticket =
             place.0.take().or_else(|| Some(self.quota(QuotaKind::ConsumerByteRate)?.queue(0.0)));
         let Some(ticket) = ticket.filter(|it| !it.is_due()) else { return true };
         let began = Instant::now();
         // Boxed, or every fetch would carry room for two timers.
-        let turn = Box::pin(timeout(LONGEST_HOLD_OF_A_FETCH, ticket.wait_until_due(self))).await;
+        let turn = Box::pin(timeout(LONGEST_HOLD_OF_A_FETCH, ticket.wait_until_due(self)));
+        let has_turn =
+            matches!(select(turn, pin!(holds_up_another)).await, Either::Left((Ok(()), _)));
         self.count_throttled(thread, began.elapsed());
-        place.0.set(turn.is_err().then_some(ticket));
-        turn.is_ok()
+        place.0.set((!has_turn).then_some(ticket));
+        has_turn
     }
 
     fn queue(
@@ -128,6 +139,7 @@ impl Account {
         let delays = api.quotas().iter().filter_map(|&kind| {
             self.quota(kind).map(|quota| match kind {
                 QuotaKind::ProducerByteRate => quota.delay_after(produced() as f64),
+                QuotaKind::ConsumerByteRate => quota.delay().min(LONGEST_TOLD_TO_A_CONSUMER),
                 _ => quota.delay(),
             })
         });

@@ -37,8 +37,10 @@ const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
     let held_since = account.has_quotas().then(Instant::now);
-    let has_turn =
-        account.wait_for_turn_to_fetch(call.wire.thread, &call.client.fetcher.place_in_line).await;
+    let heartbeat = call.client.member.awaited_coordinators.until_a_heartbeat();
+    let has_turn = account
+        .wait_for_turn_to_fetch(call.wire.thread, &call.client.fetcher.place_in_line, heartbeat)
+        .await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };

@@ -21,6 +21,8 @@ use crate::api::Api;
 pub struct AwaitedCoordinators {
     /// The FindCoordinator requests that have been read and not answered.
     count: Cell<usize>,
+    /// Likewise the heartbeats. They end only a quota's hold.
+    heartbeats: Cell<usize>,
     /// When the records that were withheld are due.
     due: Cell<Option<Instant>>,
 }
@@ -28,10 +30,12 @@ pub struct AwaitedCoordinators {
 impl AwaitedCoordinators {
     pub fn note_queued(&self, api: Api) {
         self.count.update(|it| it + usize::from(api == Api::FindCoordinator));
+        self.heartbeats.update(|it| it + usize::from(api == Api::Heartbeat));
     }
 
     pub fn note_answered(&self, api: Api) {
         self.count.update(|it| it - usize::from(api == Api::FindCoordinator));
+        self.heartbeats.update(|it| it - usize::from(api == Api::Heartbeat));
     }
 
     pub fn any(&self) -> bool {
@@ -41,6 +45,11 @@ impl AwaitedCoordinators {
     /// It needs no waker: a connection polls its first request whenever it has queued another.
     pub async fn until_any(&self) {
         poll_fn(|_| if self.any() { Poll::Ready(()) } else { Poll::Pending }).await;
+    }
+
+    /// Likewise.
+    pub async fn until_a_heartbeat(&self) {
+        poll_fn(|_| if self.heartbeats.get() > 0 { Poll::Ready(()) } else { Poll::Pending }).await;
     }
 
     /// Whether a fetch that has too few records, and could have waited until `deadline`, gives none.

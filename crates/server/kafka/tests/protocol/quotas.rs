@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::{DeleteTopicsRequest, FetchResponse, ProduceResponse};
+use kafka_protocol::messages::{
+    DeleteTopicsRequest, FetchResponse, HeartbeatRequest, HeartbeatResponse, ProduceResponse,
+};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{ClientQuotas, Command, EntityName, QuotaEntity, QuotaKind};
@@ -384,6 +386,21 @@ async fn a_consumer_that_is_away_whenever_the_debt_is_paid_has_its_turn_all_the_
         assert!(is_served(&mut slow).await, "it has lost its place in the line");
     }
     assert!(began.elapsed().as_secs() + 1 >= 9 * batch(1).len() as u64 / 4, "the rate still holds");
+}
+
+/// sarama sends its heartbeats on the connection of its fetches, and sends nothing there while it is told to wait.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumers_quota_keeps_no_heartbeat_back_for_long() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(1.0)).await;
+    let (mut client, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+    let told = client.call(&fetch(&[(0, 60)]), 12).await.throttle_time_ms;
+    client.send(&fetch(&[(0, 60)]), 12).await;
+    sleep(Duration::from_secs(1)).await;
+    client.send(&HeartbeatRequest::default().with_group_id(name("billing")), 4).await;
+    assert!(client.receive::<FetchResponse>().await.responses.is_empty());
+    client.receive::<HeartbeatResponse>().await;
+    assert_eq!((told, began.elapsed().as_secs()), (2000, 1));
 }
 
 /// kafka-go gives up a second after that wait.
