@@ -15,3 +15,12 @@ The wait is at the wire and watches the catalog, so it outlasts the shard's lead
 **Cost.** These requests take up to four more round trips to the bucket, and up to 9 s as an outage begins. A script that deletes groups one by one deletes four a second on each shard.
 
 **What is left.** These requests must work without the bucket, so after 9 s they are answered all the same.
+
+## The wait refused the deletions behind it
+
+An independent tester of this change found that librdkafka failed to delete 197 of 200 groups over a slow bucket. It sends one request for each group, all at once. Those behind the first lay for over a second, and were refused as late.
+To excuse them would still have cost a seal each. So a request now stops waiting when another arrives behind it, and the last change waits for all. To give way only to other changes still left 168 groups.
+The test is `of_deletions_that_are_sent_at_once_all_are_made_and_the_last_waits_for_the_bucket`.
+
+The earlier answers of such a run leave before the bucket has them: `the_first_of_deletions_that_are_sent_at_once_waits_for_the_bucket_too` is expected to fail.
+The cure would be to hold an answer while the next request runs. A connection cannot do that today, and it has not been tried.

@@ -18,6 +18,8 @@ Heartbeats wait behind a commit, so it does that for a third of the session, and
 
 **What is left.** A longer outage still shows the error: `librdkafkas_commit_outlasts_a_long_outage_of_its_partition`. No hold can cover every outage, and to take the commit unchecked would allow one beyond the end.
 Nor is a classic member's commit held on a connection on which it has not joined, since its session is unknown there.
+A member under KIP-848 is not held at all. At first it was, and an independent tester found that it then read none of its healthy partitions for the whole outage.
+librdkafka gives such a heartbeat only one interval, and then connects again, so each new connection was held anew. `a_commit_of_a_member_under_kip_848_is_never_held` shows that.
 
 ## Offsets at `read_uncommitted`
 

@@ -106,22 +106,29 @@ def test_librdkafka_commits_what_it_has_read_while_that_partitions_shard_pauses(
     group = next(it for it in names if groups.coordinator(cluster, it).id in near["replicas"])
     topic.keep_to_shard(far)
     (partition,) = topic.partitions
-    with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as consumer:
+    away = [cluster.brokers[each] for each in far["replicas"]]
 
-        def failure(offset):
-            try:
-                consumer.commit(offsets=[TopicPartition(topic.name, partition, offset)], asynchronous=False)
-            except KafkaException as error:
-                return error
+    def commit_in_a_pause():
+        with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as consumer:
 
-        wait_until(lambda: not failure(0), "a first commit")
-        topic.write(10)
-        pause_all(away := [cluster.brokers[each] for each in far["replicas"]])
-        (pause := threading.Timer(5, lambda: [it.resume() for it in away])).start()
-        began, error = time.monotonic(), failure(10)
-        if error and time.monotonic() - began > 13:
-            pytest.skip("the machine stood still for as long as a commit is held")
-        pause.join()
+            def failure():
+                try:
+                    consumer.commit(offsets=[TopicPartition(topic.name, partition, topic.count())], asynchronous=False)
+                except KafkaException as error:
+                    return error
+
+            wait_until(lambda: not failure(), "a first commit")
+            topic.write(10)
+            pause_all(away)
+            (pause := threading.Timer(10, lambda: [it.resume() for it in away])).start()
+            began, error = time.monotonic(), failure()
+            took = time.monotonic() - began
+            pause.join()
+        assert not error or took > 13, f"the application saw {error}"
+        return error
+
+    # On a busy machine the shard may need longer to come back than a commit is held.
+    error = commit_in_a_pause() and commit_in_a_pause() and commit_in_a_pause()
     assert not error, f"the application saw {error}"
 
 

@@ -86,17 +86,21 @@ def test_a_restore_undoes_no_confirmed_deletion_of_a_group_or_change_of_retentio
     cluster = start_cluster(shards=1, settings=QUICK)
     topic, at = Topic(cluster, partitions=1), f"--dir={cluster.dir}"
     topic.write(10)
-    assert commit(cluster.brokers[0].kafka, "readers", topic.name, 0, 7) == 0
-    topic.write(10)
-    wait_until(lambda: cluster.verify()["records"] == 20, "the seal")
-    cluster.bucket.set_faults(latency_ms={"p50": 300, "p99": 300})
-    began = time.monotonic()
-    if change == "group":
-        weir("group", "delete", "readers", at)
+    # A request waits for 9 s at most, which a machine that stands still can use up.
+    for retention in "7654323", "7654322", "7654321":
+        assert commit(cluster.brokers[0].kafka, "readers", topic.name, 0, 7) == 0
+        topic.write(10)
+        wait_until(lambda: cluster.verify()["records"] == topic.count(), "the seal")
+        cluster.bucket.set_faults(latency_ms={"p50": 300, "p99": 300})
+        began = time.monotonic()
+        if change == "group":
+            weir("group", "delete", "readers", at)
+        else:
+            weir("topic", "alter", topic.name, f"--set=retention.ms={retention}", at)
+        if time.monotonic() - began < 9:
+            break
     else:
-        weir("topic", "alter", topic.name, "--set=retention.ms=7654321", at)
-    if time.monotonic() - began > 9:
-        pytest.skip("the machine stood still for as long as a request waits for the bucket")
+        pytest.fail("each request waited its time out")
     kill_at_once(*cluster.brokers)
     cluster.bucket.kill()
     cluster.bucket.restart()
@@ -104,7 +108,7 @@ def test_a_restore_undoes_no_confirmed_deletion_of_a_group_or_change_of_retentio
     if change == "group":
         assert topic.committed("readers") < 0
     else:
-        assert "7654321" in weir("topic", "describe", topic.name, "--json", at)
+        assert retention in weir("topic", "describe", topic.name, "--json", at)
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])

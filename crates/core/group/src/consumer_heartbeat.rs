@@ -62,7 +62,6 @@ pub struct HeartbeatAnswer {
     pub epoch: MemberEpoch,
     /// When to send the next.
     pub interval: Duration,
-    pub session_timeout: Duration,
     /// All that the member may read. `None` if it knows.
     pub assignment: Option<PartitionSet>,
 }

@@ -1,6 +1,6 @@
 //! One request being answered: who sent it, and the questions that it may put to the node.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -54,8 +54,6 @@ pub struct Call<'a, B> {
     pub frame: Frame,
     /// The version of the catalog in which it has taken records or rights away, with its deadline.
     pub has_taken_away: Cell<Option<(CatalogVersion, Instant)>>,
-    /// The shards in which it has deleted, purged or brought back a group's offsets.
-    pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
     /// Whether it may go ahead, once it has waited for `controller_mutation_rate`.
     pub turn_to_mutate: OnceCell<bool>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
@@ -70,7 +68,6 @@ impl<'a, B: Backend> Call<'a, B> {
             frame,
             turn_to_mutate: OnceCell::new(),
             has_taken_away: Cell::new(None),
-            has_deleted_in: RefCell::default(),
             decoded: Cell::new(None),
         }
     }

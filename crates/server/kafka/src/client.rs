@@ -1,14 +1,16 @@
 //! What is known of the other end of a connection, for as long as it lasts, by the role that needs it.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{Offset, PartitionId, UserKey, prefetch_whole};
+use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::answered::Answered;
@@ -99,6 +101,10 @@ pub struct MemberState {
 pub struct AdminState {
     /// Of its requests other than produces.
     pub ids: Cell<Option<CorrelationIds>>,
+    /// How many requests other than produces have been read from it, answered or not.
+    pub requests: Arc<AtomicU64>,
+    /// The shards in which it has deleted, purged or brought back offsets, and has not waited for a seal.
+    pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
     pub moves: AdminMoves,
     pub deletions: RefCell<Answered>,
     /// It has closed the connection itself, and had read every answer. Locked until that is known.
@@ -156,6 +162,7 @@ impl Client {
             let mut copy =
                 Self::new(self.connection, self.peer, listener, pass, self.profile.get());
             copy.producer.last_heard = self.producer.last_heard.clone();
+            copy.admin.requests = self.admin.requests.clone();
             copy.admin.moves = self.admin.moves.clone();
             copy.admin.has_read_all = self.admin.has_read_all.clone();
             Box::new(copy)

@@ -33,6 +33,8 @@ pub struct Frame {
     pub has_asked_in_vain: bool,
     /// On its connection, and one that asked for an acknowledgement.
     pub follows_a_produce: bool,
+    /// Among its connection's requests other than produces, from 1.
+    pub number: u64,
     /// And this: those of its connection, up to its own.
     pub ids: Option<CorrelationIds>,
     /// The version of the catalog that the client had looked at, if it says.
@@ -64,6 +66,7 @@ impl Frame {
             was_read_late: false,
             has_asked_in_vain: false,
             follows_a_produce: false,
+            number: 0,
             ids: None,
             decided_on,
             asks_for_version,

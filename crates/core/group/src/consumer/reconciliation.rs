@@ -84,12 +84,7 @@ impl ConsumerGroup {
         let hurried =
             HURRIED_INTERVAL.max(HURRIED_INTERVAL_FOR_A_MEMBER * self.members.len() as u32);
         let interval = if is_waiting { hurried.min(usual) } else { usual };
-        GroupReply::Heartbeat(HeartbeatAnswer {
-            epoch,
-            interval,
-            session_timeout: self.session_timeout,
-            assignment,
-        })
+        GroupReply::Heartbeat(HeartbeatAnswer { epoch, interval, assignment })
     }
 
     /// Clients take the epochs up to 0 for requests to join or leave.

@@ -14,6 +14,7 @@ pub mod submit;
 pub mod topics;
 pub mod users;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -128,23 +129,38 @@ async fn wait_until_spread<B: Backend>(call: &Call<'_, B>, version: weir_types::
 /// It is in force already, and must work without the bucket too. So it waits for half its time at most.
 pub(crate) async fn wait_for_the_archive<B: Backend>(call: &Call<'_, B>, began: Instant) {
     if let Some((version, deadline)) = call.has_taken_away.take() {
-        let until = match call.frame.api {
-            Api::AlterConfigs | Api::IncrementalAlterConfigs => began + ARCHIVED_WITHIN,
-            _ => Instant::now() + (deadline - Instant::now()) / 2,
+        let (until, gives_way) = match call.frame.api {
+            Api::AlterConfigs | Api::IncrementalAlterConfigs => (began + ARCHIVED_WITHIN, true),
+            _ => (Instant::now() + (deadline - Instant::now()) / 2, false),
         };
-        while_archiving(call, until, |it| it.archive_end().through < version).await;
+        let waits =
+            |it: &Catalog| it.archive_end().through < version && !(gives_way && is_followed(call));
+        while_archiving(call, until, waits).await;
     }
-    let shards = call.has_deleted_in.take();
-    join_all(shards.into_iter().map(|it| wait_for_a_seal(call, it, began + ARCHIVED_WITHIN))).await;
+    if !call.frame.api.changes_something() {
+        return;
+    }
+    let shards = call.client.admin.has_deleted_in.take();
+    join_all(shards.iter().map(|&it| wait_for_a_seal(call, it, began + ARCHIVED_WITHIN))).await;
+    if is_followed(call) {
+        call.client.admin.has_deleted_in.replace(shards);
+    }
+}
+
+/// Whether another request waits behind this one. librdkafka sends one for each group, all at once,
+/// and a deletion that has lain for a second is refused. So the last of such a run waits for them all.
+fn is_followed<B: Backend>(call: &Call<B>) -> bool {
+    call.client.admin.requests.load(Relaxed) > call.frame.number
 }
 
 /// Groups reach the bucket only in their shard's checkpoints.
 async fn wait_for_a_seal<B: Backend>(call: &Call<'_, B>, shard: ShardId, until: Instant) {
-    if !call.view().is_archiving() {
+    if !call.view().is_archiving() || is_followed(call) {
         return;
     }
     let reply = timeout_at(until, call.ask_shard(shard, GroupRequest::Seal)).await;
     while_archiving(call, until, |catalog| match reply {
+        _ if is_followed(call) => false,
         Ok(Ok(GroupReply::Sealing(incarnation, index))) => {
             catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
         }

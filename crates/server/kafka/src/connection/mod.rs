@@ -22,6 +22,7 @@ mod response_queue;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -371,6 +372,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Some(CorrelationIds::with(self.client.admin.ids.get(), frame.correlation as u32));
             self.client.admin.ids.set(frame.ids);
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
+            frame.number = self.client.admin.requests.fetch_add(1, Relaxed) + 1;
             frame.follows_a_produce = self.wants_acks;
             self.note_unread();
             self.date(&mut frame);

@@ -29,6 +29,8 @@ pub async fn heartbeat<B: Backend>(
     mut request: ConsumerGroupHeartbeatRequest,
 ) -> ConsumerGroupHeartbeatResponse {
     call.client.member.speaks_consumer_protocol.set(true);
+    // librdkafka drops its connections if such a heartbeat waits for one interval, so nothing may be held.
+    call.client.member.held_commits.note_session(std::time::Duration::ZERO);
     // From v1 on, clients choose their own.
     if call.version() == 0 && request.member_epoch == 0 && request.member_id.is_empty() {
         let random = || call.wire.backend.random();
@@ -37,7 +39,7 @@ pub async fn heartbeat<B: Backend>(
     let (view, member) = (call.view(), request.member_id.clone());
     let response = ConsumerGroupHeartbeatResponse::default();
     match answer(call, &view, request).await {
-        Ok(HeartbeatAnswer { epoch, interval, assignment, .. }) => response
+        Ok(HeartbeatAnswer { epoch, interval, assignment }) => response
             .with_member_id(Some(member))
             .with_member_epoch(epoch.0)
             .with_heartbeat_interval_ms(interval.as_millis() as i32)
@@ -73,7 +75,6 @@ async fn answer<B: Backend>(
             other => mismatched(other),
         }
     };
-    call.client.member.held_commits.note_session(answer.session_timeout);
     if let Some(assignment) = &answer.assignment {
         make_room(call, 20 * assignment.runs().len() + 4 * assignment.count())
             .map_err(|code| (code, None))?;

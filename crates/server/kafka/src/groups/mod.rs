@@ -115,7 +115,7 @@ async fn delete<B: Backend>(
         GroupReply::Refused(_) => (None, None),
         _ => (once, Some(Deleted { name, partitions })),
     };
-    call.has_deleted_in.borrow_mut().extend(shard.filter(|_| deleted.is_some()));
+    call.client.admin.has_deleted_in.borrow_mut().extend(shard.filter(|_| deleted.is_some()));
     if let Some((keeper, deletion)) = shard.map(Keeper::Shard).zip(deletion) {
         repeated_deletions::note_answer(call, Answer { deletion, keeper, deleted });
     }

@@ -411,3 +411,40 @@ async fn a_group_with_an_offset_in_a_deleted_topic_is_listed_while_the_catalog_i
     fake.answer(offsets).await;
     assert_ne!(client.receive::<OffsetFetchResponse>().await.error_code, 14, "it is told to wait");
 }
+
+/// Sends three deletions at once, over a bucket that seals nothing. Returns the second of each answer.
+async fn delete_three_groups() -> Vec<u64> {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.values_mut().for_each(|it| it.bucket.is_in_reach = true));
+    let (mut client, began) = (librdkafka(&fake).await, tokio::time::Instant::now());
+    for group in ["audit", "billing", "routing"] {
+        client.send(&DeleteGroupsRequest::default().with_groups_names(vec![name(group)]), 2).await;
+    }
+    let mut seconds = Vec::new();
+    for _ in 0..3 {
+        assert_eq!(client.receive::<DeleteGroupsResponse>().await.results[0].error_code, 0);
+        seconds.push(began.elapsed().as_secs());
+    }
+    seconds
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn of_deletions_that_are_sent_at_once_all_are_made_and_the_last_waits_for_the_bucket() {
+    assert_eq!(delete_three_groups().await[2], 9);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic = "a restore could undo it"]
+async fn the_first_of_deletions_that_are_sent_at_once_waits_for_the_bucket_too() {
+    assert_eq!(delete_three_groups().await[0], 9, "a restore could undo it");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_commit_of_a_member_under_kip_848_is_never_held() {
+    let fake = Fake::new();
+    let mut member = librdkafka(&fake).await;
+    let heartbeat = ConsumerGroupHeartbeatRequest::default().with_group_id(name("billing"));
+    member.call(&heartbeat.with_member_id(name("van")).with_member_epoch(1), 1).await;
+    fake.by_hand.set(true);
+    assert_eq!(commit_in_an_outage(&fake, &mut member, 1, 99).await, (vec![0, 14], 0));
+}
