@@ -25,3 +25,5 @@
 **Test.** `test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_a_majority`.
 
 **Cost.** Such a stop may take 9 s. A claim and a proof take five requests, so over a bucket that takes 2 s for each, a stop at the very start of a claim still leaves things as a crash does.
+
+A tester of that fix showed that a claim whose answer was lost was not tried again. A stop now finishes any claim that has begun, which takes its 9 s if the bucket has failed since. That is the test's case `[lost]`.

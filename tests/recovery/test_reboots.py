@@ -114,7 +114,8 @@ def test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority(star
         assert takes_a_record([well, restarted], topic.name, 20), troubles_of(well)
 
 
-def test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_a_majority(start_cluster):
+@pytest.mark.parametrize("answer", ["slow", "lost"])
+def test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_a_majority(start_cluster, answer):
     cluster, has_claimed = start_cluster(shards=1, settings=LOGS_ALONE), threading.Event()
     well, rebooted, missing = cluster.brokers
 
@@ -123,6 +124,7 @@ def test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_
             os.kill(rebooted.pid, signal.SIGTERM)
             has_claimed.set()
             time.sleep(1)  # The bucket is slow to answer.
+            return answer == "lost"
 
     with Tap(cluster.bucket.url) as tap:
         restart_with(cluster, f"bucket.endpoint={tap.url}")

@@ -365,10 +365,11 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
-        # Until it has heard that nobody reaches the catalog, it sends even `admin` to the other brokers.
-        cluster.wait_for_all(lambda status: status["catalog"]["leader"] is None, "every broker to miss the leader")
-        no_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", 0))
-        wait_until(lambda: answer_to(probes.pop(), no_topic), "it to hear so", every=1)
+        if faults_of_the_bucket:
+            # It has lagged for over 3 s beside a live catalog, so it sends all clients away until it hears of its end.
+            cluster.wait_for_all(lambda status: status["catalog"]["leader"] is None, "every broker to miss the leader")
+            no_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", 0))
+            wait_until(lambda: answer_to(probes.pop(), no_topic), "it to hear so", every=1)
 
         produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
         with ThreadPoolExecutor() as pool:

@@ -163,6 +163,12 @@ impl Replica {
         self.as_leader().map_or(own, |leader| leader.quota_for_ranges(&self.raft))
     }
 
+    /// Likewise, but a short disk counts only if a majority needs it.
+    pub fn quota_for_ranges_in_a_backlog(&self) -> u64 {
+        let configured = self.as_leader().map(|it| it.smallest_configured_quota(&self.raft));
+        self.smallest_quota().min(configured.unwrap_or(u64::MAX))
+    }
+
     /// The share of `smallest_quota` that is in use.
     pub fn fullness(&self) -> f64 {
         self.raft.store().space.used() as f64 / self.smallest_quota().max(1) as f64

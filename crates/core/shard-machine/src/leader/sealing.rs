@@ -18,6 +18,8 @@ use crate::uploader::{LogSpan, Uploader};
 
 /// A seal that waits this long for the archive may name objects that went to another store.
 const LOOK_FOR_UPLOADS_EVERY: Duration = Duration::from_secs(10);
+/// Behind so many unsealed ranges, a short disk no longer makes the next one small.
+const RANGES_OF_A_BACKLOG: usize = 8;
 
 pub(crate) struct Sealing {
     pub sealer: Sealer,
@@ -63,13 +65,13 @@ impl Sealing {
         if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
             self.sealer.cut_soon();
         }
+        // A voter with a full disk makes the ranges tiny, and only so many can be sealed in a second.
+        let quota = match shard.unsealed().len() < RANGES_OF_A_BACKLOG {
+            true => replica.quota_for_ranges(),
+            false => replica.quota_for_ranges_in_a_backlog(),
+        };
         if replica.takes_proposals()
-            && let Some(cut) = self.sealer.cut_if_due(
-                turn.now,
-                shard,
-                replica.quota_for_ranges(),
-                an_assignment_waits,
-            )
+            && let Some(cut) = self.sealer.cut_if_due(turn.now, shard, quota, an_assignment_waits)
             && replica.propose(dated(cut, turn).encode()).is_err()
         {
             self.sealer.cut_refused();
