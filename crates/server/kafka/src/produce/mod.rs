@@ -374,8 +374,7 @@ impl Checking {
         }
         let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
         let last_heard = &client.producer.last_heard;
-        // librdkafka's abort hangs if a write that is in flight then is refused retriably.
-        let may_be_asked = !client.profile.get().keeps_asking_for_its_coordinator();
+        let may_be_asked = !client.profile.get().may_hang_at_a_refused_write();
         if transactor.is_some() {
             request.writes().for_each(|it| last_heard.note_arrived(it));
         }

@@ -138,6 +138,11 @@ impl ClientProfile {
         self.0 == Library::Librdkafka
     }
 
+    /// librdkafka's abort does, if a write that is in flight then is refused retriably. It goes by many names.
+    pub fn may_hang_at_a_refused_write(self) -> bool {
+        self.is_librdkafka() || self.0 == Library::Other
+    }
+
     /// With a transaction's offsets: see `unsent_offsets`.
     pub fn waits_for_a_coordinator_that_is_gone(self) -> bool {
         self.0 == Library::Librdkafka
