@@ -1,15 +1,16 @@
 # A trim outlived the transaction that justified it
 
-**Who found it.** An independent tester of the fixes. The bug is open.
+**Who found it.** An independent tester of the fixes.
 
 **How it showed.** Kafka Streams trimmed its repartition topic up to its committed offset, and every disk was lost a second later. The restore took the group back below the log start, and that input never reached the output.
 
 **Cause.** A trim is archived before its answer. The commit and its output reach the bucket only with their next seals.
 
-**Cures that were weighed.** None was built.
+**Fix.** DeleteRecords asks its broker's replicas which records a group may have to read again. If the new start lies among those, it trims up to the first at once, and waits for the rest to settle.
+A group that has not reached the new start holds nothing up, and neither does a trim of everything. To lower the start in a restore instead would show records whose deletion was confirmed.
 
-- A restore could lower the log start to the group's offset. That shows records whose deletion was confirmed, and the bucket may not show that the group uses transactions.
-- DeleteRecords could wait until every shard has sealed what it had. That outlasts the client's timeout wherever seals are rare, and Streams' next request names a later offset.
-- It could wait only for the fallbacks in that partition, and trim as far as they allow. That looks right. It needs a question from the partition's leader to every shard, since any may have such a group.
+**What remains.** Among more than three brokers, the group's shard may have no replica at the partition's leader, and the loss is still possible. So it is if that replica lags by a whole transaction. A cure needs a question to every shard's leader.
 
-**Test.** `test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trimmed_behind_it` is expected to fail.
+**Cost.** Such a trim takes up to about three seals, or times out.
+
+**Tests.** `test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trimmed_behind_it`, `test_a_trim_behind_a_transactions_offset_succeeds_once_that_is_sealed`.

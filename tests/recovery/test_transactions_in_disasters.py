@@ -2,7 +2,7 @@
 
 import json
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -169,7 +169,6 @@ def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_out
     assert set(read(cluster)) == {"first", "second", "third"}
 
 
-@pytest.mark.xfail(strict=False, reason="a trim is in the bucket before the transaction that justified it")
 def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trimmed_behind_it(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
     for topic in "orders", "payments", "filler":
@@ -185,12 +184,31 @@ def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trim
     with closing(Consumer(client | {"group.id": "copiers"})) as member:
         copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
     copier.commit_transaction(120)
-    for trim in admin.delete_records([position]).values():
-        trim.result()
+    for trim in admin.delete_records([position], operation_timeout=3).values():
+        with suppress(KafkaException):
+            trim.result()
     pause_all(cluster.brokers)
     lose_every_disk_and_restore(cluster)
     weir("resume", f"--dir={cluster.dir}")
     assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
+
+
+def test_a_trim_behind_a_transactions_offset_succeeds_once_that_is_sealed(start_cluster):
+    cluster = start_cluster(brokers=1, shards=2, settings=ON | {"seal.interval": "1s"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    client, position = {"bootstrap.servers": cluster.bootstrap}, TopicPartition("orders", 0, 1)
+    copier, admin = begin(cluster, "copier", "first"), AdminClient(client)
+    with closing(Consumer(client | {"group.id": "copiers"})) as member:
+        copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+
+    def start():
+        with suppress(KafkaException):
+            return admin.delete_records([position]).popitem()[1].result().low_watermark
+
+    assert wait_until(start, "the trim") == 1
 
 
 def abort_in_an_object_of_its_own(cluster, producer, records):

@@ -1,5 +1,6 @@
 //! What clients ask about transactions, and what they are told. Kafka's codes are chosen at the wire.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,6 +76,8 @@ pub struct InDoubt {
     pub ids: Vec<String>,
     /// By group: the offset from before those transactions.
     pub safe_offsets: Vec<(String, PartitionId, Option<Offset>)>,
+    /// From each of those, as far as its group has come.
+    pub may_be_read_again: Vec<(PartitionId, Range<Offset>)>,
 }
 
 impl InDoubt {
@@ -86,7 +89,18 @@ impl InDoubt {
             safe_offsets
                 .extend(part.offsets.keys().map(|&id| (group.name().into(), id, stored(id))));
         }
-        Self { ids: state.ids_in_doubt().map(String::from).collect(), safe_offsets }
+        let spans = safe_offsets.iter().filter_map(|(group, id, safe)| {
+            let parts = state.parts.of(&Participant::Group(group.as_str().into()));
+            let known =
+                parts.filter_map(|it| it.offsets.get(id)).chain(groups.committed(group, *id));
+            Some((*id, safe.unwrap_or_default()..known.map(|it| it.offset).max()?))
+        });
+        let may_be_read_again = spans.collect();
+        Self {
+            ids: state.ids_in_doubt().map(String::from).collect(),
+            safe_offsets,
+            may_be_read_again,
+        }
     }
 }
 

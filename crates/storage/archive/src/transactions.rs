@@ -74,7 +74,7 @@ impl TransactionsInDoubt {
         Ok(found)
     }
 
-    pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets }: InDoubt) {
+    pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets, .. }: InDoubt) {
         self.revivals_take_groups_back = catalog.cluster_version().records_log_ends();
         self.ids.extend(ids);
         for (group, partition, offset) in safe_offsets {

@@ -3,8 +3,12 @@
 //! The start is the catalog's, and only the shard knows the end that it must not pass. So this asks
 //! the shard, tells the catalog, and answers once the shard has heard: from then on no fetch is
 //! served what was deleted.
+//!
+//! A trim behind a transaction's offset waits until no disaster can take that group back below it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
@@ -14,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use weir_access::{Operation, Resource};
 use weir_catalog::Command;
 use weir_node::{Found, Lookup};
+use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{Offset, PartitionId};
 
 use super::submit::submit;
@@ -25,6 +30,7 @@ use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
 const EVERYTHING: i64 = -1;
+const ASK_ABOUT_GROUPS_EVERY: Duration = Duration::from_millis(500);
 
 /// A partition and the start that it should have.
 type Raise = Result<(PartitionId, Offset), Code>;
@@ -47,7 +53,7 @@ pub async fn delete<B: Backend>(
     let bounds = look_up(call, &questions).await;
     // The end that it finds now may be past records that were written after its client gave up.
     let is_prompt = call.is_prompt();
-    let each = questions.into_iter().zip(bounds).zip(offsets);
+    let each = questions.into_iter().zip(bounds).zip(offsets.iter().copied());
     let raises = each.map(|((question, found), offset)| {
         let (partition, _) = question?;
         let start = new_start(offset, found?)?;
@@ -55,7 +61,25 @@ pub async fn delete<B: Backend>(
         if is_meant { Ok((partition, start)) } else { Err(Code::RequestTimedOut) }
     });
 
-    let mut starts = raise(call, raises.collect(), deadline).await.into_iter();
+    let mut raises: Vec<Raise> = raises.collect();
+    let exact = raises.iter().zip(&offsets).filter(|(_, offset)| **offset != EVERYTHING);
+    let exact = BTreeMap::from_iter(exact.filter_map(|(raise, _)| raise.ok()));
+    let mut needed = still_needed(call, &exact).await;
+    if !needed.is_empty() {
+        // As far as they can go now, since the rest may take longer than the client waits.
+        let now = raises
+            .iter()
+            .map(|it| it.map(|(id, to)| (id, to.min(*needed.get(&id).unwrap_or(&to)))));
+        raise(call, now.collect(), deadline).await;
+    }
+    while !needed.is_empty() && Instant::now() + 4 * ASK_ABOUT_GROUPS_EVERY < deadline {
+        sleep(ASK_ABOUT_GROUPS_EVERY).await;
+        needed = still_needed(call, &exact).await;
+    }
+    for raise in raises.iter_mut().filter(|it| it.is_ok_and(|(id, _)| needed.contains_key(&id))) {
+        *raise = Err(Code::RequestTimedOut);
+    }
+    let mut starts = raise(call, raises, deadline).await.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut starts).map(|(asked, start)| {
             DeleteRecordsPartitionResult::default()
@@ -68,6 +92,33 @@ pub async fn delete<B: Backend>(
             .with_name(topic.name)
     });
     DeleteRecordsResponse::default().with_topics(topics.collect())
+}
+
+/// The offsets below these starts to which a group that has passed them may have to go back.
+/// Only the shards that have a replica on this broker answer.
+async fn still_needed<B: Backend>(
+    call: &Call<'_, B>,
+    starts: &BTreeMap<PartitionId, Offset>,
+) -> BTreeMap<PartitionId, Offset> {
+    let mut needed = BTreeMap::new();
+    if starts.is_empty() || call.client.listener.refuses_transactions(&call.view()).is_some() {
+        return needed;
+    }
+    let shards = Vec::from_iter(call.view().catalog.shards().keys().copied());
+    for shard in shards {
+        let Ok(TransactionReply::InDoubt(found)) =
+            call.ask_transaction(shard, TransactionRequest::InDoubt).await
+        else {
+            continue;
+        };
+        for (id, span) in found.may_be_read_again {
+            if starts.get(&id).is_some_and(|&start| span.start < start && start <= span.end) {
+                let lowest = needed.entry(id).or_insert(span.start);
+                *lowest = span.start.min(*lowest);
+            }
+        }
+    }
+    needed
 }
 
 fn new_start(offset: i64, found: Found) -> Result<Offset, Code> {
