@@ -15,3 +15,6 @@ To put all members out at once would also have made every plain consumer rebalan
 **Cost.** A field of version 6, and one aborted transaction for each marked copier.
 
 **Tests.** `a_member_is_put_out_by_its_next_transaction_but_not_by_a_plain_commit` and its neighbour, and `test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_output`.
+
+**A tester of this fix** found two holes. A transaction that names no member got through at its second try, so those are now refused until the emptied group has a member again, or a session has passed. One that is retried after that still passes.
+And Spring drops what it has polled when its producer is fenced, even if nothing is lost. So a shard that has any transactions now marks all its members. One that has none learns of the disaster too late to tell which members are old.

@@ -41,6 +41,12 @@ def test_a_late_write_of_an_aborted_transaction_is_not_stored_in_the_next(start_
             assert written or is_taken(), "a client that is still there gets through by its retry"
 
 
+def greet_as_librdkafka(link):
+    link.send("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.12.0")
+    raw_kafka.receive(link.stream)
+    link.asked.clear()
+
+
 def test_librdkafkas_first_write_after_an_abort_is_not_refused(start_cluster):
     """If it were aborting again just then, it would wait for that write until the transaction timed out."""
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
@@ -48,9 +54,7 @@ def test_librdkafkas_first_write_after_an_abort_is_not_refused(start_cluster):
 
         def is_taken_at_once():
             with wire.Link(producer.leader()) as link:
-                link.send("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.12.0")
-                raw_kafka.receive(link.stream)
-                link.asked.clear()
+                greet_as_librdkafka(link)
                 assert (producer.add(), producer.end(commit=False), producer.add()) == (0, 0, 0)
                 batch = raw_kafka.batch(raw_kafka.record(b"next"), codec=TRANSACTIONAL_BATCH, sequence=(*producer.identity.values(), 0))
                 data = [{"Name": topic.name, "PartitionData": [{"Records": batch}]}]
@@ -59,6 +63,20 @@ def test_librdkafkas_first_write_after_an_abort_is_not_refused(start_cluster):
 
         # A busy broker may refuse any write now and then.
         wait_until(is_taken_at_once, "a first write that is not refused", seconds=60)
+
+
+@pytest.mark.xfail(strict=False, reason="to refuse it could make a present librdkafka's abort hang")
+def test_a_late_write_of_librdkafka_is_not_stored_in_its_next_transaction(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+        producer = started(topic.create())
+        with wire.Link(producer.leader()) as stalled:
+            greet_as_librdkafka(stalled)
+            assert (producer.add(), producer.end(commit=False), producer.add()) == (0, 0, 0)
+            before, sequence = producer.ends(), (*producer.identity.values(), 0)
+            batch = raw_kafka.batch(raw_kafka.record(b"aborted"), codec=TRANSACTIONAL_BATCH, sequence=sequence)
+            data = [{"Name": topic.name, "PartitionData": [{"Records": batch}]}]
+            stalled.ask("Produce", 11, TransactionalId=topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
+        assert producer.ends() == before, "it is stored"
 
 
 def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(start_cluster):

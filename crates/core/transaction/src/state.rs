@@ -60,6 +60,11 @@ impl Transactions {
             }
             Change::Lose(ends) => {
                 if self.ids.outlive(ends) {
+                    // Spring drops what it has polled when its producer is fenced. A shard that has
+                    // no transactions may log this much later, beside members that are new.
+                    if !self.is_empty() {
+                        doubt_all_members(groups);
+                    }
                     self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
                     self.fall_back(&torn, groups, true);
@@ -220,9 +225,7 @@ impl Transactions {
         }
         self.ids.outlive(ends);
         // The end that is lost may have had transactions of any group.
-        for name in Vec::from_iter(groups.names().map(String::from)) {
-            groups.doubt_members(&name);
-        }
+        doubt_all_members(groups);
         self.doubt_what_is_pending(groups);
         let torn = self.fallbacks.take_unless(|it| match is_a_restore {
             true => it.are_safe(ends),
@@ -318,6 +321,12 @@ impl Transactions {
                 }
             }
         }
+    }
+}
+
+fn doubt_all_members(groups: &mut Groups) {
+    for name in Vec::from_iter(groups.names().map(String::from)) {
+        groups.doubt_members(&name);
     }
 }
 

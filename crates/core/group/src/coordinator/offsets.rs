@@ -140,7 +140,11 @@ impl Coordinator {
             Some(caller) => Vec::from_iter(group.past_lost_output.get(&*caller.member)),
             None => Vec::from_iter(&group.past_lost_output),
         };
-        if meant.is_empty() {
+        // It learns that it is out only from its next heartbeat.
+        let may_be_unaware = commit.caller.is_none()
+            && matches!(self.live.get(&commit.group), Some(LiveGroup::Classic(it))
+                if it.members.is_empty() && it.fence(None) != TopicIdFence::NONE);
+        if meant.is_empty() && !may_be_unaware {
             return Ok(());
         }
         self.with_live(now, &commit.group, |live, out| {

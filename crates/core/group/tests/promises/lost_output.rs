@@ -22,7 +22,9 @@ fn a_member_is_put_out_by_its_next_transaction_but_not_by_a_plain_commit() {
         let member = take(&mut stage, newcomer(), &["scans"]);
         lose_output(&mut stage);
         assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
-        assert_eq!(stage.ask(copy(member.clone())), refused(UnknownMember));
+        for _ in 0..2 {
+            assert_eq!(stage.ask(copy(member.clone())), refused(UnknownMember));
+        }
         assert_eq!(stage.heartbeat(&member), refused(UnknownMember));
         let back = take(&mut stage, newcomer(), &["scans"]);
         assert_ne!(stage.ask(copy(back)), refused(UnknownMember));
