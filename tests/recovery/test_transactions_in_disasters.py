@@ -206,7 +206,8 @@ def test_a_trim_behind_a_transactions_offset_succeeds_once_that_is_sealed(start_
 
     def start():
         with suppress(KafkaException):
-            return admin.delete_records([position]).popitem()[1].result().low_watermark
+            (trim,) = admin.delete_records([position]).values()
+            return trim.result().low_watermark
 
     assert wait_until(start, "the trim") == 1
 
