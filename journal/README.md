@@ -354,6 +354,34 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [`weir read-out` passed over a damaged last write in silence](reading-out-a-damaged-last-write.md).
 - [A batch could overtake a refusal that only its connection heard](refusals-that-only-the-connection-hears.md).
 - [Small users shut a newcomer out of an overfilled table of producers](small-users-at-an-overfilled-table.md).
+- [A clock that had been set right went on dating records ahead](a-clock-that-was-set-right.md).
+- [A shard was never sealed beside a cut link and a broker without the bucket](a-cut-link-beside-a-broker-without-the-bucket.md).
+- [A restore undid a group's deletion, or a change of retention](a-deleted-group-that-a-restore-brought-back.md).
+- [A deleted topic held up its shard's other retention](a-deleted-topic-held-up-retention.md).
+- [A fetch went on under a denial that only the archive had](a-fetch-session-outlived-the-archives-denial.md).
+- [A garbled end after a clean stop passed for a torn write](a-garbled-end-after-a-clean-stop.md).
+- [A move paused its partition for long over a slow bucket](a-long-pause-over-a-slow-bucket.md).
+- [A reader waited at a long transaction while its leader's catalog lagged](a-marker-beyond-the-response.md).
+- [A running copier skipped the input whose output a disaster had lost](a-member-past-lost-output.md).
+- [A move was called off late because of its open transactions](a-move-that-forgot-its-transactions.md).
+- [A restore guessed a purge that never happened](a-purge-that-a-restore-guessed.md).
+- [A revival just after the upgrade took groups back, though it lost nothing](a-revival-just-after-the-upgrade.md).
+- [A seal was dated too late](a-seal-that-was-dated-too-late.md).
+- [librdkafka's second abort in a row hung, and ended its producer](a-second-abort-that-hung.md).
+- [A stray object passed for a cluster](a-stray-object-that-passed-for-a-cluster.md).
+- [A trim outlived the transaction that justified it](a-trim-ahead-of-its-transaction.md).
+- [One lost index object stopped every deletion on its shard](an-index-object-that-stopped-every-deletion.md).
+- [A second producer's offset left its group past the first one's lost output](an-offset-that-overtook-lost-output.md).
+- [An old cluster could not finish its upgrade over a slow bucket](an-upgrade-over-a-slow-bucket.md).
+- [Elections and long gaps when the processor is overloaded](elections-on-a-starved-processor.md).
+- [Open: librdkafka refuses records after an undeletion](librdkafka-after-an-undeletion.md).
+- ["No offset" for a group without room, in a wide request](no-offset-in-a-wide-request.md).
+- [Old outages that had no test](old-outages-that-had-no-test.md).
+- [The runbook threw away acknowledged records when two disks differed](reading-out-two-disks-that-differ.md).
+- [Over a slow bucket, retention starved and deletion fell behind](retention-over-a-slow-bucket.md).
+- [A small log refused transactions that added nothing](room-for-transactions-that-exist.md).
+- [sarama skipped the records that followed a hole](sarama-skipped-what-followed-a-hole.md).
+- [`weir verify` did not read the archive's spare](the-spare-that-verify-did-not-read.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
