@@ -328,6 +328,11 @@ def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slo
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, **SLOWEST_BUCKET)
 
 
+@pytest.mark.xfail(strict=False, reason="for a moment it believes that the others still reach the catalog")
+def test_a_missed_denial_to_everybody_stops_no_producer_just_as_the_catalog_dies(tmp_path, ports):
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, at_once=True, **SLOWEST_BUCKET)
+
+
 @pytest.mark.xfail(strict=False, reason="only the bucket can tell it the rules that it has missed")
 def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_down(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, down=True)
@@ -338,7 +343,7 @@ def is_denied(link, topic, request, error_at):
     return struct.unpack_from(">h", ask(link, request), error_at + len(raw_kafka.string(topic))) == (TOPIC_AUTHORIZATION_FAILED,)
 
 
-def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of_the_bucket):
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False, at_once=False, **faults_of_the_bucket):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
         if everybody_reads:
@@ -365,7 +370,7 @@ def miss_revocations(tmp_path, ports, denied, everybody_reads=False, **faults_of
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
-        if faults_of_the_bucket:
+        if faults_of_the_bucket and not at_once:
             # It has lagged for over 3 s beside a live catalog, so it sends all clients away until it hears of its end.
             cluster.wait_for_all(lambda status: status["catalog"]["leader"] is None, "every broker to miss the leader")
             no_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", 0))
