@@ -14,7 +14,7 @@ from chaos.relays import Relays
 from chaos.stage import Stage
 from cluster import SMALL_LOG, claim_ports, wait_until
 from kits import any_request as wire
-from kits.single_links import between, relays_between, take_the_catalog_from
+from kits.single_links import between, relays_between, take_the_catalog_from, within
 from traffic import Topic
 
 TOPIC = "payments"
@@ -81,8 +81,9 @@ def test_a_leader_that_slept_through_an_abort_does_not_serve_its_records_as_comm
     assert first_key_at(sleeper, offset=1) == b"committed"
 
 
-@pytest.mark.weir_only
-def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_fetch(start_cluster, ports):
+@contextlib.contextmanager
+def leader_whose_catalog_lags(start_cluster, ports, knows_of_the_marker):
+    """Its partition begins with a long, sealed transaction. Yields a function that fetches from there."""
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"})
     with relays_between(cluster, ports) as network:
         status = cluster.status()
@@ -97,7 +98,9 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
         teller.begin_transaction()
         for _ in range(30):
             teller.produce(TOPIC, bytes(100_000), key=b"committed", partition=topic.partitions[0])
-        teller.commit_transaction(120)
+        assert teller.flush(120) == 0
+        if knows_of_the_marker:
+            teller.commit_transaction(120)
         cluster.wait_sealed()
         time.sleep(2)
         writer = topic.producer()
@@ -110,6 +113,8 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
         with network.cut([link for heir in heirs for link in between(heir, outsiders)]):
             # One heir misses a few seals, and so is sent a snapshot. It then gets the longer log, and is elected.
             with network.cut(between(heirs[0], [leader])):
+                if not knows_of_the_marker:
+                    teller.commit_transaction(120)
                 for _ in range(4):
                     write()
                     time.sleep(1.5)
@@ -119,10 +124,24 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
                 leader.kill()
 
             # A stock client may ask the outsiders who leads, and they know of nobody.
-            def served_by(heir):
+            def served_by(heir, isolation):
                 asked = [{"Topic": TOPIC, "Partitions": [{"Partition": topic.partitions[0], "PartitionMaxBytes": 1 << 20}]}]
-                answer = wire.ask(heir.kafka, "Fetch", 12, IsolationLevel=1, MaxWaitMs=500, MinBytes=1, Topics=asked)
+                answer = wire.ask(heir.kafka, "Fetch", 12, IsolationLevel=isolation, MaxWaitMs=500, MinBytes=1, Topics=asked)
                 return [part for it in answer["Responses"] for part in it["Partitions"] if part["Records"]]
 
-            (part,) = wait_until(lambda: served_by(heirs[0]) or served_by(heirs[1]), "the transaction's first records")
-            assert part["Records"][:8] == bytes(8) and b"committed" in part["Records"] and not part["AbortedTransactions"]
+            yield lambda isolation=1: served_by(heirs[0], isolation) or served_by(heirs[1], isolation)
+
+
+@pytest.mark.weir_only
+def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_fetch(start_cluster, ports):
+    with leader_whose_catalog_lags(start_cluster, ports, knows_of_the_marker=True) as fetch:
+        (part,) = wait_until(fetch, "the transaction's first records")
+        assert part["Records"][:8] == bytes(8) and b"committed" in part["Records"] and not part["AbortedTransactions"]
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(strict=False, reason="only the catalog says where the marker is")
+def test_a_leader_serves_a_sealed_transaction_whose_marker_its_catalog_lacks(start_cluster, ports):
+    with leader_whose_catalog_lags(start_cluster, ports, knows_of_the_marker=False) as fetch:
+        wait_until(lambda: fetch(isolation=0), "the records at read_uncommitted")
+        assert within(15, fetch), "the reader waits"

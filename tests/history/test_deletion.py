@@ -7,9 +7,9 @@ import time
 
 import pytest
 from confluent_kafka import TopicPartition
-from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
 
-from cluster import wait_until, weir
+from cluster import SLOWEST_BUCKET, wait_until, weir
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -305,3 +305,16 @@ def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
     wait_until(lambda: private.bounds(0) == (1, 1), "the record to expire")
     time.sleep(10)
     assert not holders(), "this topic's retention was never changed"
+
+
+@pytest.mark.xfail(strict=False, reason="a connection's deletions each wait for the bucket, one after another")
+def test_many_deletions_of_topics_on_one_connection_succeed_over_a_slow_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB"})
+    admin, names = AdminClient({"bootstrap.servers": cluster.bootstrap}), [f"scans-{number}" for number in range(60)]
+    for creation in admin.create_topics([NewTopic(name, 1) for name in names]).values():
+        creation.result()
+    cluster.bucket.set_faults(**SLOWEST_BUCKET)
+    deletions = [admin.delete_topics([name])[name] for name in names]
+    failures = [failure for it in deletions if (failure := it.exception(120))]
+    cluster.bucket.set_faults()
+    assert not failures, f"{len(failures)} deletions failed, the last with {failures[-1]}"

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from contextlib import closing, suppress
 
 import pytest
@@ -11,8 +12,10 @@ from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
 from kits import record_requests as wire
+from kits.any_request import ask
 from kits.restores import lose_every_disk_and_restore
-from survivors import replace_disks
+from kits.single_links import settle
+from survivors import replace_disks, revive
 
 ON = SMALL_LOG | {"producers.transactions": "true"}
 NO_SEAL = ON | {"seal.interval": "1h"}
@@ -169,6 +172,63 @@ def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_out
     assert set(read(cluster)) == {"first", "second", "third"}
 
 
+def coordinator_of(cluster, key, is_transactional_id=False):
+    return ask(cluster.brokers[0].kafka, "FindCoordinator", 2, Key=key, KeyType=int(is_transactional_id))["NodeId"]
+
+
+def group_led_by(cluster, ids):
+    """A name whose coordinator is one of those brokers."""
+    return next(name for number in range(1000) if coordinator_of(cluster, name := f"copiers-{number}") in ids)
+
+
+@pytest.mark.xfail(strict=False, reason="a shard that has no transactional state puts no member out")
+def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster):
+    cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "seal.interval": "300ms"})
+    cluster.wait_in_sync()
+    status = cluster.status()
+    sound = max((set(it["replicas"]) for it in status["shards"]), key=lambda it: len(it.intersection(status["catalog"]["replicas"])))
+    stricken = ",".join(str(id) for id, it in enumerate(status["shards"]) if it["leader"] not in sound)
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    group = group_led_by(cluster, sound - {coordinator_of(cluster, "copier", is_transactional_id=True)})
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": group, "session.timeout.ms": 300_000}
+    with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
+
+        def order(value):
+            weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
+
+        def copy_one(producer):
+            """Like Spring, it does not seek back after a failure."""
+            record = wait_until(lambda: (it := member.poll(0.1)) and not it.error() and it, "an order")
+            with suppress(KafkaException):
+                producer.produce("payments", record.value())
+                position = TopicPartition("orders", 0, record.offset() + 1)
+                producer.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
+                producer.commit_transaction(120)
+                producer.begin_transaction()
+                return record.value()
+
+        def revived():
+            with suppress(AssertionError):
+                return revive(cluster.brokers[min(sound)], f"--shard={stricken}")
+
+        member.subscribe(["orders"])
+        order("first")
+        producer = begin(cluster, "copier")
+        assert copy_one(producer) == b"first"
+        order("second")
+        cluster.wait_sealed()
+        time.sleep(10)  # Nothing shows when the group's shard has forgotten the transaction.
+        replace_disks(*[it for it in cluster.brokers if it.id not in sound][1:])
+        wait_until(revived, "the revival")
+        cluster.wait_in_sync()
+        copy_one(producer)
+        order("third")
+        wait_until(lambda: copy_one(begin(cluster, "copier")) == b"third", "the last copy")
+    wait_until(lambda: "third" in read(cluster), "its marker")
+    assert set(read(cluster)) == {"first", "second", "third"}
+
+
 def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trimmed_behind_it(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
     for topic in "orders", "payments", "filler":
@@ -182,6 +242,36 @@ def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trim
     wait_until(lambda: cluster.verify()["records"], "the input's seal")
     copier, position = begin(cluster, "copier", "first"), TopicPartition("orders", 0, 1)
     with closing(Consumer(client | {"group.id": "copiers"})) as member:
+        copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    for trim in admin.delete_records([position], operation_timeout=3).values():
+        with suppress(KafkaException):
+            trim.result()
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
+
+
+@pytest.mark.xfail(strict=False, reason="a trim asks only the replicas at its own broker what groups may have to read again")
+def test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_other_brokers(start_cluster):
+    by_size = {"log.capacity": "128MiB", "seal.size": "1MiB", "balance.partitions": "false"}
+    cluster = start_cluster(brokers=4, shards=4, settings=NO_SEAL | by_size)
+    settle(cluster)
+    leader = wire.create_topic(cluster.bootstrap, "orders")[0]
+    wire.create_topic(cluster.bootstrap, "payments")
+    beside = next(index for index, at in wire.create_topic(cluster.bootstrap, "filler", 4).items() if at == leader)
+    trimmer = next(it.id for it in cluster.brokers if it.kafka == leader)
+    group = group_led_by(cluster, {it["leader"] for it in cluster.status()["shards"] if trimmer not in it["replicas"]})
+    client = {"bootstrap.servers": cluster.bootstrap}
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    filler, admin = Producer(client), AdminClient(client)
+    for _ in range(4):
+        filler.produce("filler", os.urandom(300_000), partition=beside)
+        assert filler.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"], "the input's seal")
+    copier, position = begin(cluster, "copier", "first"), TopicPartition("orders", 0, 1)
+    with closing(Consumer(client | {"group.id": group})) as member:
         copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
     copier.commit_transaction(120)
     for trim in admin.delete_records([position], operation_timeout=3).values():
@@ -301,3 +391,15 @@ def test_an_operator_aborts_a_transaction_on_a_cluster_that_was_restored_from(st
     cluster.wait_for_trouble("was restored from this cluster's bucket")
     weir("transaction", "abort", "stuck", "--yes", f"--bootstrap={cluster.bootstrap}")
     assert wait_until(lambda: read(cluster), "the transaction to end") == ["committed"]
+
+
+@pytest.mark.xfail(strict=False, reason="the transaction is aborted, but the command returns only after 30 s")
+def test_an_operators_abort_returns_promptly_on_a_cluster_that_was_restored_from(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    wire.create_topic(cluster.bootstrap, "payments")
+    begin(cluster, "stuck", "open", **{"transaction.timeout.ms": 900_000})
+    weir("restore", "--original", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new")
+    cluster.wait_for_trouble("was restored from this cluster's bucket")
+    started = time.monotonic()
+    weir("transaction", "abort", "stuck", "--yes", f"--bootstrap={cluster.bootstrap}")
+    assert time.monotonic() - started < 20, "the command is slow"

@@ -43,3 +43,31 @@ fn so_is_a_member_of_a_consumer_group_which_comes_back_under_the_same_id() {
     converge(&mut stage, [&mut back]);
     assert_ne!(stage.ask(copy(&back)), refused(UnknownMember));
 }
+
+/// As KafkaJS, sarama and aiokafka commit. Returns whether it was refused.
+fn is_unnamed_copy_refused(stage: &mut Stage) -> bool {
+    stage.ask(in_transaction(commit(None, &[(SCANS, 9)]))) == refused(UnknownMember)
+}
+
+#[test]
+#[should_panic(expected = "its retry is let through")] // A known issue.
+fn a_commit_that_names_no_member_is_still_refused_after_its_member_has_joined_again() {
+    let mut stage = Stage::new();
+    take(&mut stage, newcomer(), &["scans"]);
+    lose_output(&mut stage);
+    assert!(is_unnamed_copy_refused(&mut stage));
+    take(&mut stage, newcomer(), &["scans"]);
+    assert!(is_unnamed_copy_refused(&mut stage), "its retry is let through");
+}
+
+#[test]
+#[should_panic(expected = "its retry is let through")] // A known issue.
+fn a_commit_that_names_no_member_is_still_refused_beside_a_member_that_came_later() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    lose_output(&mut stage);
+    let [other, _] = stage.settle([newcomer(), again(&member)]);
+    assert!(is_unnamed_copy_refused(&mut stage));
+    stage.settle([again(&other)]);
+    assert!(is_unnamed_copy_refused(&mut stage), "its retry is let through");
+}

@@ -339,6 +339,23 @@ async fn a_table_that_small_users_have_overfilled_admits_smaller_ones_within_a_b
     assert!(all < 16_384 / 16, "{all}");
 }
 
+/// A known issue, so it is expected to fail. Users share the counters of their rows.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a newcomer waits")]
+async fn a_table_that_thousands_of_small_users_have_overfilled_admits_every_newcomer() {
+    // A smaller log then shrinks the table to 16,384 rows.
+    let mut broker = Broker::found_with(64 * CAPACITY).await;
+    for user in 0..3_000 {
+        let batches = first_batches(&format!("team {user}"), user * 8..user * 8 + 8);
+        broker.turns_to_answer(batches).await;
+    }
+    broker = broker.restart_with(8 * CAPACITY, BootId(3)).await;
+    for id in 50_000..50_020 {
+        let taken = admitted(&mut broker, &format!("newcomer {id}"), id..id + 1).await;
+        assert_eq!(taken, 1, "a newcomer waits: {id}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_move_that_the_targets_table_cannot_hold_is_refused_before_its_partition_pauses() {
     let (mut broker, _) = two_tables(11_000).await;
