@@ -383,6 +383,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [sarama skipped the records that followed a hole](sarama-skipped-what-followed-a-hole.md).
 - [`weir verify` did not read the archive's spare](the-spare-that-verify-did-not-read.md).
 - [A consumer's quota put sarama out of its group](a-quota-that-kept-heartbeats-back.md).
+- [A spoiled range that was still in memory](a-spoiled-range-that-was-in-memory.md).
+- [One full disk made ranges so small that sealing fell behind](tiny-ranges-beside-a-full-disk.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
