@@ -31,6 +31,7 @@ Two mistakes were found on the way.
   The partition is then down until the catalog is back. The source cannot go on by itself. Without the model's rule `FinalWaits`, it sends the hand-over, thaws and takes a record; the catalog then commits the hand-over, and the target uses the same offset.
   A cure needs the two shards to agree without the catalog, and clients to find a partition without it. That was not built.
 - Two revivals must not wait for each other. So a move that would close a circle of moves waits for the archive as before. Only an operator can order one.
+  That was not enough, and the rule now covers [any chain](a-shard-between-two-moves.md).
 
 **Cost.** After a revival of the catalog, a partition that was being handed over waits for both shards, and gets a hole if the target was lost. A target's assignments and checkpoints carry the source's unarchived seals, up to 256 KiB.
 By reading, a hand-over that is given back has only its last chunk of producers in the catalog. If the target's log is lost as well before its next seal, the others' retries can be stored twice.

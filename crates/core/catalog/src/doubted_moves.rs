@@ -12,7 +12,7 @@
 //! Invariant (P1, P3): while a move is in doubt, a source that is final stays so, and is not revived.
 //! `weir_models::moving` shows that each rule is needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -75,16 +75,16 @@ impl Catalog {
         moving.is_some_and(|it| it.to == shard && matches!(it.opening, Opening::InDoubt(_)))
     }
 
-    /// A source's revival may wait for its target's. So moves that open at once never form a circle.
+    /// No shard is both a source and a target of moves that may fall into doubt. Its revival would wait for
+    /// its target to give back its seal, which would wait for that revival to settle the other move.
+    ///
+    /// A move that is handed over does not count, since that is archived before this one's source is told.
     pub(crate) fn opening_between(&self, from: ShardId, to: ShardId) -> Opening {
-        let (mut reached, mut next) = (BTreeSet::new(), vec![to]);
-        while let Some(shard) = next.pop() {
-            let onward = self.moves.values().filter(|it| {
-                it.from == shard && it.producers.is_none() && it.opening != Opening::OnceArchived
-            });
-            next.extend(onward.map(|it| it.to).filter(|&to| reached.insert(to)));
-        }
-        match self.cluster_version.moves_without_the_archive() && !reached.contains(&from) {
+        let is_chained = self.moves.values().any(|it| {
+            let may_be_doubted = it.producers.is_none() && it.opening != Opening::OnceArchived;
+            may_be_doubted && (it.to == from || it.from == to)
+        });
+        match self.cluster_version.moves_without_the_archive() && !is_chained {
             true => Opening::AtOnce,
             false => Opening::OnceArchived,
         }

@@ -55,7 +55,7 @@ async fn a_partition_is_handed_over_once_at_its_sealed_end_and_its_history_reads
     let id = cluster.now().moves()[&scans].id;
     assert!(cluster.apply(Command::CancelMove { partition: scans, id }).is_err());
 
-    // A catalog that lost the hand-over must find the partition where it was.
+    // Until the hand-over is archived, the source keeps the partition and the target keeps the hand-over.
     assert!(matches!(cluster.now().assignment(SOURCE).move_roles[&scans], MoveRole::Leaving(_)));
     assert!(cluster.now().assignment(TARGET).unarchived_arrivals.partitions.keys().eq([&scans]));
     archive(&cluster).await;
@@ -135,10 +135,16 @@ async fn in_doubt() -> (Cluster, PartitionId, LoggedArrivals) {
     old.apply(hand_over(&old, scans, 7)).unwrap();
     let told = old.now().assignment(TARGET);
     assert_eq!(told.unarchived_arrivals.partitions[&scans].records, 2);
-    let placement_epoch = told.partitions[0].placement_epoch;
-    let arrivals = [(scans, Arrival { placement_epoch, producers: "producers".into() })].into();
-    let logged = LoggedArrivals { arrivals, seals: told.unarchived_arrivals.seals };
-    (revived(&old, &survivor).await, scans, logged)
+    (revived(&old, &survivor).await, scans, logged_by_target(&old))
+}
+
+fn logged_by_target(cluster: &Cluster) -> LoggedArrivals {
+    let told = cluster.now().assignment(TARGET);
+    let arrivals = told.unarchived_arrivals.partitions.keys().map(|&id| {
+        let placement_epoch = told.partition(id).unwrap().placement_epoch;
+        (id, Arrival { placement_epoch, producers: "producers".into() })
+    });
+    LoggedArrivals { arrivals: arrivals.collect(), seals: told.unarchived_arrivals.seals }
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,6 +206,58 @@ async fn a_move_that_would_close_a_circle_waits_for_the_archive() {
     archive(&cluster).await;
     cluster.apply(hand_over(&cluster, back, 0)).unwrap();
     assert!(cluster.now().assignment(to).partition(back).is_none());
+}
+
+/// One partition is to enter the source from a third shard, and another is to leave it for the target.
+async fn chained(enters_first: bool) -> (Cluster, PartitionId, PartitionId) {
+    let cluster = Cluster::found(3);
+    let topic = cluster.topic("scans", 3, &[("retention.ms", "-1")]);
+    let [entering, leaving] = [ShardId(2), SOURCE].map(|shard| {
+        let mut all = (0..3).map(|index| PartitionId::new(topic, index));
+        all.find(|&it| cluster.now().shard_of(it) == Some(shard)).unwrap()
+    });
+    let mut moves = [(leaving, TARGET), (entering, SOURCE)];
+    moves.rotate_left(enters_first.into());
+    for (partition, to) in moves {
+        cluster.apply(Command::Move { partitions: vec![partition], to }).unwrap();
+    }
+    archive(&cluster).await;
+    (cluster, entering, leaving)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog() {
+    for enters_first in [true, false] {
+        let (old, entering, leaving) = chained(enters_first).await;
+        let survivor = old.now();
+        old.apply(hand_over(&old, entering, 0)).unwrap();
+        if old.now().assignment(SOURCE).partition(entering).is_none() {
+            archive(&old).await;
+        }
+        // The last seal of the one that leaves has records of the one that entered.
+        old.seal(SOURCE, 2).await;
+        old.apply(hand_over(&old, leaving, 2)).unwrap();
+        let logged = logged_by_target(&old);
+
+        let new = revived(&old, &survivor).await;
+        archive(&new).await;
+        while let Some(lost) = new.now().lost_hand_over(TARGET, &logged) {
+            new.apply(lost).unwrap();
+        }
+        new.apply(revival_of(SOURCE)).unwrap();
+        let has_opened = old.now().assignment(TARGET).partition(leaving).is_some();
+        assert_eq!(new.now().shard_of(leaving), Some(if has_opened { TARGET } else { SOURCE }));
+    }
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the partition waits for the bucket")]
+async fn the_second_of_two_chained_moves_ends_while_the_bucket_is_down() {
+    let (cluster, _, leaving) = chained(true).await;
+    cluster.apply(hand_over(&cluster, leaving, 0)).unwrap();
+    let told = cluster.now().assignment(TARGET);
+    assert!(told.partition(leaving).is_some(), "the partition waits for the bucket");
 }
 
 #[tokio::test(start_paused = true)]
