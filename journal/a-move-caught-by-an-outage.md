@@ -34,7 +34,7 @@ Two mistakes were found on the way.
   That was not enough, and the rule now covers [any chain](a-shard-between-two-moves.md).
 
 **Cost.** After a revival of the catalog, a partition that was being handed over waits for both shards, and gets a hole if the target was lost. A target's assignments and checkpoints carry the source's unarchived seals, up to 256 KiB.
-By reading, a hand-over that is given back has only its last chunk of producers in the catalog. If the target's log is lost as well before its next seal, the others' retries can be stored twice.
+A hand-over that was given back had only its last chunk of producers in the catalog, until [a later fix](a-hand-over-given-back-in-part.md).
 
 **Tests.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down` and `a_partition_that_was_being_moved_takes_records_while_the_catalog_is_down` failed before.
 `a_target_gives_a_lost_hand_over_back_though_the_source_is_lost_too` and its neighbours show the revivals, and `weir-sim run --wild hand-overs` aims every loss of the catalog at a hand-over.

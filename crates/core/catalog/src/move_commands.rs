@@ -114,7 +114,7 @@ impl Catalog {
         HandOver { partition, id, end, term, producers }: HandOver,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let &Move { to, opening, .. } = self.leaving(partition, id)?;
+        let &Move { to, opening, ref chunks, .. } = self.leaving(partition, id)?;
         let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
         if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
@@ -127,7 +127,9 @@ impl Catalog {
         let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
         let placement_epoch =
             PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
-        let opening = if is_past_a_hole { Opening::OnceArchived } else { opening };
+        // A target gives back only the last chunk, so the others must be in the archive first (P3).
+        let awaits_archive = is_past_a_hole || !chunks.is_empty();
+        let opening = if awaits_archive { Opening::OnceArchived } else { opening };
         self.transfer(partition, placement_epoch, producers, opening, version);
         if is_past_a_hole {
             self.make_holes(|it, _| it == partition, 1, version);

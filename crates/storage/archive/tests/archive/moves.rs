@@ -260,6 +260,36 @@ async fn the_second_of_two_chained_moves_ends_while_the_bucket_is_down() {
     assert!(told.partition(leaving).is_some(), "the partition waits for the bucket");
 }
 
+/// A chunk of producers has gone ahead of the hand-over, and neither is archived.
+async fn handed_over_in_chunks() -> (Cluster, PartitionId, Catalog) {
+    let (cluster, partition) = moving().await;
+    archive(&cluster).await;
+    let before = (*cluster.now()).clone();
+    let (id, chunks) = (before.moves()[&partition].id, vec!["more producers".into()]);
+    cluster.apply(Command::CarryProducers { partition, id, after: 0, chunks }).unwrap();
+    cluster.apply(hand_over(&cluster, partition, 5)).unwrap();
+    (cluster, partition, before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_hand_over_is_given_back_without_some_of_its_producers() {
+    let (old, scans, survivor) = handed_over_in_chunks().await;
+    let (logged, new) = (logged_by_target(&old), revived(&old, &survivor).await);
+    while let Some(lost) = new.now().lost_hand_over(TARGET, &logged) {
+        new.apply(lost).unwrap();
+    }
+    assert_eq!(new.now().shard_of(scans), Some(SOURCE));
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the partition waits for the bucket")]
+async fn a_move_with_many_producers_ends_while_the_bucket_is_down() {
+    let (cluster, scans, _) = handed_over_in_chunks().await;
+    let told = cluster.now().assignment(TARGET);
+    assert!(told.partition(scans).is_some(), "the partition waits for the bucket");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_hand_over_that_overtakes_its_targets_revival_keeps_its_producers() {
     for is_begun_first in [true, false] {
