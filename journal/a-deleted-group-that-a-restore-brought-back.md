@@ -24,3 +24,9 @@ The test is `of_deletions_that_are_sent_at_once_all_are_made_and_the_last_waits_
 
 The earlier answers of such a run leave before the bucket has them: `the_first_of_deletions_that_are_sent_at_once_waits_for_the_bucket_too` is expected to fail.
 The cure would be to hold an answer while the next request runs. A connection cannot do that today, and it has not been tried.
+
+## Nothing waited in the place of a change of settings
+
+The next independent tester raised `retention.ms`, and created a topic 50 ms later on the same connection. Both were confirmed at once, and a restore brought the old retention back.
+The version to wait for belonged to the request, and was dropped when that gave way. The connection now keeps it, so its next change can take up to 9 s.
+The test is `a_creation_behind_a_change_of_settings_waits_for_the_bucket_in_its_place`.

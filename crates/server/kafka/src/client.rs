@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
+use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::answered::Answered;
@@ -105,6 +105,8 @@ pub struct AdminState {
     pub requests: Arc<AtomicU64>,
     /// The shards in which it has deleted, purged or brought back offsets, and has not waited for a seal.
     pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
+    /// The version of the catalog in which it has changed settings, and has not waited for the archive.
+    pub has_altered: Cell<Option<CatalogVersion>>,
     pub moves: AdminMoves,
     pub deletions: RefCell<Answered>,
     /// It has closed the connection itself, and had read every answer. Locked until that is known.

@@ -129,16 +129,20 @@ async fn wait_until_spread<B: Backend>(call: &Call<'_, B>, version: weir_types::
 /// It is in force already, and must work without the bucket too. So it waits for half its time at most.
 pub(crate) async fn wait_for_the_archive<B: Backend>(call: &Call<'_, B>, began: Instant) {
     if let Some((version, deadline)) = call.has_taken_away.take() {
-        let (until, gives_way) = match call.frame.api {
-            Api::AlterConfigs | Api::IncrementalAlterConfigs => (began + ARCHIVED_WITHIN, true),
-            _ => (Instant::now() + (deadline - Instant::now()) / 2, false),
-        };
-        let waits =
-            |it: &Catalog| it.archive_end().through < version && !(gives_way && is_followed(call));
-        while_archiving(call, until, waits).await;
+        if matches!(call.frame.api, Api::AlterConfigs | Api::IncrementalAlterConfigs) {
+            call.client.admin.has_altered.set(Some(version));
+        } else {
+            let until = Instant::now() + (deadline - Instant::now()) / 2;
+            while_archiving(call, until, |it| it.archive_end().through < version).await;
+        }
     }
     if !call.frame.api.changes_something() {
         return;
+    }
+    if let Some(version) = call.client.admin.has_altered.take() {
+        let waits = |it: &Catalog| it.archive_end().through < version && !is_followed(call);
+        while_archiving(call, began + ARCHIVED_WITHIN, waits).await;
+        call.client.admin.has_altered.set(is_followed(call).then_some(version));
     }
     let shards = call.client.admin.has_deleted_in.take();
     join_all(shards.iter().map(|&it| wait_for_a_seal(call, it, began + ARCHIVED_WITHIN))).await;

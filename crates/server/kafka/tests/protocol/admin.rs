@@ -331,3 +331,18 @@ async fn a_client_is_told_only_of_brokers_that_have_its_listener() {
         assert_eq!((partition.error_code, partition.leader_id.0), expected);
     }
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_creation_behind_a_change_of_settings_waits_for_the_bucket_in_its_place() {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.values_mut().for_each(|it| it.bucket.is_in_reach = true));
+    let (mut client, began) = (Client::of(&fake), Instant::now());
+    client.send(&set("retention.ms", "777777777"), 1).await;
+    client.send(&create(topic("new")).with_timeout_ms(60_000), 5).await;
+    let altered = client.receive::<IncrementalAlterConfigsResponse>().await;
+    assert_eq!(altered.responses[0].error_code, 0);
+    assert_eq!(client.receive::<CreateTopicsResponse>().await.topics[0].error_code, 0);
+    assert_eq!(began.elapsed().as_secs(), 9, "a restore could undo it");
+    client.call(&create(topic("newer")), 5).await;
+    assert_eq!(began.elapsed().as_secs(), 9, "only one request waits");
+}
