@@ -19,3 +19,7 @@ A copier that is busy for over ten minutes, or that sends the same offset again 
 **A second reader** cured the case with no successor, which needs no note. If a group has no member, and has offsets in a deleted namesake, its first transactional commit in the new topic is refused.
 That costs one abort to a sound copier that assigns itself partitions. The test is `a_lapsed_member_with_no_successor_is_refused_once_by_any_coordinator_however_late`.
 To refuse it beside live members too would fail every copier that was started afresh. A note in the group's metadata would go with the group, which is empty once its copier has lapsed and its topic is deleted.
+
+**That cure costs more than an abort,** as its independent tester found. The refusal stores the log start, which nobody committed. A new copier that had assigned itself partitions at `latest` went on from there, and copied the 100 records that it had chosen to skip.
+Nothing is lost, and this stays open. The coordinator cannot tell that copier from a lapsed one. If it stored nothing, a lapsed copier on `latest` would skip the new topic's records, and without the refusal its old offset would skip them. Either is worse.
+`test_a_new_copier_at_the_end_of_a_recreated_topic_is_not_moved_to_its_start` is expected to fail.

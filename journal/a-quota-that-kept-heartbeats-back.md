@@ -1,4 +1,4 @@
-# A consumer's quota put sarama out of its group
+# Open: a consumer's quota puts sarama out of its group
 
 **Who found it.** The independent tester of the quotas' fixes.
 
@@ -6,8 +6,12 @@
 
 **Cause.** sarama sends its heartbeats on the connection of its fetches. They waited behind a held fetch, and then for as long as the response told sarama to wait.
 
-**Fix.** A queued heartbeat ends a fetch's hold. A consumer is told to wait for 2 s at most, since the broker holds it to its rate anyway.
+**The attempt.** A queued heartbeat ends a fetch's hold. A consumer is told to wait for 2 s at most, since the broker holds it to its rate anyway.
 
-**Test.** `a_consumers_quota_keeps_no_heartbeat_back_for_long`.
+**Test.** `a_consumers_quota_keeps_no_heartbeat_back_for_long`. It sends a heartbeat behind a fetch, which sarama never does.
 
 **Cost.** A consumer far above its quota makes more empty fetches.
+
+**Why that is no cure.** The independent tester of this change ran the first case twice more. The members were put out 10 and 4 times, against 18 times before the change, and never at 20 MB/s.
+By that tester's reading, sarama 1.62 locks its connection for a whole round trip. So no heartbeat is ever queued behind a fetch, and the hold of 5 s remains. Only the limit of 2 s helps.
+A shorter hold has not been tried, for lack of time. `test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group` runs the real sarama, and is expected to fail. It has 24 members, since with twelve it passed three times.

@@ -1,4 +1,4 @@
-# A recreated topic's leader epochs fell
+# Partly open: a recreated topic's leader epochs can fall
 
 **How it showed.** The independent tester of clients found it, and saw it on Kafka 4.4 too. After any change of leader, a running librdkafka client neither read nor wrote some partitions of a topic that was created again.
 
@@ -12,3 +12,8 @@ The catalog also remembers the places of the topics that were purged last, by a 
 
 **Cost.** A recreated topic is spread no better than its namesake was. The catalog grows by some 50 KB at most.
 Epochs can still fall if 1,000 topics or 10,000 partitions were purged in between, or if the namesake's shard is down when the topic is created. Such a client must be restarted.
+
+**What is left.** The independent tester of the later fix found two more cases, both after a move of the namesake's partition. A running librdkafka consumer silently stops reading that partition, though writes are acknowledged. One was still stuck after 335 s, and so must be restarted.
+In the first, the topic is created with fewer partitions and then grown, and only a creation asks `places_of_namesakes`. In the second, an older topic is undeleted, and keeps its own lower shifts.
+No cure has been tried: it would change what the catalog applies, and there was no time left to test that.
+Both cases of `test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved` are expected to fail.

@@ -413,3 +413,40 @@ def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(st
     create_topic(cluster.bootstrap, "another")  # So that the partitions fall on other shards than before.
     create_topic(cluster.bootstrap, "scans", 3)
     assert not (left := unwritten()), f"no record gets into the partitions {left}"
+
+
+@pytest.mark.xfail(strict=False, reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name")
+@pytest.mark.parametrize("successor", ["grown", "undeleted"])
+def test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved(start_cluster, successor):
+    cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
+    settle(cluster)
+    at, settings = f"--dir={cluster.dir}", {"bootstrap.servers": cluster.bootstrap}
+    create_topic(cluster.bootstrap, "scans", 3)
+    if successor == "undeleted":
+        weir("topic", "delete", "scans", "--yes", at)
+        (first,) = wait_until(lambda: json.loads(weir("topic", "list", "--deleted", "--json", at)), "the deleted topic")
+        create_topic(cluster.bootstrap, "scans", 3)
+    for shard in (0, 1, 2):
+        weir("move", "--topic=scans", "--partition=2", f"--to={shard}", at)
+
+    def unread(value):
+        producer, left = Producer(settings), {0, 1, 2}
+        for index in left:
+            producer.produce("scans", value, partition=index)
+        assert producer.flush(30) == 0
+        end = time.monotonic() + 25
+        while left and time.monotonic() < end:
+            if (record := consumer.poll(0.1)) is not None and record.value() == value:
+                left.discard(record.partition())
+        return left
+
+    with contextlib.closing(Consumer(settings | {"group.id": "readers", "auto.offset.reset": "earliest"})) as consumer:
+        consumer.subscribe(["scans"])
+        assert not unread(b"before")
+        weir("topic", "delete", "scans", "--yes", at)
+        if successor == "grown":
+            create_topic(cluster.bootstrap, "scans", 1)
+            weir("topic", "alter", "scans", "--partitions=3", at)
+        else:
+            weir("topic", "undelete", "scans", f"--id={first['id']}", at)
+        assert not (left := unread(b"after")), f"nothing is read from the partitions {left}"

@@ -4,12 +4,13 @@ import json
 import time
 
 import pytest
+from confluent_kafka import Producer
 
 import raw_kafka
 from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
-from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
+from stock import CLIENTS, NEW_PROTOCOL_CLIENTS, SARAMA
 from test_transactions import SETTINGS, RawProducer
 from topic import Topic, check_read_once, records_of, tool
 
@@ -133,3 +134,19 @@ def test_a_quota_holds_no_write_beyond_its_transactions_timeout(start_cluster):
         data = [{"Name": topic.name, "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(100_000)))}]}]
         wire.ask(topic.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
         assert (producer.add(), producer.write(), producer.end(commit=True)) == (0, 0, 0)
+
+
+@pytest.mark.xfail(strict=False, reason="sarama sends no heartbeat while its fetch is held")
+def test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1).bootstrap) as topic:
+        topic.create()
+        producer = Producer({"bootstrap.servers": topic.bootstrap, "batch.size": 16000})
+        for serial in range(8000):
+            producer.produce(topic.name, "x" * 4000, f"k{serial}", partition=serial % 4, headers={"origin": "van"})
+        assert producer.flush(30) == 0
+        quota(topic, "set --for-each-user consumer_byte_rate=20000")
+        members = [topic.start(SARAMA, "consume", group=f"readers-{index}") for index in range(24)]
+        end = time.monotonic() + 60
+        while time.monotonic() < end:
+            assert not any(it.events("revoked") for it in members), "a member has lost its partitions"
+            time.sleep(0.5)
