@@ -6,7 +6,7 @@ import time
 from contextlib import closing, suppress
 
 import pytest
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
@@ -244,9 +244,11 @@ def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trim
     with closing(Consumer(client | {"group.id": "copiers"})) as member:
         copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 120)
     copier.commit_transaction(120)
-    for trim in admin.delete_records([position], operation_timeout=3).values():
-        with suppress(KafkaException):
-            trim.result()
+    asked_at = time.monotonic()
+    (trim,) = admin.delete_records([position]).values()
+    failure = trim.exception(120)
+    assert not failure or failure.args[0].code() == KafkaError.REQUEST_TIMED_OUT
+    assert time.monotonic() - asked_at < 20, "it held up the requests behind it"
     pause_all(cluster.brokers)
     lose_every_disk_and_restore(cluster)
     weir("resume", f"--dir={cluster.dir}")

@@ -4,11 +4,10 @@
 //! the shard, tells the catalog, and answers once the shard has heard: from then on no fetch is
 //! served what was deleted.
 //!
-//! A trim behind a transaction's offset waits until no disaster can take that group back below it.
+//! A trim behind a transaction's offset goes only as far as no disaster can take that group back.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
@@ -30,7 +29,6 @@ use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
 const EVERYTHING: i64 = -1;
-const ASK_ABOUT_GROUPS_EVERY: Duration = Duration::from_millis(500);
 
 /// A partition and the start that it should have.
 type Raise = Result<(PartitionId, Offset), Code>;
@@ -61,25 +59,18 @@ pub async fn delete<B: Backend>(
         if is_meant { Ok((partition, start)) } else { Err(Code::RequestTimedOut) }
     });
 
-    let mut raises: Vec<Raise> = raises.collect();
+    let raises: Vec<Raise> = raises.collect();
     let exact = raises.iter().zip(&offsets).filter(|(_, offset)| **offset != EVERYTHING);
     let exact = BTreeMap::from_iter(exact.filter_map(|(raise, _)| raise.ok()));
-    let mut needed = still_needed(call, &exact).await;
-    if !needed.is_empty() {
-        // As far as they can go now, since the rest may take longer than the client waits.
-        let now = raises
-            .iter()
-            .map(|it| it.map(|(id, to)| (id, to.min(*needed.get(&id).unwrap_or(&to)))));
-        raise(call, now.collect(), deadline).await;
-    }
-    while !needed.is_empty() && Instant::now() + 4 * ASK_ABOUT_GROUPS_EVERY < deadline {
-        sleep(ASK_ABOUT_GROUPS_EVERY).await;
-        needed = still_needed(call, &exact).await;
-    }
-    for raise in raises.iter_mut().filter(|it| it.is_ok_and(|(id, _)| needed.contains_key(&id))) {
-        *raise = Err(Code::RequestTimedOut);
-    }
-    let mut starts = raise(call, raises, deadline).await.into_iter();
+    let needed = still_needed(call, &exact).await;
+    let safe =
+        raises.iter().map(|it| it.map(|(id, to)| (id, to.min(*needed.get(&id).unwrap_or(&to)))));
+    let starts = raise(call, safe.collect(), deadline).await;
+    // The rest is not waited for: that takes seals, and Streams' rebalances queue behind this request.
+    let mut starts = raises.iter().zip(starts).map(|(asked, start)| match asked {
+        Ok((id, _)) if needed.contains_key(id) => start.and(Err(Code::RequestTimedOut)),
+        _ => start,
+    });
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut starts).map(|(asked, start)| {
             DeleteRecordsPartitionResult::default()
