@@ -26,4 +26,6 @@
 
 **Cost.** Such a stop may take 9 s. A claim and a proof take five requests, so over a bucket that takes 2 s for each, a stop at the very start of a claim still leaves things as a crash does.
 
-A tester of that fix showed that a claim whose answer was lost was not tried again. A stop now finishes any claim that has begun, which takes its 9 s if the bucket has failed since. That is the test's case `[lost]`.
+A tester of that fix showed that a claim whose answer was lost was not tried again. A stop was then made to finish any claim that had begun.
+The next tester showed that this spent an intact proof, too late to leave a new one, if the bucket came back during the stop. An outage is likelier than a lost answer, so that was undone, and the test's case `[lost]` is expected to fail.
+A third patch would only move the window. The claimant's name would have to outlast a reboot.

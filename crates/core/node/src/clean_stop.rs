@@ -32,21 +32,23 @@ pub(crate) struct Claim {
     /// The replicas hold their rejoins back until then.
     pub expected_until: Moment,
     try_at: Moment,
-    /// An attempt has begun. Even one that fails may have spent the proof.
-    pub has_begun: bool,
     pub failure: Option<String>,
 }
 
 impl Claim {
     pub fn new(stop: CleanStop, by: BootId, now: Moment) -> Self {
-        Self { stop, by, expected_until: now, try_at: now, has_begun: false, failure: None }
+        Self { stop, by, expected_until: now, try_at: now, failure: None }
     }
 
     pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, out: &mut Output) {
         if now >= self.try_at {
-            (self.try_at, self.has_begun) = (Moment::NEVER, true);
+            self.try_at = Moment::NEVER;
             out.transfer(BucketJob::ClaimCleanStop { proofs, stop: self.stop, boot_id: self.by });
         }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.try_at == Moment::NEVER
     }
 
     pub fn failed(&mut self, now: Moment, why: BucketError) {

@@ -38,7 +38,7 @@ pub struct View {
     pub too_old_for: Option<ClusterVersion>,
     /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
     pub awaits_clean_stop: bool,
-    /// The claim of that proof has begun, and has no answer yet.
+    /// An attempt to claim that proof is under way.
     pub is_claiming: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,

@@ -137,8 +137,8 @@ impl Node {
         if self.bucket_check.is_shared(&self.peer_table)
             && let Some(proofs) = Proofs::of(&self.copy.catalog, self.config.me)
         {
-            // A broker that is stopping leaves an untouched proof to its next start.
-            if self.stopping < Stopping::Soon || claim.has_begun {
+            // A broker that is stopping leaves the proof to its next start.
+            if self.stopping < Stopping::Soon {
                 claim.try_if_due(now, proofs, &mut self.out);
             }
         } else if self.bucket_check.trouble().is_some() {

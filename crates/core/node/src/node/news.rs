@@ -54,7 +54,7 @@ impl Node {
             superseded: self.disk.has(Doubt::Superseded) || self.disk.has(Doubt::Duplicate),
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
-            is_claiming: self.clean_stop.as_ref().is_some_and(|claim| claim.has_begun),
+            is_claiming: self.clean_stop.as_ref().is_some_and(|claim| claim.is_under_way()),
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
