@@ -385,6 +385,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A consumer's quota put sarama out of its group](a-quota-that-kept-heartbeats-back.md).
 - [A spoiled range that was still in memory](a-spoiled-range-that-was-in-memory.md).
 - [One full disk made ranges so small that sealing fell behind](tiny-ranges-beside-a-full-disk.md).
+- [A hand-over was given back without most of its producers](a-hand-over-given-back-in-part.md).
+- [A shard between two moves could never be revived](a-shard-between-two-moves.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).
 - [A revival moved records that every disk had](records-that-every-disk-had.md).
