@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 import raw_kafka
 from cluster import SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
@@ -67,7 +65,6 @@ def test_a_transaction_can_commit_the_offsets_that_its_group_has_already(start_c
     assert (plainly["ErrorCode"], again["ErrorCode"]) == (0, 0)
 
 
-@pytest.mark.xfail(strict=False, reason="open transactions are weighed only at the hand-over")
 def test_a_move_whose_open_transactions_do_not_fit_is_refused_before_it_begins(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     wire.create_topic(cluster.brokers[0].kafka, "output", 1)
