@@ -10,3 +10,6 @@ A copy of which only the founding was known to be committed was also taken for n
 **Test.** `test_an_old_disk_advises_no_revival_while_the_others_can_mend_it`.
 
 **Cost.** A single broker on an old disk gets its advice up to 2 s later.
+
+**The same mistake again.** That test once failed on a busy machine, with advice to go on from the bucket. By the message and the code, the archive had answered before the broker had applied its own log, so its old copy passed for none.
+An old copy now listens first in that case too. `an_old_disk_that_has_yet_to_apply_its_catalog_listens_before_it_advises_a_revival` has that state. The race itself was not repeated on a real broker.

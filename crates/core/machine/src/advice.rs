@@ -118,7 +118,10 @@ impl View {
         // A whole copy has no version either, while only its founding is known to be committed.
         let is_none_whole = copies.values().all(|it| it.standing == Standing::Incomplete);
         if log == LogId::Catalog && from.is_none() && is_none_whole {
-            return self.advise_without_a_catalog();
+            // An old disk that has yet to apply its log looks the same, and first listens for other voters.
+            let is_listening =
+                self.has_old_catalog && !copies.values().any(|it| it.is_beyond_repair);
+            return self.advise_without_a_catalog().filter(|_| !is_listening);
         }
         let newest = copies.values().filter(|it| it.last.is_some()).max_by_key(|it| it.last);
         let voters = newest.map(|it| it.voters.clone()).unwrap_or_default();

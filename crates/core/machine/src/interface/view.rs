@@ -40,6 +40,8 @@ pub struct View {
     pub awaits_clean_stop: bool,
     /// An attempt to claim that proof is under way.
     pub is_claiming: bool,
+    /// The archive has gone on without this broker's copy of the catalog.
+    pub has_old_catalog: bool,
     /// What each log's latest leader said of it.
     pub logs: BTreeMap<LogId, LogReport>,
     /// The brokers that are up.

@@ -55,6 +55,7 @@ impl Node {
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
             is_claiming: self.clean_stop.as_ref().is_some_and(|claim| claim.is_under_way()),
+            has_old_catalog: self.copy.is_old_copy(),
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),

@@ -105,6 +105,7 @@ impl Fake {
                 too_old_for: None,
                 awaits_clean_stop: false,
                 is_claiming: false,
+                has_old_catalog: false,
                 logs,
                 brokers,
                 lingering: Default::default(),

@@ -73,6 +73,29 @@ fn a_lost_shard_gets_advice_though_a_retired_broker_never_took_its_seed() {
 }
 
 #[test]
+fn an_old_disk_that_has_yet_to_apply_its_catalog_listens_before_it_advises_a_revival() {
+    let advice = |has_old_catalog, is_beyond_repair| {
+        let mut view = Stage::new(1, 1, 1).view();
+        let remains = Remains {
+            voters: [BrokerId(0)].into(),
+            standing: Standing::Incomplete,
+            committed: Default::default(),
+            last: Some(Default::default()),
+            cut_off: 0,
+            is_beyond_repair,
+        };
+        let holding = Holding { remains, unsealed_bytes: 0, former_voters: Default::default() };
+        let report = view.brokers.get_mut(&BrokerId(0)).unwrap();
+        report.catalog_version = Default::default();
+        report.holdings.insert(LogId::Catalog, holding);
+        view.logs.remove(&LogId::Catalog);
+        view.has_old_catalog = has_old_catalog;
+        view.advice().len()
+    };
+    assert_eq!([advice(true, false), advice(true, true), advice(false, false)], [0, 1, 1]);
+}
+
+#[test]
 fn no_shard_gets_advice_before_a_catalog_whose_leader_has_yet_to_step_down() {
     let mut stage = Stage::new(3, 1, 1);
     stage.down.extend([1, 2]);
