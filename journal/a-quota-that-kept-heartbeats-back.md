@@ -1,4 +1,4 @@
-# Open: a consumer's quota puts sarama out of its group
+# A consumer's quota put sarama out of its group
 
 **Who found it.** The independent tester of the quotas' fixes.
 
@@ -14,4 +14,6 @@
 
 **Why that is no cure.** The independent tester of this change ran the first case twice more. The members were put out 10 and 4 times, against 18 times before the change, and never at 20 MB/s.
 By that tester's reading, sarama 1.62 locks its connection for a whole round trip. So no heartbeat is ever queued behind a fetch, and the hold of 5 s remains. Only the limit of 2 s helps.
-A shorter hold has not been tried, for lack of time. `test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group` runs the real sarama, and is expected to fail. It has 24 members, since with twelve it passed three times.
+
+**Fix.** A fetch is held for 1 s, and a consumer is told to wait for 1 s. The rate still holds, since the next fetch keeps its place in the line.
+`test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group` runs 24 real members, and failed three times of three before. A lone sarama that read a record twice in `test_a_consumer_whose_quota_leaves_its_fetches_empty_skips_nothing` probably had the same cause.

@@ -55,7 +55,7 @@ def test_a_client_is_held_to_its_quotas_and_loses_repeats_and_reorders_nothing(t
 
 @pytest.mark.parametrize("client", CLIENTS, ids=lambda it: it.name)
 def test_a_consumer_whose_quota_leaves_its_fetches_empty_skips_nothing(topic, client):
-    """The first response puts it over 15 s in debt, and a fetch is held for only 5 s."""
+    """The first response puts it over 15 s in debt, and a fetch is held for only 1 s."""
     writer = NEW_PROTOCOL_CLIENTS[1]
     stored = topic.produce(writer, count=1, codec="none")
     quota(topic, f"set --for-each-client consumer_byte_rate={len(stored[0].value) // 15}")
@@ -136,7 +136,6 @@ def test_a_quota_holds_no_write_beyond_its_transactions_timeout(start_cluster):
         assert (producer.add(), producer.write(), producer.end(commit=True)) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=False, reason="sarama sends no heartbeat while its fetch is held")
 def test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group(start_cluster):
     with Topic(start_cluster(brokers=1, shards=1).bootstrap) as topic:
         topic.create()

@@ -23,11 +23,11 @@ use crate::api::Api;
 /// A response to a fetch takes at most this much of a second's quota, so that its client waits little.
 const SHARE_OF_A_FETCH: f64 = 0.1;
 
-/// A fetch is then answered with no records. The least patient of the stock clients wait twice as long.
-const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(5);
+/// A fetch is then answered with no records. sarama sends no heartbeat meanwhile, and its session lasts 10 s.
+const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(1);
 
 /// sarama sends no heartbeat while it is told to wait. The broker holds a consumer to its rate without its help.
-const LONGEST_TOLD_TO_A_CONSUMER: Duration = Duration::from_secs(2);
+const LONGEST_TOLD_TO_A_CONSUMER: Duration = Duration::from_secs(1);
 
 pub type Throttled = LocalBoxFuture<'static, ()>;
 
