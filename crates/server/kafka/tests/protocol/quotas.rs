@@ -358,13 +358,13 @@ async fn a_fetch_far_above_its_quota_gets_an_empty_answer_in_time_and_keeps_its_
     let first = fetch(&[(0, 60)]).with_session_epoch(0);
     let session = tokio::join!(client.call(&first, 12), serve()).0.session_id;
     let next = |epoch| fetch(&[(0, 61)]).with_session_id(session).with_session_epoch(epoch);
-    for epoch in 1..=51 {
+    for epoch in 1..=52 {
         let response =
             timeout(Duration::from_secs(2), client.call(&next(epoch), 12)).await.unwrap();
         assert_eq!((response.error_code, response.session_id), (0, session));
         assert!(response.responses.is_empty() && response.throttle_time_ms > 0);
     }
-    client.send(&next(52), 12).await;
+    client.send(&next(53), 12).await;
     sleep(Duration::from_millis(950)).await;
     serve().await;
     assert_eq!(client.receive::<FetchResponse>().await.responses.len(), 1);
@@ -407,7 +407,7 @@ async fn a_consumers_quota_keeps_no_heartbeat_back_for_long() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn the_hold_of_a_fetch_counts_as_part_of_the_wait_that_it_asked_for() {
     let cluster = Cluster::with_quota(RATE).await;
-    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(56.0)).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(138.0)).await;
     let node = Fake::by_hand();
     let accounts = cluster.accounts[0].clone();
     let mut client =
@@ -416,7 +416,7 @@ async fn the_hold_of_a_fetch_counts_as_part_of_the_wait_that_it_asked_for() {
     client.send(&fetch(&[(0, 61)]).with_max_wait_ms(9000), 12).await;
     sleep(Duration::from_secs(1)).await;
     let (Request::Fetch(asked), _reply) = node.next().await else { panic!("it is no fetch") };
-    assert!((8000..8500).contains(&asked.max_wait.as_millis()), "{:?}", asked.max_wait);
+    assert!((8400..8600).contains(&asked.max_wait.as_millis()), "{:?}", asked.max_wait);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
