@@ -86,6 +86,8 @@ async function read(consumer, seek) {
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
   await consumer.subscribe({ topic, fromBeginning: !seek });
   const running = consumer.run({
+    // A seek that is committed is read back, and another broker's fetcher can overwrite it with an older answer.
+    autoCommit: !seek,
     eachMessage: async ({ partition, message }) => emitRecord(partition, message),
   });
   if (seek) consumer.seek({ topic, ...seek });
@@ -201,6 +203,7 @@ const modes = {
   reset: () => using(kafka.admin(), (admin) => admin.resetOffsets({ groupId: job.group, topic, earliest: job.earliest })),
   async seek() {
     const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
+    console.error(`KafkaJS found ${JSON.stringify(found)}`);
     await usingConsumer((reader) => read(reader, found.find(({ partition }) => partition === job.partition)));
   },
 };
