@@ -87,7 +87,7 @@ async function read(consumer, seek) {
   await consumer.subscribe({ topic, fromBeginning: !seek });
   const running = consumer.run({
     // A seek that is committed is read back, and another broker's fetcher can overwrite it with an older answer.
-    autoCommit: !seek,
+    autoCommit: job.mode !== "seek",
     eachMessage: async ({ partition, message }) => emitRecord(partition, message),
   });
   if (seek) consumer.seek({ topic, ...seek });
