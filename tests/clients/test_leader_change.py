@@ -415,8 +415,10 @@ def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(st
     assert not (left := unwritten()), f"no record gets into the partitions {left}"
 
 
-@pytest.mark.xfail(strict=False, reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name")
-@pytest.mark.parametrize("successor", ["grown", "undeleted"])
+LOWER_EPOCH = pytest.mark.xfail(strict=False, reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name")
+
+
+@pytest.mark.parametrize("successor", ["grown", pytest.param("undeleted", marks=LOWER_EPOCH)])
 def test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved(start_cluster, successor):
     cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
     settle(cluster)

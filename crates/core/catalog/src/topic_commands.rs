@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
+use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId, UNSEALED_OFFSET_LIMIT};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -29,19 +29,12 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.shards_for_new_partitions(avoid);
-        let mut former = self.places_of_namesakes(name);
-        let usable = former.iter().take_while(|it| shards.contains(&it.0)).count();
-        former.truncate(usable.min(partitions as usize));
-        let places = Vec::from_iter(former.iter().map(|it| (it.0, Offset(0))));
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
         if self.cluster_version.tracks_topic_names() {
-            topics.extend(id, &places, Offset(0));
-            topics.raise_shifts(id, 0, former.iter().map(|it| it.1));
             topics.note_twin(name);
         }
-        topics.grow(id, partitions, &shards);
+        self.add_partitions(id, partitions, avoid);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
@@ -65,10 +58,26 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.shards_for_new_partitions(avoid);
-        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
+        self.add_partitions(id, partitions, avoid);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
+    }
+
+    /// Until the topic has that many. The first take the places of their namesakes.
+    fn add_partitions(&mut self, id: TopicId, partitions: u32, avoid: &[ShardId]) {
+        let shards = self.shards_for_new_partitions(avoid);
+        if self.cluster_version.tracks_topic_names() {
+            let topic = self.topics.get(id).expect("it was just created or found");
+            let (had, first) = (topic.shards.len(), topic.fresh_start);
+            let mut former = self.places_of_namesakes(&topic.name);
+            let usable = former.iter().skip(had).take_while(|it| shards.contains(&it.0)).count();
+            former.truncate((had + usable).min(partitions as usize));
+            let places = Vec::from_iter(former.iter().map(|it| (it.0, first)));
+            let topics = Arc::make_mut(&mut self.topics);
+            topics.extend(id, &places, first);
+            topics.raise_shifts(id, had, former.iter().map(|it| it.1));
+        }
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
     }
 
     fn shards_for_new_partitions(&self, avoid: &[ShardId]) -> Vec<ShardId> {

@@ -347,6 +347,47 @@ async fn a_recreated_topic_has_no_lower_epochs_than_one_that_had_moved_also_afte
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_added_partition_has_no_lower_epochs_than_its_namesake_also_after_a_revival() {
+    let old = Cluster::found(2);
+    let third = PartitionId::new(old.topic("scans", 3, &[]), 2);
+    old.apply(Command::Move { partitions: vec![third], to: TARGET }).unwrap();
+    archive(&old).await;
+    old.apply(hand_over(&old, third, 0)).unwrap();
+    let place =
+        |cluster: &Cluster, id| cluster.now().place_of(id).map(|it| (it.shard, it.epoch.shift));
+    let before = place(&old, third);
+    old.apply(Command::DeleteTopicById(third.topic)).unwrap();
+    old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+    let again = PartitionId::new(old.topic("scans", 1, &[]), 2);
+    let survivor = old.now();
+    for partitions in [2, 4, 5] {
+        let grow = Command::GrowTopic { name: "scans".into(), partitions, validate_only: false };
+        old.apply(grow).unwrap();
+        assert_eq!(old.now().topic("scans").unwrap().shards.len(), partitions as usize);
+    }
+    assert_eq!(place(&old, again), before);
+
+    let (logged, new) = (old.now().assignment(TARGET), revived(&old, &survivor).await);
+    while let Some(lost) = new.now().lost_change(&logged.unarchived, logged.version) {
+        new.apply(lost).unwrap();
+    }
+    assert_eq!(place(&new, again), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_takes_its_namesakes_place_after_a_restore_reuses_no_offset() {
+    let old = Cluster::found(2);
+    old.apply(Command::DeleteTopicById(old.topic("scans", 2, &[]))).unwrap();
+    old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+    let added = PartitionId::new(old.topic("scans", 1, &[]), 1);
+    archive(&old).await;
+    let new = old.restored().await;
+    let grow = Command::GrowTopic { name: "scans".into(), partitions: 2, validate_only: false };
+    new.apply(grow).unwrap();
+    assert_eq!(new.now().start(added), Some(Offset(HOLE)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn adding_shards_moves_no_group_and_they_outlive_a_restore() {
     let old = Cluster::found(2);
     let homes = |cluster: &Cluster| -> Vec<_> {
