@@ -151,3 +151,14 @@ fn a_newcomer_that_waits_for_a_short_disk_holds_up_no_balancing() {
     let health = stage.planner.health(stage.now, &view);
     assert!(Layout::of(&view, &health, &stage.planner.short_disks).is_at_rest());
 }
+
+/// A known issue, so it is expected to fail. No other spare would gain anything.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_step_of_spreading_that_waits_for_a_short_disk_is_given_up() {
+    let mut stage = Stage::new(3, 2, 1);
+    stage.join(3, 2);
+    assert_eq!(newcomers(&mut stage, &[3])[0], 3);
+    let wanted = &stage.catalog.shards()[&ShardId(0)].replicas;
+    assert!(!wanted.contains(&BrokerId(3)), "it still waits");
+}
