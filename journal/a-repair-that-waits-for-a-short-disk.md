@@ -43,3 +43,10 @@ so those shards have two current copies until the disk is freed or sealing catch
 
 **Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` failed before the fix. `a_repair_or_a_drain_tries_each_short_spare_once` shows that nothing flaps.
 `spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` show the later cures.
+
+## The wait of a step of spreading is a known issue
+
+A later reader listed the step that has no second choice, with `a_step_of_spreading_that_waits_for_a_short_disk_is_given_up`, which is expected to fail. No cure was built.
+
+To take the step back, the planner must know when to try again. But a broker that has dropped the log no longer says that its disk is short, nor that it has been freed.
+A timer would copy the log again and again, and leave the racks crowded for a while after the disk was freed. The learner that waits gets its vote as soon as there is room. A true cure needs each disk's room in the heartbeats.

@@ -15,5 +15,4 @@ Epochs can still fall if 1,000 topics or 10,000 partitions were purged in betwee
 
 **What is left.** The independent tester of the later fix found two more cases, both after a move of the namesake's partition. A running librdkafka consumer silently stops reading that partition, though writes are acknowledged. One was still stuck after 335 s, and so must be restarted.
 In the first, the topic is created with fewer partitions and then grown, and only a creation asks `places_of_namesakes`. In the second, an older topic is undeleted, and keeps its own lower shifts.
-No cure has been tried: it would change what the catalog applies, and there was no time left to test that.
-Both cases of `test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved` are expected to fail.
+The first [has since been cured](lower-epochs-of-an-added-partition.md). The second case of `test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved` is still expected to fail.
