@@ -181,8 +181,8 @@ def group_led_by(cluster, ids):
     return next(name for number in range(1000) if coordinator_of(cluster, name := f"copiers-{number}") in ids)
 
 
-@pytest.mark.xfail(strict=False, reason="a shard that has no transactional state puts no member out")
-def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster):
+@pytest.mark.parametrize("beside_an_id", [False, True])
+def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster, beside_an_id):
     cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "seal.interval": "300ms"})
     cluster.wait_in_sync()
     status = cluster.status()
@@ -191,6 +191,8 @@ def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
     group = group_led_by(cluster, sound - {coordinator_of(cluster, "copier", is_transactional_id=True)})
+    if beside_an_id:  # One of the same name is on the group's shard.
+        begin(cluster, group)
     settings = {"bootstrap.servers": cluster.bootstrap, "group.id": group, "session.timeout.ms": 300_000}
     with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
 

@@ -130,6 +130,6 @@ impl ShardMachine {
     fn has_yet_to_log_a_disaster(&self) -> bool {
         let state = self.placement.replica.as_ref().map(|it| it.shard().transactions());
         let ends = self.around.view.catalog.log_ends().len();
-        state.is_some_and(|it| it.ends_seen() < ends && !it.is_empty())
+        state.is_some_and(|it| it.ends_seen() < ends)
     }
 }

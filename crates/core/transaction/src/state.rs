@@ -60,11 +60,8 @@ impl Transactions {
             }
             Change::Lose(ends) => {
                 if self.ids.outlive(ends) {
-                    // Spring drops what it has polled when its producer is fenced. A shard that has
-                    // no transactions may log this much later, beside members that are new.
-                    if !self.is_empty() {
-                        doubt_all_members(groups);
-                    }
+                    // Spring drops what it has polled when its producer is fenced.
+                    doubt_all_members(groups);
                     self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
                     self.fall_back(&torn, groups, true);

@@ -49,8 +49,6 @@ pub(crate) struct TransactionLead {
     ends: usize,
     /// When they are next due in the log, while the ledger lacks some.
     log_ends_at: Moment,
-    /// A shard that has nothing to do with transactions logs nothing about them.
-    has_had_notes: bool,
     outbox: Outbox,
     /// The next four wait for `entry_pace`, as batches do.
     paced_until: Moment,
@@ -117,7 +115,6 @@ impl TransactionLead {
             inquests: Inquests::default(),
             ends: 0,
             log_ends_at: Moment::NEVER,
-            has_had_notes: false,
             outbox,
             paced_until,
             changes,
@@ -221,7 +218,8 @@ impl TransactionLead {
         }
         if state.ends_seen() >= ends {
             self.log_ends_at = Moment::NEVER;
-        } else if self.log_ends_at == Moment::NEVER && (self.has_had_notes || !state.is_empty()) {
+        } else if self.log_ends_at == Moment::NEVER {
+            // Even a shard that has forgotten its transactions may have a copier's group.
             self.log_ends_at = now;
         }
         self.coordinator.gives_proofs = shard.is_at_version_6() || ends > 0;
@@ -233,7 +231,6 @@ impl TransactionLead {
         shard: &Shard,
         Notes { from, notes, ends_seen, .. }: Notes,
     ) {
-        self.has_had_notes = true;
         if ends_seen != self.ends || ends_seen < shard.transactions().ends_seen() {
             return;
         }
@@ -552,7 +549,6 @@ impl TransactionLead {
         for (to, notes) in by_shard {
             let ends_seen = shard.transactions().ends_seen();
             let notes = Notes { from: self.here.0, to, notes, ends_seen };
-            self.has_had_notes = true;
             if to == self.here.0 {
                 self.receive(turn.now, shard, notes);
             } else {
