@@ -79,8 +79,9 @@ def test_a_late_write_of_librdkafka_is_not_stored_in_its_next_transaction(start_
         assert producer.ends() == before, "it is stored"
 
 
-@pytest.mark.xfail(strict=False, reason="now and then they pass, on a connection that was made just before the abort")
-def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(start_cluster):
+@pytest.mark.parametrize("unknown_topics", [0, 30_000], ids=["quick", "slow"])
+def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(start_cluster, unknown_topics):
+    """To look up unknown topics delays the request within the broker, as a busy machine does."""
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
         producer = started(topic.create())
 
@@ -92,8 +93,9 @@ def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(
             stalled.ask("ApiVersions", 0)
             assert (producer.end(commit=False), add_group()) == (0, 0)
             topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 1}]}]
+            unknown = [{"Name": "unknown", "Partitions": []}] * unknown_topics
             fields = producer.own() | {"GroupId": topic.name, "Topics": topics}
-            stalled.ask("TxnOffsetCommit", 3, **fields)
+            stalled.ask("TxnOffsetCommit", 3, **fields | {"Topics": topics + unknown})
             assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))
             # A client that is still there gets through by its retry.
             assert add_group() == 0

@@ -7,9 +7,8 @@
 //! its partition's leader gave after the commit arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use weir_types::{Offset, PartitionId, Transactor};
+use weir_types::{Moment, Offset, PartitionId, Transactor};
 
 use crate::{Caller, Committed, GroupRefusal, KnownTopics, limits};
 
@@ -24,8 +23,8 @@ pub struct Commit {
     pub transactor: Option<Transactor>,
     /// That transaction has had an offset refused, and so may only abort.
     pub dooms: bool,
-    /// How long ago at most a transaction's producer sent it.
-    pub age: Option<Duration>,
+    /// When a transaction's producer sent it, at the earliest.
+    pub sent_since: Option<Moment>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,

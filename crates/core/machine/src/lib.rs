@@ -42,7 +42,7 @@ pub use interface::message::PeerMessage;
 pub use interface::outbox::{Answers, Flush, FlushId, Outbox, RouterId, Transfer};
 pub use interface::proofs::{NoProof, Proofs};
 pub use interface::request::{
-    Fetch, FetchPartition, Fetched, Found, Isolation, Lookup, Reply, Request, WriteAge,
+    Fetch, FetchPartition, Fetched, Found, Isolation, Lookup, Reply, Request, WriteTimes,
 };
 pub use interface::shard_event::{ShardEvent, ShardNews};
 pub use interface::traffic::Traffic;

@@ -54,7 +54,7 @@ pub use weir_machine::{
     Isolation, Leader, LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof, NodeConfig,
     NodeMetrics, Outbox, OwnState, PeerMessage, PlanRefusal, PlanRules, ProducerTableSize, Proofs,
     Remedy, Reply, Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory, ShardNews,
-    Stakes, Traffic, TransactionReport, Transfer, TrialReport, View, WriteAge, job, moves,
+    Stakes, Traffic, TransactionReport, Transfer, TrialReport, View, WriteTimes, job, moves,
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{

@@ -4,7 +4,7 @@ use weir_catalog::Catalog;
 use weir_group::{Commit, GroupCall, GroupReply, GroupRequest};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::EndsRequest;
-use weir_machine::{Refusal, Reply, ShardEvent, WriteAge};
+use weir_machine::{Refusal, Reply, ShardEvent};
 use weir_shard::Shard;
 use weir_types::{LogId, Moment, Ticket};
 
@@ -21,7 +21,7 @@ impl ShardMachine {
         match request {
             GroupRequest::Commit(commit) => match commit.transactor.clone() {
                 Some(from) => {
-                    let [_, sent] = WriteAge { held: None, sent: commit.age }.before(now);
+                    let sent = commit.sent_since;
                     self.write_in_transaction(
                         now,
                         from,

@@ -4,7 +4,7 @@
 //! refused. A classic producer keeps its epoch, so the ledger would take the write for the next transaction's.
 
 use weir_machine::interface::shard_event::Produce;
-use weir_machine::{Refusal, Reply};
+use weir_machine::{Refusal, Reply, WriteTimes};
 use weir_shard::Shard;
 use weir_transaction::{InDoubt, Notes, TransactionReply, TransactionRequest};
 use weir_types::TransactionRefusal::Unavailable;
@@ -44,7 +44,7 @@ impl ShardMachine {
         now: Moment,
         from: Transactor,
         produce: Produce,
-        [held_since, sent_since]: [Option<Moment>; 2],
+        WriteTimes { held_since, sent_since }: WriteTimes,
     ) {
         let (write, out) = (Write::Records(produce), &mut self.around.out);
         match (held_since, self.placement.replica.as_mut().and_then(|it| it.transactions())) {

@@ -24,6 +24,10 @@ impl Clock {
         wall() - (self.now() - moment + Duration::from_millis(2))
     }
 
+    pub fn moment(self, at: Instant) -> Moment {
+        Moment::START + at.duration_since(self.start)
+    }
+
     pub fn instant(self, moment: Moment) -> Instant {
         self.start + (moment - Moment::START)
     }

@@ -21,8 +21,8 @@ use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Since,
-    Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Moment, Offset, PartitionId, RecordTime,
+    Since, Timestamp,
 };
 
 use crate::mailbox::Mailbox;
@@ -168,6 +168,10 @@ impl Backend for NodeClient {
 
     fn wall(&self) -> Timestamp {
         self.view().time.for_records(self.shared.node.clock.now(), clock::wall())
+    }
+
+    fn moment(&self, at: Instant) -> Moment {
+        self.shared.node.clock.moment(at.into_std())
     }
 
     fn probed(&self, silent: BrokerId) -> Probed {

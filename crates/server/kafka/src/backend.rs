@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Offset, PartitionId, RecordTime, Since,
-    Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, Demand, Moment, Offset, PartitionId, RecordTime,
+    Since, Timestamp,
 };
 
 use crate::received::Received;
@@ -68,6 +68,9 @@ pub trait Backend: 'static {
     }
 
     fn wall(&self) -> Timestamp;
+
+    /// What the node's clock showed at a time that has passed.
+    fn moment(&self, at: Instant) -> Moment;
 
     /// For choices that need not be secret, so that a simulation can repeat them.
     fn random(&self) -> u64 {

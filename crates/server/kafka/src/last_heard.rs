@@ -4,7 +4,7 @@
 //! the next transaction's. So a leader refuses, retriably, whatever may have been sent before the producer's last abort.
 //! A client that has left never hears that. One that is still there sends the write again, and so shows it.
 //!
-//! Invariant: every request that has yet to be read was sent after [`LastHeard::age`] ago.
+//! Invariant: every request that has yet to be read was sent after [`LastHeard::at`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -51,7 +51,7 @@ impl LastHeard {
         }
     }
 
-    pub fn age(&self) -> Duration {
-        self.at.get().elapsed()
+    pub fn at(&self) -> Instant {
+        self.at.get()
     }
 }

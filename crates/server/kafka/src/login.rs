@@ -22,6 +22,7 @@ use crate::api_versions::api_versions;
 use crate::call::text;
 use crate::codes::Code;
 use crate::frame::Frame;
+use crate::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
@@ -58,6 +59,8 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     peer: SocketAddr,
     listener: Listener,
 ) -> Result<Arrival<S>, Closed> {
+    // Its client may write as soon as it has the login's last answer, however long this thread stands still then.
+    let last_heard = LastHeard::default();
     let mut profile = ClientProfile::default();
     let incarnation = view().catalog.incarnation();
     let identity = match security {
@@ -87,7 +90,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     let pass = identity.zip(security).map(|(identity, security)| {
         Box::new(Pass::new(identity, peer.ip(), incarnation, security.newer_rules.clone()))
     });
-    Ok(Arrival::new(stream, connection, peer, listener, pass, profile))
+    Ok(Arrival::new(stream, connection, peer, listener, pass, profile, last_heard))
 }
 
 struct Login<'a, V, S> {

@@ -25,7 +25,7 @@ pub const LARGEST_COPIED_PRODUCE: usize = 256 << 10;
 pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),
     /// Every batch is transactional, and bears this producer id and epoch.
-    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, WriteAge),
+    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, WriteTimes),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupCall),
@@ -170,18 +170,11 @@ impl Found {
 }
 
 /// A classic producer's write does not say which transaction it belongs to, so its leader goes by these.
+/// They are moments and not ages, since an age would not grow while the write is on its way to the shard.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct WriteAge {
-    /// For how long at most the broker has kept it waiting, if it has.
-    pub held: Option<Duration>,
-    /// How long ago at most it was sent.
-    pub sent: Option<Duration>,
-}
-
-impl WriteAge {
-    /// When it was first held, and when it was sent, at the earliest.
-    pub fn before(self, now: Moment) -> [Option<Moment>; 2] {
-        [self.held, self.sent]
-            .map(|age| Some(Moment::START + (now - Moment::START).saturating_sub(age?)))
-    }
+pub struct WriteTimes {
+    /// Since when at the earliest the broker has kept it waiting, if it has.
+    pub held_since: Option<Moment>,
+    /// When it was sent, at the earliest.
+    pub sent_since: Option<Moment>,
 }

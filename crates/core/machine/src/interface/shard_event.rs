@@ -16,13 +16,12 @@ use crate::interface::outbox::ReplySlot;
 use crate::interface::query::Query;
 use crate::interface::shard_status::ShardStatus;
 use crate::quotas::{Grant, SpaceRequest};
-use crate::{Done, FlushId, PeerMessage, Refusal};
+use crate::{Done, FlushId, PeerMessage, Refusal, WriteTimes};
 
 pub enum ShardEvent {
     // From a router.
     Produce(Produce),
-    /// With the moments of its [`WriteAge`](crate::WriteAge).
-    ProduceInTransaction(Box<(Transactor, Produce, [Option<Moment>; 2])>),
+    ProduceInTransaction(Box<(Transactor, Produce, WriteTimes)>),
     /// Nobody waits for these produces, so their batches are not to be proposed. Each is named by the
     /// ticket of its first part.
     Withdraw(BTreeSet<Ticket>),

@@ -92,11 +92,11 @@ impl<T> Router<T> {
             Request::Produce(mut batches) => {
                 self.route_batches(key, catalog, &mut batches, Vec::new())
             }
-            Request::ProduceInTransaction(transactor, mut batches, age) => {
+            Request::ProduceInTransaction(transactor, mut batches, times) => {
                 let plain = std::mem::take(&mut self.produces);
                 self.route_batches(key, catalog, &mut batches, Vec::new());
                 for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
-                    let produce = Box::new((transactor.clone(), produce, age.before(now)));
+                    let produce = Box::new((transactor.clone(), produce, times));
                     self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
                 }
             }

@@ -63,7 +63,7 @@ struct Producer {
     me: Transactor,
     sequences: [i32; 2],
     reuse: Option<Reuse>,
-    is_held_for: Option<Duration>,
+    held_since: Option<Moment>,
 }
 
 impl Producer {
@@ -94,7 +94,7 @@ impl Producer {
                 me: Transactor { id: id.into(), instance, protocol },
                 sequences: [0; 2],
                 reuse: None,
-                is_held_for: None,
+                held_since: None,
             },
             other => panic!("{other:?}"),
         }
@@ -123,7 +123,7 @@ impl Producer {
         Request::ProduceInTransaction(
             self.me.clone(),
             batches,
-            WriteAge { held: self.is_held_for, sent: None },
+            WriteTimes { held_since: self.held_since, sent_since: None },
         )
     }
 
@@ -620,9 +620,9 @@ async fn a_batch_that_was_held_through_an_abort_does_not_join_the_next_transacti
     assert_eq!(producer.end(broker, Abort).await, Ok(()));
     let after_it = broker.now;
     producer.add(broker, Participant::Partition(SCANS)).await;
-    producer.is_held_for = Some(broker.now - before_the_abort);
+    producer.held_since = Some(before_the_abort);
     assert_eq!(producer.send(broker, SCANS).await, Err(Refusal::Transaction(Unavailable)));
-    producer.is_held_for = Some(broker.now - after_it);
+    producer.held_since = Some(after_it);
     assert_eq!(producer.send(broker, SCANS).await, Ok(Offset(0)));
 }
 

@@ -16,6 +16,7 @@ use super::Connection;
 use super::inbox::Inbox;
 use crate::api::Api;
 use crate::client::Client;
+use crate::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
@@ -89,8 +90,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         listener: Listener,
         pass: Option<Box<Pass>>,
         profile: ClientProfile,
+        last_heard: LastHeard,
     ) -> Self {
-        let client = Box::new(Client::new(connection, peer, listener, pass, profile));
+        let mut client = Box::new(Client::new(connection, peer, listener, pass, profile));
+        client.producer.last_heard = last_heard;
         Self { stream, client, inbox: Inbox::default(), role: None }
     }
 

@@ -73,8 +73,8 @@ impl Backlog {
         self.produces < USUALLY_IN_FLIGHT || self.last_stopped.elapsed() >= REFILLS_WITHIN
     }
 
-    pub fn age(&self) -> Duration {
-        self.since.elapsed()
+    pub fn since(&self) -> Instant {
+        self.since
     }
 
     /// A hang-up wakes nobody who is not reading.

@@ -406,8 +406,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
-            let waited = self.backlog.as_ref().map(Backlog::age);
-            let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, waited));
+            let held = self.backlog.as_ref().map(Backlog::since);
+            let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, held));
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
         } else {
             checking.keep();

@@ -22,11 +22,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use tokio::time::Instant;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{TimestampType, Topic};
 use weir_group::KnownTopics;
-use weir_node::{Appended, Refusal, Reply, Request, View, WriteAge};
+use weir_node::{Appended, Refusal, Reply, Request, View, WriteTimes};
 use weir_types::timing::clients;
 use weir_types::{
     BadBatch, Batch, BatchRules, BatchView, ClusterVersion, Flow, PartitionId, ProducerEpoch,
@@ -358,13 +359,13 @@ impl Checking {
         Usage { bytes_in, requests: 1, batches, ..Usage::default() }
     }
 
-    /// `waited` is the longest that this broker may have kept it waiting, if it has.
+    /// If this broker has kept it waiting, that began no earlier than `held_since`.
     pub fn submit<B: Backend>(
         self,
         wire: &Wire<B>,
         client: &Client,
         flow: Flow,
-        waited: Option<Duration>,
+        held_since: Option<Instant>,
     ) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
         valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
@@ -384,7 +385,10 @@ impl Checking {
             Some(it) => wire.backend.ask(Request::ProduceInTransaction(
                 it,
                 std::mem::take(&mut valid),
-                WriteAge { held: waited, sent: may_be_asked.then(|| last_heard.age()) },
+                WriteTimes {
+                    held_since: held_since.map(|it| wire.backend.moment(it)),
+                    sent_since: may_be_asked.then(|| wire.backend.moment(last_heard.at())),
+                },
             )),
         });
         if let Some(answer) = answer.as_mut().filter(|_| request.acks == 0) {

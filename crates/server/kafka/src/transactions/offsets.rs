@@ -62,7 +62,7 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
         user,
         caller,
         transactor,
-        age: Some(last_heard.age()),
+        sent_since: Some(call.wire.backend.moment(last_heard.at())),
         ..Commit::default()
     };
     let codes =

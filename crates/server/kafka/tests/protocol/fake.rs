@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_catalog::{Address, BrokerInfo, Catalog, Command, Founding, Outcome, Rejection};
 use weir_group::*;
 use weir_kafka::{Backend, ConnectionId, Probed};
@@ -36,6 +36,7 @@ pub struct Fake(Rc<State>);
 
 pub struct State {
     view: RefCell<Arc<View>>,
+    started: Instant,
     /// Requests wait for the test to answer them.
     pub by_hand: Cell<bool>,
     pub asked: RefCell<VecDeque<(Request, oneshot::Sender<Reply>)>>,
@@ -112,6 +113,7 @@ impl Fake {
                 hearsay: Default::default(),
                 own: Default::default(),
             })),
+            started: Instant::now(),
             by_hand: Cell::new(false),
             asked: RefCell::default(),
             batches_taken: Cell::new(0),
@@ -290,6 +292,10 @@ impl Backend for Fake {
 
     fn wall(&self) -> Timestamp {
         WALL
+    }
+
+    fn moment(&self, at: Instant) -> Moment {
+        Moment::START + (at - self.started)
     }
 
     fn has_just_paused(&self) -> bool {

@@ -442,3 +442,20 @@ async fn a_classic_producers_request_on_a_connection_that_it_has_replaced_reache
     assert_late_copy_is_dropped(&commit(), 4).await;
     assert_late_copy_is_dropped(&end(3), 4).await;
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_write_may_have_been_sent_at_any_time_since_its_login_began() {
+    let fake = Fake::by_hand();
+    let security = Some(Arc::new(Security::new(gate(), Handle::current())));
+    let wire = Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() });
+    let listener = Listener { has_tls: true, has_transactions: true, ..Listener::default() };
+    let client = Client::through(listener, &wire);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let mut client = log_in(client, &fake, "van").await;
+    for kind in [ResourceKind::Topic, ResourceKind::TransactionalId] {
+        add(&fake, Permission::Allow, (kind, Operation::All));
+    }
+    client.send(&write(&[("scans", 0, record(3, 0))]), 11).await;
+    let (Request::ProduceInTransaction(.., times), _) = fake.next().await else { panic!() };
+    assert_eq!(times.sent_since, Some(Moment::START));
+}

@@ -94,6 +94,10 @@ impl Backend for Broker {
         Timestamp(30)
     }
 
+    fn moment(&self, _: tokio::time::Instant) -> weir_types::Moment {
+        weir_types::Moment::START
+    }
+
     fn read_cold(
         &self,
         _: &str,

@@ -76,6 +76,10 @@ impl Backend for KafkaPort {
         self.view().time.for_records(self.uptime.get(), Timestamp(wall(self.run_began).0 + skew_ms))
     }
 
+    fn moment(&self, at: Instant) -> Moment {
+        self.node.moment(at)
+    }
+
     fn random(&self) -> u64 {
         self.dice.number()
     }

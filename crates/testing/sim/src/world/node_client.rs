@@ -82,6 +82,11 @@ impl NodeClient {
         self.state().clock = (now, Instant::now());
     }
 
+    pub fn moment(&self, at: Instant) -> Moment {
+        let (shown, when) = self.state().clock;
+        Moment::START + (shown + when.elapsed() - Moment::START).saturating_sub(at.elapsed())
+    }
+
     pub fn tell(&self, envelope: impl Into<Envelope>) {
         self.state().mailboxes.post(envelope.into());
         self.work.notify_one();
