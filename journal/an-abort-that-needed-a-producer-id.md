@@ -9,4 +9,4 @@ Letting the old cluster log starts was tried first, and failed at a broker that 
 
 **Test.** `test_an_operator_aborts_a_transaction_on_a_cluster_that_was_restored_from`.
 
-**Cost.** On such a cluster the command returns only after its timeout.
+**Cost.** On such a cluster the command returned only after its timeout, [until it was told why it waits](an-abort-that-waited-in-vain.md).

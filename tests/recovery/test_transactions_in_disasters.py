@@ -397,7 +397,6 @@ def test_an_operator_aborts_a_transaction_on_a_cluster_that_was_restored_from(st
     assert wait_until(lambda: read(cluster), "the transaction to end") == ["committed"]
 
 
-@pytest.mark.xfail(strict=False, reason="the transaction is aborted, but the command returns only after 30 s")
 def test_an_operators_abort_returns_promptly_on_a_cluster_that_was_restored_from(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
     wire.create_topic(cluster.bootstrap, "payments")

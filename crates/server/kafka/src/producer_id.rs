@@ -7,6 +7,10 @@ use weir_types::{ProducerEpoch, ProducerId};
 use crate::call::Call;
 use crate::{Backend, codes, transactions};
 
+/// A tagged field of Weir's own. A refusal echoes it if the cluster was restored from, and so no retry will help.
+/// Stock clients are left to retry, since their bootstrap address may come to lead to the new cluster.
+const RESTORED_FROM_TAG: i32 = 119;
+
 pub async fn init<B: Backend>(
     call: &Call<'_, B>,
     request: InitProducerIdRequest,
@@ -22,7 +26,13 @@ pub async fn init<B: Backend>(
         Ok(ProducerEpoch { producer, epoch }) => {
             response.with_producer_id((producer.0 as i64).into()).with_producer_epoch(epoch)
         }
-        Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
+        Err(code) => {
+            let is_final = request.unknown_tagged_fields.contains_key(&RESTORED_FROM_TAG)
+                && call.view().own.fitness.is_cluster_restored;
+            let tag = is_final.then(|| (RESTORED_FROM_TAG, Default::default()));
+            let response = response.with_unknown_tagged_fields(tag.into_iter().collect());
+            response.with_error_code(code.code()).with_producer_epoch(-1)
+        }
     }
 }
 

@@ -19,6 +19,8 @@ use crate::{Client, Partition};
 
 /// The kind of key that FindCoordinator takes for one.
 const TRANSACTIONAL_ID: i8 = 1;
+/// A cluster that was restored from echoes this tagged field as it refuses to start a producer.
+const RESTORED_FROM_TAG: i32 = 119;
 
 #[derive(Serialize)]
 pub struct TransactionListing {
@@ -125,10 +127,15 @@ impl Client {
         let request = InitProducerIdRequest::default()
             .with_transactional_id(Some(key(id)))
             .with_transaction_timeout_ms(timeout_ms)
+            .with_unknown_tagged_field(RESTORED_FROM_TAG, Default::default())
             .with_producer_id(was.map_or(-1, |it| it.producer).into())
             .with_producer_epoch(was.map_or(-1, |it| it.epoch));
         self.persist(async |_| {
             let granted = self.call_coordinator(id, &request).await?;
+            ensure!(
+                !granted.unknown_tagged_fields.contains_key(&RESTORED_FROM_TAG),
+                Final("this cluster was restored from, and takes no more writes".into())
+            );
             check(granted.error_code)?;
             Ok(Sequence { producer: granted.producer_id.0, epoch: granted.producer_epoch, next: 0 })
         })
