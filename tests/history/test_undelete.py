@@ -47,7 +47,7 @@ def test_an_undeleted_topic_has_its_records_its_settings_and_its_groups_offsets(
     cluster.wait_sealed()
     cluster.bucket.set_faults(down=True)
     operator.write("scans", 50, "unsealed")
-    records = operator.read("scans")
+    records = [f"record-{n}" for n in range(100)] + [f"unsealed-{n}" for n in range(50)]
     operator.run("topic delete scans")
     assert operator.topics() == {} and deleted(operator, "topic") == ["scans"]
     wait_until(lambda: operator.json("group list") == [], "the group to go with its only topic")
