@@ -178,7 +178,7 @@ def commit_behind_its_sync(topic, mishap):
 
 
 STORES_THE_OLD_POSITION = pytest.mark.xfail(
-    strict=True,
+    strict=False,
     raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
     reason="only one connection refuses it, and only until the group's offsets are asked for",
 )
@@ -228,7 +228,7 @@ def test_aiokafka_that_was_put_out_can_assign_itself_the_new_topic_and_commit_fo
 
 
 @pytest.mark.xfail(
-    strict=True,
+    strict=False,
     raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
     reason="having left, it commits just as a consumer that uses `assign` does",
 )

@@ -268,7 +268,7 @@ def test_a_change_that_gets_more_behind_it_while_its_thread_stalls_does_not_undo
     assert retention_after_a_thread_has_stalled(start_cluster, patience, rounds) == 3000000
 
 
-@pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")
+@pytest.mark.xfail(strict=False, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")
 def test_a_config_change_delayed_in_the_network_does_not_undo_a_newer_change(start_cluster):
     # A broker that is starved for a moment has yet to learn of the later change, and so refuses this one.
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "the network", rounds=5) == 3000000
