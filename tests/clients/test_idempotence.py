@@ -17,6 +17,7 @@ from confluent_kafka.admin import NewTopic
 import traffic
 from cluster import ROOT, SMALL_LOG, http, wait_until, weir
 from kits import record_requests as wire
+from kits.elections import terms
 from kits.forgetting import CROWD, FORGETFUL, forget_everybody
 from observer import Observer, fetch
 from proxy import put_proxies_before
@@ -45,11 +46,16 @@ class JavaBehindProxies:
 
     def meet_another_broker(self):
         """Returns the leader's proxy. With no other connection, Java would ask for metadata on that one."""
-        wait_for_the_preferred_leader(self.cluster)
-        old = self.proxies[self.cluster.leader()]
-        with old.closed():
-            self.hear_from_others_than(old)
-        return old
+
+        def met_without_an_election():
+            before = terms(self.cluster)
+            wait_for_the_preferred_leader(self.cluster)
+            old = self.proxies[self.cluster.leader()]
+            with old.closed():
+                self.hear_from_others_than(old)
+            return terms(self.cluster) == before and old
+
+        return wait_until(met_without_an_election, "Java to meet another broker")
 
     def hear_from_others_than(self, old):
         wait_for_fresh_metadata([proxy for proxy in self.proxies.values() if proxy is not old])
