@@ -102,9 +102,11 @@ def commit_errors(topic, answer):
 
 
 def committed(address, group, topic, partition):
+    """None if this broker will not say."""
     partitions = array([string(topic) + array([struct.pack(">i", partition)])])
     answer = kafka.exchange(address, kafka.frame(FETCH_OFFSETS, 1, string(group) + partitions))
-    assert answer[-2:] == b"\0\0", "the coordinator did not say"
+    if answer is None or answer[-2:] != b"\0\0":
+        return None
     return struct.unpack_from(">q", answer, 16 + len(string(topic)))[0]
 
 

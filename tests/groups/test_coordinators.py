@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import time
 from collections import Counter
+from functools import partial
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
@@ -18,6 +19,7 @@ import raw_groups as groups
 import raw_kafka as kafka
 from cluster import SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
+from kits.elections import blame_an_election, terms
 from kits.file_systems import FileSystem, keep_mounts_private
 from kits.single_links import SMALL, between, relays_between, take_the_catalog_from, within
 from traffic import Topic
@@ -178,11 +180,22 @@ def test_added_shards_take_new_groups_and_every_group_keeps_its_offsets(start_cl
     weir("add-shards", "--total=3", f"--dir={cluster.dir}")
     wait_until(is_spread, "all three shards to take new groups", 60)
 
+    def committed(group):
+        offset = groups.committed(groups.coordinator(cluster, group).kafka, group, topic.name, 0)
+        return blame_an_election(cluster) if offset is None else [offset]
+
+    def lists():
+        """Each broker lists its own groups, so a lead that moves meanwhile makes some appear twice or never."""
+        before = terms(cluster)
+        cluster.wait_in_sync()
+        found = [groups.names(broker.kafka) for broker in cluster.brokers]
+        cluster.wait_in_sync()
+        return blame_an_election(cluster) if None in found else terms(cluster) == before and found
+
     cluster.wait_in_sync()
     for group, offset in offsets.items():
-        assert groups.committed(groups.coordinator(cluster, group).kafka, group, topic.name, 0) == offset
-    listed = [name for broker in cluster.brokers for name in groups.names(broker.kafka)]
-    assert sorted(listed) == sorted(offsets)
+        assert wait_until(partial(committed, group), f"the offset of {group}") == [offset]
+    assert sorted(itertools.chain(*wait_until(lists, "every broker's groups"))) == sorted(offsets)
 
 
 def test_a_broker_whose_catalog_is_behind_passes_on_no_answer_that_hides_an_offset(start_cluster, ports):

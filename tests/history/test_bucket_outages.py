@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import defaultdict
 
 import pytest
 
@@ -190,6 +191,17 @@ def test_a_clean_restart_needs_only_a_majority_after_an_unanswered_put(start_clu
 LONG_RANGES = {"log.capacity": "256MiB", "seal.interval": "10s"}
 
 
+def left_by_deposed_leaders(cluster):
+    """The objects of each upload of a range that a leader in another term has uploaded whole. Their keys say so."""
+    ranges = defaultdict(lambda: defaultdict(list))
+    for file in cluster.bucket.files("*"):
+        if key := re.match(r"(\d+)-\d+-(0\w{7})(\w{8})\.(data|checkpoint)", file.name):
+            ranges[file.parent.name, key[1]][key[2], key[3]].append(file)
+    for uploads in ranges.values():
+        assert len({term for term, _ in uploads}) == len(uploads), "one leader has uploaded a range twice"
+    return [file for uploads in ranges.values() for upload in sorted(uploads.values(), key=len)[:-1] for file in upload]
+
+
 def test_ranges_of_many_objects_are_sealed_through_a_tight_throttle(start_cluster):
     cluster = start_cluster(shards=3, settings=LONG_RANGES)
     topics = [Topic(cluster, f"topic-{n}", partitions=3) for n in range(40)]
@@ -204,8 +216,9 @@ def test_ranges_of_many_objects_are_sealed_through_a_tight_throttle(start_cluste
     assert cluster.bucket.stats()["errors"] > 0, "nothing was throttled"
     cluster.bucket.set_faults()
     report = wait_until(cluster.verify, "the report")
-    assert (report["records"], report["orphans"], report["pending"]) == (1200, 0, 0)
-    assert cluster.bucket.stats()["put_bytes"] < 1.25 * 1200 * topics[0].record_size
+    left = left_by_deposed_leaders(cluster)
+    assert (report["records"], report["orphans"], report["pending"]) == (1200, len(left), 0)
+    assert cluster.bucket.stats()["put_bytes"] - sum(it.stat().st_size for it in left) < 1.25 * 1200 * topics[0].record_size
 
 
 @contextlib.contextmanager

@@ -14,6 +14,8 @@ from kafka import KafkaConsumer, TopicPartition
 
 import raw_kafka
 from cluster import wait_until
+from kits.elections import blame_an_election, no_election_without_a_stall
+from kits.settling import settle
 from raw_groups import array, ask
 from traffic import MB, Topic
 
@@ -81,23 +83,36 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
     cluster = start_cluster(shards=1, settings=SMALL_LOG | {"seal.size": "2MiB"})
     topic, probed = Topic(cluster, record_size=8), Topic(cluster, "probed")
     topic.write(100)
+    settle(cluster)
     idle = max(broker.peak_memory() for broker in cluster.brokers)
     cluster.bucket.set_faults(down=True)
 
     batch = raw_kafka.batch(raw_kafka.record(b"x"))
     requests = raw_kafka.produce_frame(probed.name, 0, batch) * 500
-    taken = 0
-    with disks_stay_within_capacity(cluster), raw_kafka.connect(cluster.leader().kafka) as link:
-        answers, codes = link.makefile("rb"), [0]
-        while not any(codes):
-            link.sendall(requests)
-            codes = [raw_kafka.produce_error(probed.name, raw_kafka.receive(answers)) for _ in range(500)]
-            taken += codes.count(0)
-    assert set(codes) <= {0, raw_kafka.NOT_ENOUGH_REPLICAS} and taken > 200_000
+    taken = in_doubt = 0
+
+    def write_until_refused():
+        """Returns the last 500 codes, with None for each request that got no answer."""
+        nonlocal taken
+        with contextlib.suppress(ConnectionError), raw_kafka.connect(cluster.leader().kafka) as link, link.makefile("rb") as answers:
+            while True:
+                link.sendall(requests)
+                codes = [(it := raw_kafka.receive(answers)) and raw_kafka.produce_error(probed.name, it) for _ in range(500)]
+                taken += codes.count(0)
+                if set(codes) != {0}:
+                    return codes
+        return [None] * 500
+
+    with disks_stay_within_capacity(cluster), no_election_without_a_stall(cluster):
+        while others := [it for it in write_until_refused() if it not in (0, raw_kafka.NOT_ENOUGH_REPLICAS)]:
+            blame_an_election(cluster, *others)
+            in_doubt += len(others) - others.count(raw_kafka.NOT_LEADER)
+    assert taken > 200_000
     grown = max(broker.peak_memory() for broker in cluster.brokers) - idle
     print(f"{taken} batches; memory grew by {grown / MB:.0f} MB")
     assert grown < 100 * MB
-    assert probed.bounds(0) == (0, taken)
+    start, end = probed.bounds(0)
+    assert start == 0 and taken <= end <= taken + in_doubt
 
 
 def test_consumers_read_a_backlog_that_no_leader_has_in_memory(start_cluster):

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from kits.elections import no_election_without_a_stall
 from kits.operating import add_broker, comes_true, operate
 from kits.single_links import SMALL, between, catalog_leader, relays_between, take_the_catalog_from, within
 from survivors import revive
@@ -83,15 +84,10 @@ def test_leads_come_to_rest_beside_a_broker_that_leads_nothing(start_cluster, il
         ill.restart()
         cluster.wait_for_trouble("leads nothing that another can")
 
-    def terms():
-        return sum(shard["term"] for shard in cluster.status()["shards"])
-
     with topic.writing(per_second=1000):
         time.sleep(40)
-        before = terms()
-        time.sleep(60)
-        elections = terms() - before
-    assert elections == 0, f"{elections} changes of leader in a minute of steady traffic, long after the fault began"
+        with no_election_without_a_stall(cluster):
+            time.sleep(60)
 
 
 QUICK_REPAIR = {"log.capacity": "128MiB", "repair.after": "3s"}

@@ -49,12 +49,18 @@ class Target:
         grants += [(operation, "TOPIC", "own") for operation in ["CREATE", "DELETE"]]
         grants += [("READ", "TOPIC", history)] if history else []
         self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
-        self.broker = cluster.leader()
+        # Any other leads only for a while.
+        self.broker = cluster.brokers[cluster.status()["shards"][0]["replicas"][0]]
         request = kafka.produce_frame(self.topic, 0, bomb())
-        wait_until(lambda: kafka.produce_error(self.topic, self.ask(request)) == 0, "a bomb to be taken")
+        wait_until(lambda: self.takes(self.topic, request), "a bomb to be taken")
         request = kafka.produce_frame(self.long_topic, 0, kafka.batch(kafka.record(os.urandom(100_000))))
         for _ in range(100):
-            wait_until(lambda: kafka.produce_error(self.long_topic, self.ask(request)) == 0, "records to fetch")
+            wait_until(lambda: self.takes(self.long_topic, request), "records to fetch")
+
+    def takes(self, topic, request):
+        """A broker that has stalled may hang up."""
+        with contextlib.suppress(OSError):
+            return (answer := self.ask(request)) and kafka.produce_error(topic, answer) == 0
 
     def connect(self):
         return self.cluster.logged_in(self.broker.kafka, self.login)

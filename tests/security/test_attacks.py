@@ -4,10 +4,12 @@ Nothing here is timed. What counts is which of the broker's threads used the pro
 """
 
 import contextlib
-import itertools
+import multiprocessing
 import os
 import shutil
+import ssl
 import struct
+import threading
 import time
 from pathlib import Path
 
@@ -17,6 +19,9 @@ import attacks
 import raw_kafka as kafka
 from attacks import ATTACKS, HOARDING, Target, attacking
 from cluster import wait_until
+from kits.elections import blame_an_election, elections, no_election_without_a_stall
+from kits.hostile_user import ask
+from kits.single_links import within
 from secured import Secured, connect
 from storm import storm
 
@@ -122,38 +127,106 @@ def start_with_history(cluster):
     return topics
 
 
+class LinkToTheLeader:
+    """One connection, for as long as there is no election."""
+
+    def __init__(self, cluster, login, broker):
+        self.cluster, self.login, self.broker, self.link = cluster, login, broker, None
+
+    def ask(self, request):
+        """None if the broker hangs up."""
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            self.link = self.link or self.cluster.logged_in(self.broker.kafka, self.login)
+            return ask(self.link, request)
+
+    def leader(self):
+        """Not by the admin port, which is under attack."""
+        return self.cluster.brokers[[it.winner for it in elections(self.cluster) if it.log != "catalog"][-1]]
+
+    def follow_an_election(self, code):
+        blame_an_election(self.cluster, code)
+        self.close()
+        self.broker, self.link = self.leader(), None
+
+    def close(self):
+        if self.link:
+            self.link.close()
+
+
 @pytest.mark.parametrize("more", [{}, HOARDING | {attacks.sips: 1}], ids=["few_connections", "many_connections"])
 def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path, more):
-    def terms():
-        return [[log["term"] for log in [it["catalog"], *it["shards"]]] for it in cluster.statuses()]
-
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
         their_history, our_history = start_with_history(cluster) if more else (None, None)
         target, ours = Target(cluster if more else cluster.start(), their_history), cluster.create_topic()
         van = cluster.add_user(("WRITE", "TOPIC", ours), *[("READ", "TOPIC", our_history)] if more else [])
         cluster.wait_in_sync()
-        terms_before, memory_before = terms(), [broker.peak_memory() for broker in cluster.brokers]
-        with attacking(target, ATTACKS | more) as answers:
-            ends = time.monotonic() + 20
-            with cluster.logged_in(target.broker.kafka, van) as link, link.makefile("rb") as stream:
-                for offset in itertools.takewhile(lambda _: time.monotonic() < ends, itertools.count()):
-                    link.sendall(kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
-                    assert struct.unpack_from(">hq", kafka.receive(stream), 18 + len(ours)) == (0, offset)
+        cluster.wait_for_all(lambda status: status["shards"][0]["leader"] == target.broker.id, "the preferred leader")
+        memory_before = [broker.peak_memory() for broker in cluster.brokers]
+        with no_election_without_a_stall(cluster), attacking(target, ATTACKS | more) as answers:
+            ends, offset, in_doubt = time.monotonic() + 20, -1, 0
+            with contextlib.closing(LinkToTheLeader(cluster, van, target.broker)) as link:
+                while time.monotonic() < ends or offset < 0:
+                    answer = link.ask(kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
+                    code, given = struct.unpack_from(">hq", answer, 18 + len(ours)) if answer else (None, None)
+                    if code == 0:
+                        assert offset < given <= offset + 1 + in_doubt
+                        offset, in_doubt = given, 0
+                    else:
+                        in_doubt += code != kafka.NOT_LEADER
+                        link.follow_an_election(code)
                     time.sleep(0.01)
 
                 def reads_history():
-                    link.sendall(attacks.sip_frame(our_history, 0))
-                    return b"a scan" in kafka.receive(stream)
+                    if not (answer := link.ask(attacks.sip_frame(our_history, 0))) or link.broker is not link.leader():
+                        link.follow_an_election(None)
+                    return answer and b"a scan" in answer
 
                 if more:
                     wait_until(reads_history, "records from the bucket")
             assert ours in cluster.client(van).list_topics(timeout=60).topics
         growth = [(it.peak_memory() - before) // MB for it, before in zip(cluster.brokers, memory_before)]
         print(f"{offset} acknowledged; grew by {growth} MB; {answers}")
-        assert terms() == terms_before
         assert max(growth) < MOST_GROWTH_MB + (BUDGETS_MB if more else 0)
         assert all(answers[name] for name in ["bombs", "searches_by_time", "pipelined_versions", "unread_pages"])
         assert all(answers[attack.__name__] for attack in more)
+
+
+@pytest.mark.xfail(strict=False, reason="no follower can tell a leader that gets no processor from one that has stopped")
+def test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody(tmp_path):
+    """The leader and the neighbour share what the other tests leave of one core."""
+    cores = os.sched_getaffinity(0)
+
+    def confine(thread):
+        os.setpriority(os.PRIO_PROCESS, thread, 19)
+        os.sched_setaffinity(thread, {max(cores)})
+
+    def release(thread):
+        os.sched_setaffinity(thread, cores)
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, thread, os.nice(0))
+
+    def for_each_thread(action, *processes):
+        for process in processes:
+            with contextlib.suppress(FileNotFoundError):
+                for thread in os.listdir(f"/proc/{process.pid}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        action(int(thread))
+
+    def attack():
+        confine(0)
+        with attacking(target, ATTACKS):
+            is_over.wait()
+
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
+        target, is_over = Target(cluster.start()), threading.Event()
+        before, attacker = elections(cluster), threading.Thread(target=attack, daemon=True)
+        for_each_thread(confine, target.broker)
+        attacker.start()
+        was_deposed = within(20, lambda: elections(cluster) != before)
+        is_over.set()
+        for_each_thread(release, target.broker, multiprocessing.current_process(), *multiprocessing.active_children())
+        attacker.join()
+        assert not was_deposed
 
 
 def is_served(link):

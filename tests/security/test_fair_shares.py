@@ -8,6 +8,7 @@ import itertools
 import multiprocessing
 import os
 import selectors
+import ssl
 import struct
 import time
 
@@ -16,6 +17,8 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 
 import raw_groups
 import raw_kafka as kafka
+from cluster import wait_until
+from kits.elections import blame_an_election
 from kits.hostile_user import MB, MOST_GROWTH_MB, SETTINGS, ask, fetch_frame
 from secured import Secured
 
@@ -224,6 +227,7 @@ def test_a_user_who_has_made_all_the_groups_it_can_leaves_room_for_the_others(tm
 
 
 CREATE_TOPICS = 19
+HANG_UP = ConnectionError, ssl.SSLError
 LONG_SETTINGS = [(f"{role}.replication.throttled.replicas", "0:1," * 240) for role in ["leader", "follower"]]
 
 
@@ -242,11 +246,21 @@ def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
     """
     def codes():
         def at(broker):
-            with cluster.logged_in(broker.kafka, van) as link:
-                request = kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan")))
-                return kafka.produce_error(ours, ask(link, request))
+            with contextlib.suppress(*HANG_UP), cluster.logged_in(broker.kafka, van) as link:
+                answer = ask(link, kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
+                return answer and kafka.produce_error(ours, answer)
 
-        return [at(broker) for broker in cluster.brokers]
+        return {at(broker) for broker in cluster.brokers}
+
+    def codes_with_a_leader():
+        answers = codes()
+        return answers if answers & {0, kafka.NOT_ENOUGH_REPLICAS} else blame_an_election(cluster, *answers)
+
+    def are_all_answered():
+        with contextlib.suppress(*HANG_UP), cluster.logged_in(cluster.brokers[0].kafka, thief) as link:
+            while unanswered and ask(link, unanswered[0]):
+                del unanswered[0]
+        return not unanswered or blame_an_election(cluster, None)
 
     with Secured(tmp_path, shards=3, **SETTINGS) as cluster:
         ours, client = cluster.start().create_topic(1), cluster.client()
@@ -259,10 +273,11 @@ def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
         cluster.bucket.set_faults(down=is_down)
         requests = [create_frame([f"own-long-{number}" for number in range(450)], LONG_SETTINGS)]
         requests += [create_frame([f"own-{number}"]) for number in range(400)]
-        with cluster.logged_in(cluster.brokers[0].kafka, thief) as link:
-            for request in requests:
-                ask(link, request)
+        unanswered = list(requests)
+        while not are_all_answered():
+            time.sleep(0.1)
 
-        answers, shards = codes(), [(it["fullness"], it["term"]) for it in cluster.status()["shards"]]
+        answers = wait_until(codes_with_a_leader, "a leader's answer")
+        shards = [(it["fullness"], it["term"]) for it in cluster.status()["shards"]]
         print(f"after {sum(map(len, requests))} bytes: fullness and term {shards}; a produce gets {answers}")
         assert 0 in answers, "a user who may only create topics filled the logs"

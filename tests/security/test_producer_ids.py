@@ -5,6 +5,7 @@ A user can tell which producer ids will be given out next, and can write any id 
 
 import struct
 import time
+from functools import partial
 
 import crc32c
 import pytest
@@ -12,7 +13,9 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 
 import raw_kafka as kafka
 from cluster import wait_until
+from kits.elections import blame_an_election, no_election_without_a_stall
 from kits.hostile_user import SETTINGS, ask
+from kits.settling import settle
 from secured import Secured
 from traffic import Topic
 
@@ -115,15 +118,18 @@ def test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins(start_
     cluster = start_cluster(shards=1, settings={"log.capacity": "512MiB"})
     topic = Topic(cluster, partitions=1)
     topic.write(1)
-    cluster.wait_in_sync()
-    terms = lambda: [log["term"] for log in [cluster.status()["catalog"], *cluster.status()["shards"]]]
-    leader, terms_before, ids, waits = cluster.leader(), terms(), ids(), []
-    for request in [produce_frame(topic.name, ids) for _ in range(2 * REQUESTS)]:
-        began = time.monotonic()
+    ids = ids()
+    requests = [produce_frame(topic.name, ids) for _ in range(2 * REQUESTS)]
+
+    def is_taken(request):
+        leader, began = cluster.leader(), time.monotonic()
         answer = kafka.exchange(leader.kafka, request)
-        waits.append(time.monotonic() - began)
-        assert max(waits) < 2, f"the shard was held up: {waits}"
-        assert answer and kafka.produce_error(topic.name, answer) == 0, "the shard lost its leader"
-    assert terms() == terms_before, "a client caused an election"
-    with topic.consumer() as consumer:
-        assert consumer.get_watermark_offsets(TopicPartition(topic.name, 0), 30)[1] == 1 + 2 * REQUESTS * IN_A_REQUEST
+        assert (waited := time.monotonic() - began) < 2, f"the shard was held up for {waited:.1f} s"
+        codes = {it[1] for it in struct.iter_unpack(">ihqq", answer[14 + len(topic.name) : -4])} if answer else {None}
+        return codes == {0} or blame_an_election(cluster, *codes)
+
+    settle(cluster)
+    with no_election_without_a_stall(cluster):
+        for request in requests:
+            wait_until(partial(is_taken, request), "the batches to be taken")
+    assert topic.bounds(0)[1] == 1 + 2 * REQUESTS * IN_A_REQUEST
