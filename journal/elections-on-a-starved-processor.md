@@ -20,4 +20,8 @@ Beside a light producer the flood got about half as much through, and some of it
 **What was tried.** In the patient build, a follower whose leader has lately been late waits up to 1.8 s longer. These runs are too few to show that it prevents elections.
 And a leader that really stops within ten seconds of any hiccup would be replaced up to five times later. It was not kept.
 
-**Test.** There is none. The case showed once in nine runs, and each writes gigabytes.
+**Which promise it breaks.** SECURITY.md says that no client causes an election. So the bug is open.
+
+**Test.** The case above showed once in nine runs, and each writes gigabytes. So `test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody` puts the leader and every known attack on one core, at the lowest priority.
+It is expected to fail, and did in 7 of 8 runs. The attacks' own processes take a share of that core, so it shows a client on the broker's machine.
+Plain floods were not enough: with all three brokers on one core, 32 or 128 connections that sent Metadata, or 32 that sent small records, deposed nobody in 9 runs of 10 s. Nor did no client, in 3.

@@ -21,6 +21,21 @@
 
 A second reader found the first form of these too loose. The resending, the listing and the wait for ACLs now need proof of an election, and a count of orphans is exact again.
 
-**What is left.** Some tests assert that there is no election, or that one connection gets no NOT_LEADER. Two count orphans, which a deposed leader leaves. Some lose a request at the broker that led a moment ago.
-Three demand that kafka-go's consumer repeats nothing, and two that a producer which gives up quickly does not fail. An election can still fail each of these.
+**Tests that forbid an election.** Both cases of the neighbour who tries everything failed in one full run, within seconds of each other. One of those clusters had held elections before its attack began.
+At a load of 43 the same attack held no acknowledgement for 80 ms, so we blame the machine. But to excuse every election would leave these tests nothing to show.
+
+`kits/elections.py` asks the kernel instead. An election passes only if, just before it, a broker's thread was ready or stopped for 150 ms of about 500 without getting a processor. Work and waits for a lock do not count.
+An election that a cut link caused was refused in 2 of 2 runs. The price is that a saturated machine can also hide an election that Weir caused. One with cores to spare cannot.
+
+- The neighbour, the chosen producer ids, the log of single records and the leads that come to rest use that rule. After an election an offset may be ahead only by the writes whose answers left that open.
+- The throttle's test finds in the objects' keys which uploads a leader of another term repeated. Exactly those may be orphans.
+- The flood of creations and the test of added shards ask again only after an election that a broker has logged.
+- The scripted producers lose their request at whichever broker gets it, or first wait for a moment without an election.
+
+Under `--stalls` the seven cases of the first three items, without the leads and the hoarding neighbour, failed 7 of 21 runs before, and none of 35 after.
+
+Such elections are rare without a heavy load on the cluster itself. An idle one had none in nine minutes beside a full run, at a load of up to 209.
+
+**What is left.** Some other tests use one connection, or count orphans. KafkaJS's scripted sends can still meet a second new leader.
+Three tests demand that kafka-go's consumer repeats nothing, and two that a producer which gives up quickly does not fail. An election can still fail each of these.
 Under stalls, a shard whose history a fork had sealed over once took a record just after the catalog's revival. Its leader's catalog probably lagged, but that was not shown.
