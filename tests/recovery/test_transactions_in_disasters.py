@@ -181,12 +181,16 @@ def group_led_by(cluster, ids):
     return next(name for number in range(1000) if coordinator_of(cluster, name := f"copiers-{number}") in ids)
 
 
+def replicas_beside_the_catalog(status):
+    return max((set(it["replicas"]) for it in status["shards"]), key=lambda it: len(it.intersection(status["catalog"]["replicas"])))
+
+
 @pytest.mark.parametrize("beside_an_id", [False, True])
 def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster, beside_an_id):
     cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "seal.interval": "300ms"})
     cluster.wait_in_sync()
     status = cluster.status()
-    sound = max((set(it["replicas"]) for it in status["shards"]), key=lambda it: len(it.intersection(status["catalog"]["replicas"])))
+    sound = replicas_beside_the_catalog(status)
     stricken = ",".join(str(id) for id, it in enumerate(status["shards"]) if it["leader"] not in sound)
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
@@ -257,7 +261,6 @@ def test_a_restore_keeps_either_a_transactions_output_or_the_input_that_was_trim
     assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
 
 
-@pytest.mark.xfail(strict=False, reason="a trim asks only the replicas at its own broker what groups may have to read again")
 def test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_other_brokers(start_cluster):
     by_size = {"log.capacity": "128MiB", "seal.size": "1MiB", "balance.partitions": "false"}
     cluster = start_cluster(brokers=4, shards=4, settings=NO_SEAL | by_size)
@@ -285,6 +288,92 @@ def test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_o
     lose_every_disk_and_restore(cluster)
     weir("resume", f"--dir={cluster.dir}")
     assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
+
+
+def trim_orders(address, offset, partition=0):
+    """Returns the error code, and the start."""
+    topics = [{"Name": "orders", "Partitions": [{"PartitionIndex": partition, "Offset": offset}]}]
+    result = ask(address, "DeleteRecords", 1, Topics=topics, TimeoutMs=20_000)["Topics"][0]["Partitions"][0]
+    return result["ErrorCode"], result["LowWatermark"]
+
+
+def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_read_again(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "session.timeout.ms": 300_000}
+
+    def start_after_a_trim():
+        def answer():
+            _, start = trim_orders(cluster.brokers[0].kafka, 2)
+            return start >= 0 and [start]
+
+        return wait_until(answer, "the trim")[0]
+
+    def copy(consumer, value, offset):
+        producer = begin(cluster, "copier", value)
+        producer.send_offsets_to_transaction([TopicPartition("orders", 0, offset)], consumer.consumer_group_metadata(), 120)
+        producer.commit_transaction(120)
+
+    with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
+        member.subscribe(["orders"])
+        wait_until(lambda: (it := member.poll(0.1)) and not it.error(), "an order")
+        copy(member, "first", 1)
+        wait_until(lambda: member.committed([TopicPartition("orders", 0)], 120)[0].offset == 1, "the group's marker")
+        cluster.wait_sealed()
+        cluster.bucket.kill()
+        copy(member, "second", 2)
+        pause_all(cluster.brokers)
+        cluster.bucket.restart()
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+        assert start_after_a_trim() <= 1
+    assert start_after_a_trim() <= 1, "Java repeats a trim after its member has left"
+
+    with closing(Consumer(settings)) as outsider:
+        copy(outsider, "second", 2)
+    wait_until(lambda: start_after_a_trim() == 2, "the trim to pass what was copied again")
+
+
+def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluster):
+    cluster = start_cluster(brokers=6, shards=6, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    cluster.wait_in_sync()
+    status = cluster.status()
+    sound = replicas_beside_the_catalog(status)
+    wire.create_topic(cluster.bootstrap, "orders", 6)
+    wire.create_topic(cluster.bootstrap, "payments")
+    shards = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/orders/shards?current"))
+    partition = next(index for index, it in enumerate(shards) if set(status["shards"][it]["replicas"]) == sound)
+    weir("produce", "orders", f"--partition={partition}", f"--bootstrap={cluster.bootstrap}", input="first")
+    stricken = [it for it in cluster.brokers if it.id not in sound]
+    copier, group = begin(cluster, "copier", "first"), group_led_by(cluster, {it.id for it in stricken})
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as member:
+        copier.send_offsets_to_transaction([TopicPartition("orders", partition, 1)], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    for broker in stricken:
+        broker.kill()
+
+    def leaders_answer():
+        codes = {trim_orders(cluster.brokers[id].kafka, 1, partition)[0] for id in sound}
+        return codes & {0, KafkaError.REQUEST_TIMED_OUT}
+
+    assert wait_until(leaders_answer, "the partition's leader") == {KafkaError.REQUEST_TIMED_OUT}
+    for offset, start in (0, 0), (-1, 1):
+        wait_until(lambda: any(trim_orders(cluster.brokers[id].kafka, offset, partition) == (0, start) for id in sound), f"start {start}")
+
+
+def test_a_trim_that_is_held_back_names_its_cause(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    copier = begin(cluster, "copier", "first")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as member:
+        copier.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    said = weir("topic", "trim", "orders", "--before=1", "--yes", f"--bootstrap={cluster.bootstrap}", succeeds=False)
+    assert "transaction is not yet sealed" in said
 
 
 def test_a_trim_behind_a_transactions_offset_succeeds_once_that_is_sealed(start_cluster):

@@ -16,6 +16,7 @@ use weir_types::{Moment, PartitionId};
 
 use crate::outbox::{Awaited, Outbox};
 use crate::stored_group::Group;
+use crate::trims::HOLD_STEP;
 use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, UnansweredSweep, limits};
 
 /// A step ends once it has looked at this many offsets, counting 64 for each group.
@@ -63,7 +64,7 @@ impl ExpiryRules {
     }
 
     fn tick_after(self, now: Moment) -> Moment {
-        self.tick().map_or(Moment::NEVER, |tick| now + tick)
+        now + self.tick().unwrap_or(HOLD_STEP)
     }
 
     /// The first tick after a change may be nearly all time from before it, so it does not count.
@@ -154,7 +155,8 @@ impl Expiry {
     fn tick(&mut self, now: Moment, groups: &Groups, out: &mut Outbox) {
         self.tick_at = self.rules.tick_after(now);
         // A shard with no groups stays idle, and so seals nothing.
-        if let Some(tick) = self.rules.tick().filter(|_| groups.count() > 0) {
+        let tick = self.rules.tick().or_else(|| groups.ending_holds().next().map(|_| HOLD_STEP));
+        if let Some(tick) = tick.filter(|_| groups.count() > 0) {
             self.tick = Some(out.propose(GroupChange::Tick(tick), Awaited::Nobody));
             self.tick_at = Moment::NEVER;
         }

@@ -109,6 +109,7 @@ impl Groups {
             }
             GroupChange::Tick(elapsed) => {
                 self.clock = self.clock.saturating_add(*elapsed);
+                self.shorten_holds(*elapsed);
                 Ok(GroupOutcome::Done)
             }
             GroupChange::Split { shard, shards } => {
@@ -298,6 +299,10 @@ impl Groups {
         offsets: &[(PartitionId, Committed)],
     ) -> Result<GroupOutcome, GroupRefusal> {
         let results = self.grow(rules, name, charge, 0, |group, most| {
+            // It is no exactly-once group.
+            if from_member {
+                group.holds_trims_for = Duration::ZERO;
+            }
             Vec::from_iter(
                 offsets.iter().map(|(partition, new)| group.commit(*partition, new, most)),
             )

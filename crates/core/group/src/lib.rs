@@ -50,6 +50,7 @@ mod stored_consumers;
 mod stored_group;
 mod subscription;
 mod topic_id_fence;
+mod trims;
 mod unanswered;
 mod undelete;
 

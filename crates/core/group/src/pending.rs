@@ -8,7 +8,7 @@ use std::sync::Arc;
 use weir_types::{Offset, PartitionId};
 
 use crate::stored_group::Group;
-use crate::{Charge, Committed, DeletedOffsets, GroupRefusal, Groups, Rules, limits};
+use crate::{Charge, Committed, DeletedOffsets, GroupRefusal, Groups, Rules, limits, trims};
 
 impl Groups {
     /// Judges them as a plain commit would be judged now, and changes nothing.
@@ -76,9 +76,10 @@ impl Groups {
 
     /// After a disaster: its present members may be past lost output, so no transaction may commit their positions.
     pub fn doubt_members(&mut self, name: &str) {
-        if let Some(group) = self.groups.get_mut_cow(name).filter(|it| it.member_count() > 0) {
+        if let Some(group) = self.groups.get_mut_cow(name) {
             let group = Arc::make_mut(group);
             group.past_lost_output = group.member_ids().map(Arc::from).collect();
+            group.holds_trims_for = trims::HOLD;
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Kafka's `-1` and its empty member id are `None` here, and partitions are named by id.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -94,17 +95,21 @@ pub enum GroupRequest {
     DeletionsAnswered(Vec<Deletion>),
     /// A broker's: all that the shard has applied is to be sealed soon, since a client waits for that.
     Seal,
+    /// A broker's, before a trim: the offsets below these starts that a disaster may make a group read again.
+    StillNeeded(BTreeMap<PartitionId, Offset>),
     /// A broker that does not lead the group's shard passes this on to the one that does. Since cluster version 6.
     Forward(OffsetQuery),
 }
 
 /// A request for offsets that names no member.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OffsetQuery {
     pub group: String,
     pub partitions: Option<Vec<PartitionId>>,
     pub after: Option<PartitionId>,
     pub only_unstable: bool,
+    /// With this it stands for [`GroupRequest::StillNeeded`], and the rest is empty.
+    pub trim: Option<BTreeMap<PartitionId, Offset>>,
 }
 
 impl OffsetQuery {
@@ -116,11 +121,14 @@ impl OffsetQuery {
             _ => return None,
         };
         let only_unstable = matches!(request, GroupRequest::Unstable { .. });
-        Some(Self { group: group.clone(), partitions, after, only_unstable })
+        Some(Self { group: group.clone(), partitions, after, only_unstable, trim: None })
     }
 
     pub fn request(self) -> GroupRequest {
-        let Self { group, partitions, after, only_unstable } = self;
+        let Self { group, partitions, after, only_unstable, trim } = self;
+        if let Some(starts) = trim {
+            return GroupRequest::StillNeeded(starts);
+        }
         match after {
             _ if only_unstable => GroupRequest::Unstable { group, partitions },
             Some(after) => GroupRequest::FetchOffsetsAfter { group, after },
@@ -151,6 +159,7 @@ impl GroupRequest {
             Self::List { .. }
             | Self::ListDeleted { .. }
             | Self::DeletionsAnswered(_)
+            | Self::StillNeeded(_)
             | Self::Seal => None,
         }
     }
@@ -175,6 +184,7 @@ impl GroupRequest {
             | Self::Leave(_)
             | Self::ConsumerHeartbeat(_)
             | Self::DeletionsAnswered(_)
+            | Self::StillNeeded(_)
             | Self::Seal
             | Self::Forward(_)
             | Self::Peek { .. }
@@ -229,6 +239,7 @@ impl GroupRequest {
             | Self::ListDeleted { .. }
             | Self::Undelete { .. }
             | Self::Purge { .. }
+            | Self::StillNeeded(_)
             | Self::Seal
             | Self::Forward(_)
             | Self::Delete { .. } => Ok(()),
@@ -264,6 +275,7 @@ impl GroupRequest {
             | Self::ListDeleted { .. }
             | Self::Undelete { .. }
             | Self::Purge { .. }
+            | Self::StillNeeded(_)
             | Self::Seal
             | Self::Forward(_)
             | Self::Delete { .. } => 0,

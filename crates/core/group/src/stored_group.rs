@@ -36,6 +36,8 @@ pub(crate) struct Group {
     pub delays_in_assigning: Delays,
     /// Likewise. A disaster may have lost the output of what these have read.
     pub past_lost_output: BTreeSet<Arc<str>>,
+    /// Counts down once it has no such member. See [`crate::trims`].
+    pub holds_trims_for: Duration,
     pub weight: usize,
 }
 

@@ -1,6 +1,7 @@
 //! Requests for a group's offsets that a former coordinator passes on to the present one.
 //!
 //! librdkafka's admin client never looks for a coordinator again, and crashes if it is told to.
+//! A trim asks every shard's leader in the same way what its groups still need.
 //!
 //! Invariant (P7): the leader serves such a request as it does its own clients', so a quorum confirms it
 //! after the client has asked. No answer to one request counts for another. Nor does one count unless both
@@ -57,7 +58,14 @@ impl ShardMachine {
         let (Forwarding { last_serial, outgoing, .. }, out) =
             (&mut self.forwarding, &mut self.around.out);
         if !out.version.forwards_offset_fetches() {
-            return out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
+            // Until then, a trim goes by the replicas on this broker.
+            let reply = query.trim.map(|starts| match &self.placement.replica {
+                Some(it) => {
+                    it.shard().transactions().still_needed(it.shard().groups(), &[], &starts)
+                }
+                None => GroupReply::Offsets(Vec::new()),
+            });
+            return out.reply(ticket, Reply::Group(reply.ok_or(Refusal::NotLeader)));
         }
         let of_its_user = outgoing.values().filter(|it| it.asked.0 == user).count();
         if outgoing.len() >= MOST_WAITING || of_its_user >= MOST_WAITING / 4 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
@@ -23,7 +23,7 @@ use serde::Serialize;
 
 use crate::client::WORK_WITHIN_MS;
 use crate::partition::{by_topic, topic_name};
-use crate::refusal::{check, check_explained};
+use crate::refusal::check_explained;
 use crate::{Client, Offsets, Topic};
 
 /// Kafka's numbers for a kind of resource, a setting's source, and two changes to a setting.
@@ -185,6 +185,8 @@ impl Client {
 
     /// Deletes each partition's records before its offset.
     pub async fn delete_records(&self, starts: &Offsets) -> Result<()> {
+        const HELD_BACK: &str = "a group may have to read some of these records again, since its \
+            transaction is not yet sealed, or since a restore or a revival; ask again in a few minutes";
         let entry = |index, &offset| {
             DeleteRecordsPartition::default().with_partition_index(index).with_offset(offset)
         };
@@ -197,10 +199,17 @@ impl Client {
                 .with_timeout_ms(WORK_WITHIN_MS);
             let topics = self.call(&leader, &request).await?.topics;
             let mut results = topics.iter().flat_map(|topic| &topic.partitions);
-            anyhow::Ok(results.try_for_each(|result| check(result.error_code))?)
+            anyhow::Ok(results.try_for_each(|it| {
+                let is_held =
+                    it.error_code == ResponseError::RequestTimedOut.code() && it.low_watermark >= 0;
+                check_explained(it.error_code, &is_held.then(|| HELD_BACK.into()))
+            })?)
         };
         let ask_all = async |_| {
-            try_join_all(self.by_leader(starts.iter()).await?.into_iter().map(ask)).await.map(drop)
+            join_all(self.by_leader(starts.iter()).await?.into_iter().map(ask))
+                .await
+                .into_iter()
+                .collect()
         };
         self.change(ask_all, async || Ok(false)).await
     }

@@ -22,7 +22,10 @@ impl Coordinator {
         // It pays for the loading of its group when that is done.
         let if_unloaded = || self.unloaded(groups, name).map(|_| (items, bytes));
         let size = match request {
-            GroupRequest::Heartbeat(_) | GroupRequest::Seal | GroupRequest::Forward(_) => None,
+            GroupRequest::Heartbeat(_)
+            | GroupRequest::Seal
+            | GroupRequest::StillNeeded(_)
+            | GroupRequest::Forward(_) => None,
             GroupRequest::ConsumerHeartbeat(heartbeat) => {
                 let walked =
                     self.live.consumer(name).map_or(weight, |group| group.cost_of(heartbeat));

@@ -326,7 +326,9 @@ impl Coordinator {
             // Whoever holds the transactions takes this one first, if it has any.
             GroupRequest::Unstable { .. } => Some(GroupReply::Unstable(Vec::new())),
             // Likewise whoever holds the log.
-            GroupRequest::Seal | GroupRequest::Forward(_) => return Err(GroupRefusal::Unavailable),
+            GroupRequest::Seal | GroupRequest::StillNeeded(_) | GroupRequest::Forward(_) => {
+                return Err(GroupRefusal::Unavailable);
+            }
             GroupRequest::Describe { group } => {
                 Some(inspection::description(groups, &group, self.live.get(&group)))
             }

@@ -54,6 +54,7 @@ impl Format for Groups {
                 delays,
                 delays_in_assigning,
                 past_lost_output,
+                holds_trims_for,
                 weight: _,
             } = &**group;
             let by_place = |times: &Absences| {
@@ -77,6 +78,7 @@ impl Format for Groups {
                     .filter_map(|(at, id)| past_lost_output.contains(id).then_some(at))
                     .take(past_lost_output.len())
                     .collect(),
+                holds_trims_micros: holds_trims_for.to_proto(),
             }
         });
         proto::Groups {
@@ -120,6 +122,7 @@ impl Format for Groups {
                 delays: Absences::default(),
                 delays_in_assigning: Absences::default(),
                 past_lost_output: Default::default(),
+                holds_trims_for: live(stored.holds_trims_micros)?,
                 weight: 0,
             };
             let times = [&stored.absences, &stored.delays, &stored.delays_in_assigning];

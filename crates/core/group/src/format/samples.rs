@@ -298,3 +298,11 @@ fn a_lacking_topic_is_read_as_it_was_written() {
     check_sample("group/lacking-topic", &change);
     assert_eq!(decode(&encode(&change)), Ok(change));
 }
+
+#[test]
+fn what_a_disaster_leaves_in_a_group_is_read_as_it_was_written() {
+    let mut groups = groups();
+    groups.doubt_members("billing");
+    check_sample("group/groups-after-a-disaster", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}

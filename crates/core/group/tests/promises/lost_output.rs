@@ -1,7 +1,10 @@
 //! A disaster has lost the output of records that a running member has read.
 
+use std::time::Duration;
+
 use weir_group::GroupRefusal::UnknownMember;
 use weir_group::Groups;
+use weir_types::Offset;
 use weir_types::format::{decode, encode};
 
 use crate::consumer::{Client, converge};
@@ -70,4 +73,42 @@ fn a_commit_that_names_no_member_is_still_refused_beside_a_member_that_came_late
     assert!(is_unnamed_copy_refused(&mut stage));
     stage.settle([again(&other)]);
     assert!(is_unnamed_copy_refused(&mut stage), "its retry is let through");
+}
+
+/// Where a trim of `SCANS` up to offset 9 must stop.
+fn hold(stage: &Stage) -> Option<u64> {
+    stage.groups.holds(&[(SCANS, Offset(9))].into()).get(&SCANS).map(|it| it.0)
+}
+
+#[test]
+fn a_group_holds_trims_until_some_minutes_after_its_last_old_member_has_gone() {
+    let (mut stage, minute) = (Stage::new(), Duration::from_secs(60));
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
+    assert_eq!(hold(&stage), None);
+    lose_output(&mut stage);
+    // It leaves just before a tick.
+    for _ in 0..1499 {
+        stage.heartbeat(&member);
+        stage.wait(minute / 60);
+    }
+    stage.ask(leave(&member));
+    stage.wait(2 * minute);
+    stage.fail_over();
+    assert_eq!(hold(&stage), Some(5));
+    stage.wait(3 * minute);
+    assert_eq!(hold(&stage), None);
+
+    let idle = stage.groups.clone();
+    stage.wait(60 * minute);
+    assert!(stage.groups == idle, "it goes on ticking");
+}
+
+#[test]
+fn a_group_holds_no_trim_once_a_member_has_made_a_plain_commit() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    lose_output(&mut stage);
+    assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
+    assert_eq!(hold(&stage), None);
 }

@@ -1,6 +1,6 @@
 //! A request for a group's offsets that one broker passes on to another, and its answer.
 
-use weir_group::{OffsetQuery, pack_offsets, unpack_offsets};
+use weir_group::{Committed, OffsetQuery, pack_offsets, unpack_offsets};
 use weir_proto::node as proto;
 use weir_types::CatalogVersion;
 use weir_types::format::{Decoded, Format, live, required};
@@ -11,7 +11,11 @@ pub fn request_to_proto(
     id: &RequestId,
     (user, query): &(String, OffsetQuery),
 ) -> proto::OffsetsRequest {
-    let OffsetQuery { group, partitions, after, only_unstable } = query;
+    let OffsetQuery { group, partitions, after, only_unstable, trim } = query;
+    let trim = trim.as_ref().map(|starts| {
+        let all = starts.values().map(|&offset| Committed { offset, ..Committed::default() });
+        pack_offsets(starts.len(), starts.keys().zip(&Vec::from_iter(all)))
+    });
     proto::OffsetsRequest {
         id: Some(id.to_proto()),
         user: user.clone(),
@@ -20,15 +24,18 @@ pub fn request_to_proto(
         partitions: partitions.to_proto().unwrap_or_default(),
         after: after.to_proto(),
         only_unstable: *only_unstable,
+        trim,
     }
 }
 
 pub fn request_from_proto(it: proto::OffsetsRequest) -> Decoded<Body> {
+    let trim = it.trim.map(|starts| unpack_offsets(Some(starts))).transpose()?;
     let query = OffsetQuery {
         group: it.group,
         partitions: live(it.names_partitions.then_some(it.partitions))?,
         after: live(it.after)?,
         only_unstable: it.only_unstable,
+        trim: trim.map(|starts| starts.into_iter().map(|(id, it)| (id, it.offset)).collect()),
     };
     Ok(Body::AskOffsets(required(it.id)?, Box::new((it.user, query))))
 }

@@ -232,8 +232,12 @@ fn forwarded_requests_for_offsets_keep_their_encoding() {
     use crate::interface::message::OffsetsAnswer;
     let id = RequestId { boot_id: BootId(9), asker: ShardId(3), serial: 6, shard: ShardId(3) };
     let (group, partitions, after) = ("billing".into(), Some(vec![PARTITION]), Some(PARTITION));
-    let query = weir_group::OffsetQuery { group, partitions, after, only_unstable: true };
+    let query =
+        weir_group::OffsetQuery { group, partitions, after, only_unstable: true, trim: None };
     check_frame("offsets-request", Body::AskOffsets(id, Box::new(("ops".into(), query))));
+    let trim = Some([(PARTITION, Offset(80))].into());
+    let query = weir_group::OffsetQuery { trim, ..Default::default() };
+    check_frame("needed-offsets-request", Body::AskOffsets(id, Box::new(("ops".into(), query))));
     let offsets = vec![(PARTITION, weir_group::Committed::log_start_from(Offset(70)))];
     check_frame(
         "offsets-response",

@@ -76,6 +76,10 @@ impl Coordination {
             let unstable = shard.transactions().parts.unstable(group, partitions.as_deref());
             return self.effects.push(GroupEffect::Reply(ticket, GroupReply::Unstable(unstable)));
         }
+        if let GroupRequest::StillNeeded(starts) = &call.request {
+            let (state, ends) = (shard.transactions(), turn.catalog.log_ends());
+            return self.reply(ticket, state.still_needed(shard.groups(), ends, starts));
+        }
         if deletes_what_is_pending(&call.request, shard) {
             let refusal = GroupReply::Refused(GroupRefusal::NotEmpty);
             return self.effects.push(GroupEffect::Reply(ticket, refusal));
@@ -278,6 +282,9 @@ fn deletes_what_is_pending(request: &GroupRequest, shard: &Shard) -> bool {
 /// A log that has yet to hear of such a topic's return still has its offsets set aside.
 /// One that has yet to hear of a revival may have offsets that must go back.
 pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+    if let GroupRequest::StillNeeded(_) = request {
+        return shard.transactions().ends_seen() >= catalog.log_ends().len();
+    }
     if shard.may_have_renamed_since(catalog.version())
         || shard.adopted() < catalog.last_undeletion()
         || shard.transactions().may_fall_back_for(catalog.log_ends())

@@ -8,7 +8,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use futures::future::join_all;
 use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
@@ -16,8 +18,8 @@ use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use tokio::time::{Instant, sleep};
 use weir_access::{Operation, Resource};
 use weir_catalog::Command;
+use weir_group::{GroupReply, GroupRequest, OffsetQuery};
 use weir_node::{Found, Lookup};
-use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{Offset, PartitionId};
 
 use super::submit::submit;
@@ -29,6 +31,8 @@ use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
 const EVERYTHING: i64 = -1;
+/// A shard that is busy, or has yet to log a disaster, is asked again for so long.
+const ASK_SHARDS_FOR: Duration = Duration::from_secs(2);
 
 /// A partition and the start that it should have.
 type Raise = Result<(PartitionId, Offset), Code>;
@@ -52,32 +56,46 @@ pub async fn delete<B: Backend>(
     // The end that it finds now may be past records that were written after its client gave up.
     let is_prompt = call.is_prompt();
     let each = questions.into_iter().zip(bounds).zip(offsets.iter().copied());
+    let mut exact = BTreeMap::new();
     let raises = each.map(|((question, found), offset)| {
-        let (partition, _) = question?;
-        let start = new_start(offset, found?)?;
+        let ((partition, _), found) = (question?, found?);
+        let (old, start) = (found.start, new_start(offset, found)?);
+        if offset != EVERYTHING && start > old {
+            exact.insert(partition, start);
+        }
         let is_meant = is_prompt || offset != EVERYTHING;
-        if is_meant { Ok((partition, start)) } else { Err(Code::RequestTimedOut) }
+        if is_meant { Ok((partition, old, start)) } else { Err(Code::RequestTimedOut) }
     });
 
-    let raises: Vec<Raise> = raises.collect();
-    let exact = raises.iter().zip(&offsets).filter(|(_, offset)| **offset != EVERYTHING);
-    let exact = BTreeMap::from_iter(exact.filter_map(|(raise, _)| raise.ok()));
+    let raises = Vec::from_iter(raises);
     let needed = still_needed(call, &exact).await;
-    let safe =
-        raises.iter().map(|it| it.map(|(id, to)| (id, to.min(*needed.get(&id).unwrap_or(&to)))));
+    let safe = raises.iter().map(|&raise| {
+        let (id, old, start) = raise?;
+        match needed.as_ref().map(|all| all.get(&id)) {
+            None if exact.contains_key(&id) => Err(Code::RequestTimedOut),
+            // Its client repeats this, which must not cost an entry of the catalog's each time.
+            Some(Some(&needed)) if needed <= old => Err(Code::RequestTimedOut),
+            Some(Some(&needed)) => Ok((id, start.min(needed))),
+            _ => Ok((id, start)),
+        }
+    });
     let starts = raise(call, safe.collect(), deadline).await;
     // The rest is not waited for: that takes seals, and Streams' rebalances queue behind this request.
+    // Only a trim that is held back has both an error and a start, by which `weir` can name the cause.
     let mut starts = raises.iter().zip(starts).map(|(asked, start)| match asked {
-        Ok((id, _)) if needed.contains_key(id) => start.and(Err(Code::RequestTimedOut)),
-        _ => start,
+        Ok((id, old, _)) if needed.as_ref().is_some_and(|all| all.contains_key(id)) => {
+            (Some(start.unwrap_or(*old)), start.and(Err(Code::RequestTimedOut)))
+        }
+        _ => (start.ok(), start),
     });
     let topics = request.topics.into_iter().map(|topic| {
-        let partitions = topic.partitions.iter().zip(&mut starts).map(|(asked, start)| {
-            DeleteRecordsPartitionResult::default()
-                .with_partition_index(asked.partition_index)
-                .with_low_watermark(start.map_or(-1, |start| start.0 as i64))
-                .with_error_code(codes::of(start))
-        });
+        let partitions =
+            topic.partitions.iter().zip(&mut starts).map(|(asked, (start, result))| {
+                DeleteRecordsPartitionResult::default()
+                    .with_partition_index(asked.partition_index)
+                    .with_low_watermark(start.map_or(-1, |start| start.0 as i64))
+                    .with_error_code(codes::of(result))
+            });
         DeleteRecordsTopicResult::default()
             .with_partitions(partitions.collect())
             .with_name(topic.name)
@@ -85,31 +103,31 @@ pub async fn delete<B: Backend>(
     DeleteRecordsResponse::default().with_topics(topics.collect())
 }
 
-/// The offsets below these starts to which a group that has passed them may have to go back.
-/// Only the shards that have a replica on this broker answer.
+/// The offsets below these starts that a group may have to read again. `None` if some shard does not say.
 async fn still_needed<B: Backend>(
     call: &Call<'_, B>,
     starts: &BTreeMap<PartitionId, Offset>,
-) -> BTreeMap<PartitionId, Offset> {
-    let mut needed = BTreeMap::new();
-    if starts.is_empty() || call.client.listener.refuses_transactions(&call.view()).is_some() {
-        return needed;
+) -> Option<BTreeMap<PartitionId, Offset>> {
+    let (view, mut needed) = (call.view(), BTreeMap::new());
+    if starts.is_empty() || call.client.listener.refuses_transactions(&view).is_some() {
+        return Some(needed);
     }
-    let shards = Vec::from_iter(call.view().catalog.shards().keys().copied());
-    for shard in shards {
-        let Ok(TransactionReply::InDoubt(found)) =
-            call.ask_transaction(shard, TransactionRequest::InDoubt).await
-        else {
-            continue;
-        };
-        for (id, span) in found.may_be_read_again {
-            if starts.get(&id).is_some_and(|&start| span.start < start && start <= span.end) {
-                let lowest = needed.entry(id).or_insert(span.start);
-                *lowest = span.start.min(*lowest);
-            }
+    let until = Instant::now() + ASK_SHARDS_FOR;
+    let ask = async |shard| loop {
+        let query = OffsetQuery { trim: Some(starts.clone()), ..OffsetQuery::default() };
+        match call.ask_shard(shard, GroupRequest::Forward(query)).await {
+            Ok(GroupReply::Offsets(offsets)) => return Some(offsets),
+            _ if Instant::now() >= until => return None,
+            _ => sleep(RETRY_PAUSE).await,
+        }
+    };
+    for offsets in join_all(view.catalog.shards().keys().copied().map(ask)).await {
+        for (id, offset) in offsets?.into_iter().filter_map(|(id, it)| Some((id, it?.offset))) {
+            let lowest = needed.entry(id).or_insert(offset);
+            *lowest = offset.min(*lowest);
         }
     }
-    needed
+    Some(needed)
 }
 
 fn new_start(offset: i64, found: Found) -> Result<Offset, Code> {
@@ -158,7 +176,9 @@ async fn raise<B: Backend>(
             if start >= wanted { Ok(start) } else { Err(Code::RequestTimedOut) }
         });
         let shown: Vec<_> = shown.collect();
-        if !shown.contains(&Err(Code::RequestTimedOut)) || Instant::now() >= deadline {
+        let lags =
+            |(raise, shown): (&Raise, _)| raise.is_ok() && shown == &Err(Code::RequestTimedOut);
+        if !raises.iter().zip(&shown).any(lags) || Instant::now() >= deadline {
             return shown;
         }
         sleep(RETRY_PAUSE).await;

@@ -132,6 +132,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         | FetchOffsetsAfter { .. }
         | Unstable { .. }
         | Forward(_)
+        | StillNeeded(_)
         | Describe { .. }
         | List { .. }
         | ListDeleted { .. }
