@@ -57,6 +57,8 @@ pub(crate) struct ClassicGroup {
     /// The fence of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
     expelled: Option<(TopicIdFence, Moment)>,
+    /// Until then: how many members it had before some were put out as past lost output.
+    full_size: usize,
     /// The topics before this one have been looked at by [`Self::notice_unread_partitions`].
     next_topic: Option<TopicId>,
     last_look: Option<LastLook>,
@@ -129,6 +131,7 @@ impl ClassicGroup {
             loaded_at: now,
             received: 0,
             expelled: None,
+            full_size: 0,
             next_topic: group_metadata.next_topic,
             last_look: None,
             places_kept_at: None,
@@ -267,6 +270,19 @@ impl ClassicGroup {
         self.expelled = Some((member.fence, now + member.profile.session_timeout));
         self.remove(now, id, GroupRefusal::UnknownMember, out);
         self.rebalance(now, out);
+    }
+
+    pub fn expel_past_lost_output(&mut self, now: Moment, id: &str, out: &mut Outbox) {
+        if self.members.contains_key(id) {
+            self.full_size = self.full_size.max(self.members.len());
+            self.expel(now, id, out);
+        }
+    }
+
+    /// An expelled member learns that it is out only from its next heartbeat, and comes back under another id.
+    pub fn may_have_an_unaware_outcast(&self) -> bool {
+        self.members.len() < self.full_size
+            || (self.members.is_empty() && self.fence(None) != TopicIdFence::NONE)
     }
 
     pub fn leave(

@@ -55,7 +55,9 @@ impl ClassicGroup {
 
     /// Takes every step that the last event, or the time, has made possible.
     pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
-        self.expelled.take_if(|(_, until)| *until <= now);
+        if self.expelled.take_if(|(_, until)| *until <= now).is_some() {
+            self.full_size = 0;
+        }
         self.evict(now, |member| member.expiry() <= now, out);
         if self.end_of_leaders_delay() <= now {
             self.remove(now, &self.agreement.leader.clone(), GroupRefusal::UnknownMember, out);

@@ -140,17 +140,16 @@ impl Coordinator {
             Some(caller) => Vec::from_iter(group.past_lost_output.get(&*caller.member)),
             None => Vec::from_iter(&group.past_lost_output),
         };
-        // It learns that it is out only from its next heartbeat.
         let may_be_unaware = commit.caller.is_none()
             && matches!(self.live.get(&commit.group), Some(LiveGroup::Classic(it))
-                if it.members.is_empty() && it.fence(None) != TopicIdFence::NONE);
+                if it.may_have_an_unaware_outcast());
         if meant.is_empty() && !may_be_unaware {
             return Ok(());
         }
         self.with_live(now, &commit.group, |live, out| {
             for id in meant {
                 match live {
-                    LiveGroup::Classic(live) => live.expel(now, id, out),
+                    LiveGroup::Classic(live) => live.expel_past_lost_output(now, id, out),
                     LiveGroup::Consumer(live) => live.put_out(id, out),
                 }
             }

@@ -64,7 +64,6 @@ fn a_commit_that_names_no_member_is_still_refused_after_its_member_has_joined_ag
 }
 
 #[test]
-#[should_panic(expected = "its retry is let through")] // A known issue.
 fn a_commit_that_names_no_member_is_still_refused_beside_a_member_that_came_later() {
     let mut stage = Stage::new();
     let member = take(&mut stage, newcomer(), &["scans"]);
@@ -73,6 +72,26 @@ fn a_commit_that_names_no_member_is_still_refused_beside_a_member_that_came_late
     assert!(is_unnamed_copy_refused(&mut stage));
     stage.settle([again(&other)]);
     assert!(is_unnamed_copy_refused(&mut stage), "its retry is let through");
+}
+
+#[test]
+fn a_commit_that_names_no_member_is_refused_until_all_are_back_or_a_session_has_passed() {
+    for comes_back in [true, false] {
+        let mut stage = Stage::new();
+        stage.settle([newcomer(), newcomer()]);
+        lose_output(&mut stage);
+        assert!(is_unnamed_copy_refused(&mut stage));
+        let [first] = stage.settle([newcomer()]);
+        assert!(is_unnamed_copy_refused(&mut stage), "the slower one's retry is let through");
+        if comes_back {
+            stage.settle([newcomer(), again(&first)]);
+        } else {
+            stage.wait(newcomer().session_timeout / 2);
+            stage.heartbeat(&first);
+            stage.wait(newcomer().session_timeout / 2);
+        }
+        assert!(!is_unnamed_copy_refused(&mut stage));
+    }
 }
 
 /// Where a trim of `SCANS` up to offset 9 must stop.
