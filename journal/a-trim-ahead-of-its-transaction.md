@@ -11,7 +11,7 @@ At first it waited for the rest. A tester showed that a rebalance of Kafka Strea
 A group that has not reached the new start holds nothing up, and neither does a trim of everything. To lower the start in a restore instead would show records whose deletion was confirmed.
 
 **What remains.** Among more than three brokers, the group's shard may have no replica at the partition's leader, and the loss is still possible. So it is if that replica lags by a whole transaction. A cure needs a question to every shard's leader.
-Streams that runs through an outage, in one run of only 5 s, also trims, after the restore, up to the commit that it remembers. No cure for that was tried.
+Streams that runs through an outage, in one run of only 5 s, also trims, after the restore, up to the commit that it remembers. [A later fix](a-trim-up-to-a-lost-commit.md) deals with both.
 
 **Cost.** Such a trim fails for about three seals, which is three minutes by default.
 

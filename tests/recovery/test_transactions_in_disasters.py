@@ -37,6 +37,10 @@ def read(cluster, *flags):
     return sorted(weir("consume", "payments", f"--bootstrap={cluster.bootstrap}", *flags).split())
 
 
+def shards_of(cluster, topic):
+    return json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic}/shards?current"))
+
+
 def test_a_disk_is_read_out_without_aborted_or_open_transactions_unless_they_are_asked_for(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
     wire.create_topic(cluster.bootstrap, "payments")
@@ -105,7 +109,7 @@ def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_b
     shards = {}
     for topic in "payments", "filler":
         wire.create_topic(cluster.bootstrap, topic, 2)
-        shards[topic] = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic}/shards?current"))
+        shards[topic] = shards_of(cluster, topic)
     first, second = (shards["filler"].index(shard) for shard in shards["payments"])
 
     def seal(partition):
@@ -178,7 +182,8 @@ def coordinator_of(cluster, key, is_transactional_id=False):
 
 def group_led_by(cluster, ids):
     """A name whose coordinator is one of those brokers."""
-    return next(name for number in range(1000) if coordinator_of(cluster, name := f"copiers-{number}") in ids)
+    names = [f"copiers-{number}" for number in range(1000)]
+    return wait_until(lambda: next((it for it in names if coordinator_of(cluster, it) in ids), None), "one of them to lead")
 
 
 def replicas_beside_the_catalog(status):
@@ -267,7 +272,8 @@ def test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_o
     settle(cluster)
     leader = wire.create_topic(cluster.bootstrap, "orders")[0]
     wire.create_topic(cluster.bootstrap, "payments")
-    beside = next(index for index, at in wire.create_topic(cluster.bootstrap, "filler", 4).items() if at == leader)
+    wire.create_topic(cluster.bootstrap, "filler", 4)
+    beside = shards_of(cluster, "filler").index(*shards_of(cluster, "orders"))
     trimmer = next(it.id for it in cluster.brokers if it.kafka == leader)
     group = group_led_by(cluster, {it["leader"] for it in cluster.status()["shards"] if trimmer not in it["replicas"]})
     client = {"bootstrap.servers": cluster.bootstrap}
@@ -319,6 +325,7 @@ def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_re
     with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
         member.subscribe(["orders"])
         wait_until(lambda: (it := member.poll(0.1)) and not it.error(), "an order")
+        member_id = member.memberid()
         copy(member, "first", 1)
         wait_until(lambda: member.committed([TopicPartition("orders", 0)], 120)[0].offset == 1, "the group's marker")
         cluster.wait_sealed()
@@ -329,6 +336,8 @@ def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_re
         lose_every_disk_and_restore(cluster)
         weir("resume", f"--dir={cluster.dir}")
         assert start_after_a_trim() <= 1
+    leave = {"GroupId": "copiers", "MemberId": member_id}
+    wait_until(lambda: ask(cluster.brokers[0].kafka, "LeaveGroup", 1, **leave)["ErrorCode"] == KafkaError.UNKNOWN_MEMBER_ID, "it to go")
     assert start_after_a_trim() <= 1, "Java repeats a trim after its member has left"
 
     with closing(Consumer(settings)) as outsider:
@@ -343,7 +352,7 @@ def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluste
     sound = replicas_beside_the_catalog(status)
     wire.create_topic(cluster.bootstrap, "orders", 6)
     wire.create_topic(cluster.bootstrap, "payments")
-    shards = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/orders/shards?current"))
+    shards = shards_of(cluster, "orders")
     partition = next(index for index, it in enumerate(shards) if set(status["shards"][it]["replicas"]) == sound)
     weir("produce", "orders", f"--partition={partition}", f"--bootstrap={cluster.bootstrap}", input="first")
     stricken = [it for it in cluster.brokers if it.id not in sound]

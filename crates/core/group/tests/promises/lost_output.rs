@@ -131,3 +131,12 @@ fn a_group_holds_no_trim_once_a_member_has_made_a_plain_commit() {
     assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
     assert_eq!(hold(&stage), None);
 }
+
+#[test]
+#[should_panic(expected = "the trim passes")] // A known issue.
+fn a_group_holds_trims_of_a_topic_in_which_all_its_commits_are_lost() {
+    let mut stage = Stage::new();
+    take(&mut stage, newcomer(), &["scans"]);
+    lose_output(&mut stage);
+    assert!(hold(&stage).is_some(), "the trim passes");
+}

@@ -242,6 +242,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             partitions.into_iter().flatten().map(|id| (id, Some(committed.clone()))).collect(),
         ),
         GroupRequest::Forward(query) => agree_on_group(query.request()),
+        GroupRequest::StillNeeded(_) => GroupReply::Offsets(Vec::new()),
         GroupRequest::Unstable { .. } => GroupReply::Unstable(Vec::new()),
         GroupRequest::FetchOffsetsAfter { .. } => GroupReply::Offsets(Vec::new()),
         GroupRequest::Describe { .. } => {
