@@ -10,7 +10,7 @@ import raw_kafka
 from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
-from stock import CLIENTS, NEW_PROTOCOL_CLIENTS, SARAMA
+from stock import CLIENTS, KAFKA_GO, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, SARAMA
 from test_transactions import SETTINGS, RawProducer
 from topic import Topic, check_read_once, records_of, tool
 
@@ -149,3 +149,23 @@ def test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group(start_cluster):
         while time.monotonic() < end:
             assert not any(it.events("revoked") for it in members), "a member has lost its partitions"
             time.sleep(0.5)
+
+
+@pytest.mark.parametrize("wait", [0, 500], ids=["default-wait", "short-wait"])
+def test_kafka_go_has_its_turns_under_a_quota_that_it_shares(start_cluster, wait):
+    """Each batch takes a second of the quota, so the others keep it in debt for longer than a fetch is held."""
+    with Topic(start_cluster().bootstrap) as topic:
+        topic.create()
+        producer = Producer({"bootstrap.servers": topic.bootstrap, "batch.num.messages": 1})
+        for serial in range(400):
+            producer.produce(topic.name, "x" * 20000, f"k{serial}", partition=serial % 4, headers={"origin": "van"})
+        assert producer.flush(60) == 0
+        quota(topic, "set --for-each-user consumer_byte_rate=20000")
+        others = [topic.start(LIBRDKAFKA, "consume", group=f"readers-{index}") for index in range(3)]
+        wait_until(lambda: all(len(records_of(it)) > 4 for it in others), "the others to take turns", 90)
+        consumer = topic.start(KAFKA_GO, "consume", wait=wait)
+
+        def fewest_turns():
+            return min(sum(it.partition == index for it in records_of(consumer)) for index in range(4))
+
+        wait_until(lambda: fewest_turns() >= 2, "two turns for each of kafka-go's partitions", 120)

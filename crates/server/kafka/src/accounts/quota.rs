@@ -34,6 +34,8 @@ const WORTH_REPORTING: f64 = 0.02;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A longer debt is told in parts.
 const LONGEST_TOLD: Duration = Duration::from_secs(60);
+/// For readers that are between two connections. Those who are furthest ahead keep theirs.
+const MOST_PLACES_KEPT: usize = 255;
 
 #[derive(Debug)]
 pub struct Quota {
@@ -52,6 +54,8 @@ struct Balance {
     /// The tickets that have an amount, and how much of `charged` is theirs.
     waiting: u32,
     waiting_amount: f64,
+    /// Each reader, and what is ahead of it, in the order of the line.
+    kept_places: Vec<(u64, f64)>,
 }
 
 /// A request's place in the line.
@@ -77,6 +81,7 @@ impl Quota {
             unreported: 0.0,
             waiting: 0,
             waiting_amount: 0.0,
+            kept_places: Vec::new(),
         };
         Self { key, balance: balance.into() }
     }
@@ -206,6 +211,24 @@ impl Ticket {
         let is_forgiven =
             self.is_for_a_produce() && it.time_to_pay(it.charged - it.waiting_amount) > MOST_OWED;
         it.leave(std::mem::take(&mut self.amount), !is_forgiven);
+    }
+
+    /// For a fetch that got no turn, and will be repeated on another connection.
+    pub fn keep_place_for(self, reader: u64) {
+        let Balance { kept_places: places, paid, .. } = &mut *self.quota.balance();
+        if places.len() == MOST_PLACES_KEPT {
+            // Those whose turn has come may never be back.
+            places.retain(|&(_, ahead)| ahead > *paid);
+        }
+        places.insert(places.partition_point(|it| it.1 <= self.ahead), (reader, self.ahead));
+        places.truncate(MOST_PLACES_KEPT);
+    }
+
+    pub fn take_place_of(&mut self, reader: u64) {
+        let places = &mut self.quota.balance().kept_places;
+        if let Some(at) = places.iter().position(|it| it.0 == reader) {
+            self.ahead = places.remove(at).1;
+        }
     }
 
     fn is_for_a_produce(&self) -> bool {

@@ -36,6 +36,15 @@ pub type Throttled = LocalBoxFuture<'static, ()>;
 #[derive(Default)]
 pub struct PlaceInLine(Cell<Option<Ticket>>);
 
+/// A reader that hangs up if its fetch gets no turn, so that its connection cannot keep its place.
+#[derive(Clone, Copy)]
+pub struct Reconnecting {
+    /// The same on its next connection.
+    pub reader: u64,
+    /// It also hangs up if it is held for longer, and its turn would then be wasted.
+    pub patience: Duration,
+}
+
 impl Api {
     fn quotas(self) -> &'static [QuotaKind] {
         use QuotaKind::*;
@@ -75,18 +84,31 @@ impl Account {
         &self,
         thread: usize,
         place: &PlaceInLine,
+        reconnecting: impl FnOnce() -> Option<Reconnecting>,
         holds_up_another: impl Future<Output = ()>,
     ) -> bool {
         let ticket =
             place.0.take().or_else(|| Some(self.quota(QuotaKind::ConsumerByteRate)?.queue(0.0)));
-        let Some(ticket) = ticket.filter(|it| !it.is_due()) else { return true };
+        let Some(mut ticket) = ticket else { return true };
+        let (reconnecting, mut hold) = (reconnecting(), LONGEST_HOLD_OF_A_FETCH);
+        if let Some(Reconnecting { reader, patience }) = reconnecting {
+            ticket.take_place_of(reader);
+            hold = hold.min(patience);
+        }
+        if ticket.is_due() {
+            return true;
+        }
         let began = Instant::now();
         // Boxed, or every fetch would carry room for two timers.
-        let turn = Box::pin(timeout(LONGEST_HOLD_OF_A_FETCH, ticket.wait_until_due(self)));
+        let turn = Box::pin(timeout(hold, ticket.wait_until_due(self)));
         let has_turn =
             matches!(select(turn, pin!(holds_up_another)).await, Either::Left((Ok(()), _)));
         self.count_throttled(thread, began.elapsed());
-        place.0.set((!has_turn).then_some(ticket));
+        match reconnecting {
+            _ if has_turn => {}
+            Some(it) => ticket.keep_place_for(it.reader),
+            None => place.0.set(Some(ticket)),
+        }
         has_turn
     }
 

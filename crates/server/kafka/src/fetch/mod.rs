@@ -26,6 +26,7 @@ pub use racks::{BytesByRack, ReaderRack};
 use self::unready::IfUnready;
 use crate::call::Call;
 use crate::fetcher::{Part, Positions, Served, Session};
+use crate::quirks::reconnecting;
 use crate::response::{Response, hold_until_sent};
 use crate::{Backend, Closed};
 
@@ -38,9 +39,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
     let held_since = account.has_quotas().then(Instant::now);
     let heartbeat = call.client.member.awaited_coordinators.until_a_heartbeat();
-    let has_turn = account
-        .wait_for_turn_to_fetch(call.wire.thread, &call.client.fetcher.place_in_line, heartbeat)
-        .await;
+    let place = &call.client.fetcher.place_in_line;
+    let reconnecting = || reconnecting::recognise(call.client.profile.get(), &call.frame);
+    let has_turn =
+        account.wait_for_turn_to_fetch(call.wire.thread, place, reconnecting, heartbeat).await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };

@@ -84,7 +84,12 @@ impl ClientProfile {
 
     /// kafka-go does, if a response has no other batch. It can leave a hole only with a record.
     pub fn starts_again_at_an_empty_batch(self, fetch_version: i16) -> bool {
-        self.0 == Library::GreetsInV0 && fetch_version == 10
+        self.fetches_like_kafka_go(fetch_version)
+    }
+
+    /// A fetch's response under a quota has none: see `reconnecting`.
+    pub fn hangs_up_at_a_response_without_topics(self, fetch_version: i16) -> bool {
+        self.fetches_like_kafka_go(fetch_version)
     }
 
     /// A FindCoordinator that is queued behind a fetch: see `awaited_coordinators`.
@@ -170,6 +175,10 @@ impl ClientProfile {
 
     fn is_librdkafka(self) -> bool {
         matches!(self.0, Library::Librdkafka | Library::OldLibrdkafka)
+    }
+
+    fn fetches_like_kafka_go(self, version: i16) -> bool {
+        self.0 == Library::GreetsInV0 && version == 10
     }
 
     /// KafkaJS gives no name, stops at version 11 of Fetch, and has no sessions.

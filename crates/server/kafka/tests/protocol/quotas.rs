@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{
-    DeleteTopicsRequest, FetchResponse, HeartbeatRequest, HeartbeatResponse, ProduceResponse,
+    ApiVersionsRequest, DeleteTopicsRequest, FetchResponse, HeartbeatRequest, HeartbeatResponse,
+    ProduceResponse,
 };
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
@@ -386,6 +387,48 @@ async fn a_consumer_that_is_away_whenever_the_debt_is_paid_has_its_turn_all_the_
         assert!(is_served(&mut slow).await, "it has lost its place in the line");
     }
     assert!(began.elapsed().as_secs() + 1 >= 9 * batch(1).len() as u64 / 4, "the rate still holds");
+}
+
+/// On a new connection, as after any response without topics.
+async fn kafka_go_is_served(cluster: &Cluster, offset: i64, max_wait: i32) -> bool {
+    let mut client = Client::on(&cluster.brokers[0]);
+    client.call(&ApiVersionsRequest::default(), 0).await;
+    !client.call(&fetch(&[(0, offset)]).with_max_wait_ms(max_wait), 10).await.responses.is_empty()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn kafka_go_keeps_its_place_in_the_line_though_it_reconnects() {
+    let cluster = Cluster::with_quota(RATE).await;
+    // A response takes nearly 20 s of this.
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(4.0)).await;
+    let (mut eager, began) = (Client::on(&cluster.brokers[0]), Instant::now());
+    let mut serve_the_other =
+        async || while eager.call(&fetch(&[(0, 60)]), 12).await.responses.is_empty() {};
+    serve_the_other().await;
+    // More readers than are remembered, which never come back.
+    for offset in 1000..1300 {
+        assert!(!kafka_go_is_served(&cluster, offset, 0).await);
+    }
+    serve_the_other().await;
+    for other in 0..5 {
+        assert!(!kafka_go_is_served(&cluster, 60, 9000).await, "it has jumped the line");
+        assert!(!kafka_go_is_served(&cluster, 60, 9000).await, "it has jumped the line");
+        serve_the_other().await;
+        assert!(!kafka_go_is_served(&cluster, other, 9000).await, "another has taken its place");
+        assert!(kafka_go_is_served(&cluster, 60, 9000).await, "it has lost its place");
+    }
+    assert!(began.elapsed().as_secs() + 1 >= 10 * batch(1).len() as u64 / 4, "the rate holds");
+}
+
+/// It would hang up, and its turn would go to a response that nobody reads.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quota_holds_kafka_go_no_longer_than_it_has_asked_to_wait() {
+    let cluster = Cluster::with_quota(RATE).await;
+    cluster.alter(EACH_CLIENT, QuotaKind::ConsumerByteRate, Some(4.0)).await;
+    assert!(kafka_go_is_served(&cluster, 60, 200).await);
+    let began = Instant::now();
+    assert!(!kafka_go_is_served(&cluster, 60, 200).await);
+    assert!((200..250).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
 }
 
 /// sarama sends its heartbeats on the connection of its fetches, and sends nothing there while it is told to wait.
