@@ -23,12 +23,14 @@ from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
 from kits.single_links import relays_between, settle
 from kits.restores import lose_every_disk_and_restore
+from proxy import put_proxies_before
 from stock import BUILT, CLIENTS, JAVA_CLIENT, LIBRDKAFKA, SMALL_JVM
 from survivors import replace_disks, revive
 from topic import PARTITIONS, Topic
 
 # Much of what is read then comes from the bucket.
 SETTINGS = SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"}
+END_TXN = 26
 # Their groups fence a member's transactions (KIP-447), so several may share the input.
 FENCED_BY_GROUPS = ["java", "confluent-kafka", "franz-go"]
 TRANSACTIONAL = [client for client in CLIENTS if client.name in [*FENCED_BY_GROUPS, "sarama", "kafkajs"]]
@@ -140,9 +142,44 @@ def test_java_outlives_a_commit_that_overtakes_all_its_records(topic):
     assert commit_ahead_of_the_last(["only"], topic) == ["only"]
 
 
+@pytest.mark.weir_only
+@pytest.mark.parametrize("coordinator", ["stays", "restarts"])
+def test_java_outlives_such_a_commit_though_its_connection_breaks_before_the_answer(start_cluster, coordinator):
+    ((broker, proxy),) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).items()
+    proxy.muted_api, proxy.mutes = END_TXN, True
+    with Topic(proxy.address).create() as topic, ThreadPoolExecutor() as pool:
+        keys = pool.submit(commit_ahead_of_the_last, ["only"], topic)
+        wait_until(lambda: proxy.muted, "the answer to the commit")
+        if coordinator == "restarts":
+            broker.kill()
+            broker.restart()
+        proxy.hang_up()
+        assert keys.result() == ["only"]
+
+
 @pytest.mark.xfail(strict=False, reason="Java sends the commit first, and Kafka commits without the record too")
 def test_a_commit_that_overtakes_javas_last_record_still_has_it(topic):
     assert commit_ahead_of_the_last(["same", "same"], topic) == ["same", "same"]
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize(
+    "flushes",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="it neither sends nor drops that record, on Kafka too"))],
+    ids=["flushed", "unflushed"],
+)
+def test_librdkafka_aborts_though_a_write_in_flight_must_be_sent_again(start_cluster, flushes):
+    (proxy,) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).values()
+    with Topic(proxy.address).create() as topic:
+        producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name})
+        producer.init_transactions(120)
+        producer.begin_transaction()
+        proxy.swallows = True
+        producer.produce(topic.name, "scan", partition=0)
+        wait_until(lambda: proxy.muted, "the write")
+        threading.Timer(1, proxy.hang_up).start()
+        assert not flushes or producer.flush(120) == 0
+        producer.abort_transaction(120 if flushes else 10)
 
 
 def test_a_transaction_that_is_left_open_times_out_and_lets_readers_through(topic):
