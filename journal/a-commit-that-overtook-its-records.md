@@ -17,3 +17,6 @@ A broker could only refuse every commit once, which would add the client's `retr
 **Cost.** A commit of nothing is refused one retry later.
 
 **Tests.** `a_commit_that_overtakes_its_first_write_is_asked_for_again`, `test_java_outlives_a_commit_that_overtakes_all_its_records`.
+
+**A suspicion that was wrong.** The coordinator notes its refusal only in memory, and gives it once. So the cure might have failed if that answer was lost.
+It holds, also if the coordinator restarts: Java sends its records before it repeats the commit. `test_java_outlives_such_a_commit_though_its_connection_breaks_before_the_answer` passed with no change to the broker.

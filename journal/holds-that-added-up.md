@@ -19,4 +19,5 @@ And a fetch that had been held for 4 s then waited for its whole `fetch.max.wait
 |---|---|
 | Hold a transaction's writes for a second or two only. | Transactional producers would beat the rate much sooner, and several writes still add up. |
 | Stop the transaction's clock while it is held. | An open transaction holds back readers, so one user's quota would delay another. |
-| Hold a write for half of the time that its transaction has left. | That would do. But the broker that holds it does not know that time. |
+| Hold a write for half of the time that its transaction has left. | The broker that holds it does not know that time. And a client chooses its own timeout, so a short one would free it of its quota. |
+| Hold only the request that opens a transaction. | A producer could then write at any rate for 15 minutes. |

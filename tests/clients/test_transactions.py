@@ -182,6 +182,18 @@ def test_librdkafka_aborts_though_a_write_in_flight_must_be_sent_again(start_clu
         producer.abort_transaction(120 if flushes else 10)
 
 
+@pytest.mark.weir_only
+def test_librdkafka_outlives_an_abort_that_comes_after_the_timeout(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap).create() as topic:
+        producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name, "transaction.timeout.ms": 20_000})
+        producer.init_transactions(120)
+        producer.begin_transaction()
+        producer.produce(topic.name, "scan", partition=0)
+        assert producer.flush(120) == 0
+        wait_until(lambda: RawProducer(topic).ends() == (2, 2), "the timeout's marker")
+        producer.abort_transaction(120)
+
+
 def test_a_transaction_that_is_left_open_times_out_and_lets_readers_through(topic):
     settings = {"bootstrap.servers": topic.bootstrap, "transactional.id": "slow-" + topic.name}
     slow = Producer(settings | {"transaction.timeout.ms": 2000})
