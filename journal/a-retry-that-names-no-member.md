@@ -13,6 +13,7 @@
 **Cost.** If a member never comes back, the others' transactions are refused for up to its session.
 
 **Tests.** `a_commit_that_names_no_member_is_still_refused_beside_a_member_that_came_later`, `a_commit_that_names_no_member_is_refused_until_all_are_back_or_a_session_has_passed`.
+On real processes it was shown, before and after, with two librdkafka members and a producer that named neither. The three clients themselves were not run.
 
 ## After its member has joined again
 
