@@ -5,12 +5,12 @@ import os
 import signal
 
 import pytest
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, ConsumerGroupType, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, ConsumerGroupType, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import NewPartitions, NewTopic
 from kafka import KafkaAdminClient
 
 from cluster import SMALL_LOG, http, wait_until, weir
-from stock import LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, SARAMA, each_client, each_new_protocol_client
+from stock import CLIENTS, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, SARAMA, each_client, each_new_protocol_client
 from topic import PARTITIONS, Topic, check_read_once, records_of, wait_to_read
 
 
@@ -355,3 +355,17 @@ def test_a_new_protocol_member_reads_and_commits_on_in_a_topic_that_was_deleted_
     os.killpg(consumer.process.pid, signal.SIGCONT)
     wait_until(lambda: set(stored) <= set(records_of(consumer)), "every record")
     topic.wait_committed(stored)
+
+
+@pytest.mark.xfail(strict=False, reason="the group's leader assigns by metadata that it refreshes only every five minutes")
+@pytest.mark.parametrize("client", [it for it in CLIENTS if it.name in ("java", "franz-go", "aiokafka")], ids=lambda it: it.name)
+def test_a_classic_group_soon_reads_a_partition_that_is_added(topic, client):
+    stored = topic.produce(LIBRDKAFKA)
+    consumer = topic.start(client, "consume")
+    check_read_once(stored, consumer)
+    topic.wait_committed(stored)
+    topic.observer.admin.create_partitions([NewPartitions(topic.name, PARTITIONS + 1)])[topic.name].result()
+    producer = Producer({"bootstrap.servers": topic.bootstrap})
+    producer.produce(topic.name, "scan", "added", partition=PARTITIONS, headers={"origin": "van"})
+    assert producer.flush(30) == 0
+    wait_until(lambda: any(it.partition == PARTITIONS for it in records_of(consumer)), "the added partition's record", 20)

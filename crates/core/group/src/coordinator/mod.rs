@@ -187,7 +187,8 @@ impl Coordinator {
         self.lack_of_room(groups).or_else(|| {
             Some(format!(
                 "group {:?} has given some partitions of its topics to no member, even after a \
-                 rebalance; restart its members, or check their assignor and their ACLs",
+                 rebalance; some clients take five minutes to see added partitions; if it lasts \
+                 longer, restart its members, or check their assignor and their ACLs",
                 self.live.with_unread_partitions()?
             ))
         })

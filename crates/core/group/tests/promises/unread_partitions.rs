@@ -75,6 +75,18 @@ fn the_status_names_a_group_whose_rebalance_left_partitions_unread() {
 }
 
 #[test]
+fn the_status_says_that_a_group_may_only_be_late_to_see_added_partitions() {
+    let mut stage = with_scans(4);
+    let mut member = take(&mut stage, newcomer(), 4);
+    stage.topics.resize(SCANS.topic, 6);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    member = take(&mut stage, again(&member), 4);
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    let trouble = stage.coordinator.trouble(&stage.groups).unwrap();
+    assert!(trouble.contains("five minutes to see added partitions"), "{trouble}");
+}
+
+#[test]
 fn only_a_member_that_was_given_a_topic_while_it_was_deleted_starts_over_when_it_is_back() {
     for (is_given_anew, fails_over) in [(false, false), (true, false), (true, true)] {
         let mut stage = with_scans(1);
