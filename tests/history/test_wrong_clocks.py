@@ -162,6 +162,21 @@ def test_a_lone_broker_whose_clock_was_set_right_in_a_stop_dates_records_by_it(c
     wait_until(is_dated_right, "a record that is dated by the right time")
 
 
+def test_a_bucket_that_shares_a_clock_which_was_set_back_gets_no_record_dated_by_it(clocks, start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    stamped = Topic(cluster, config={"message.timestamp.type": "LogAppendTime"})
+    wait_until(lambda: any(it.stat().st_size for it in cluster.dir.rglob("time")), "the time to be noted")
+    clocks.restart_shifted([*cluster.brokers, cluster.bucket], -DAY)
+    stamped.write(10)
+    cluster.wait_sealed()
+    time.sleep(3)  # Its check of the bucket has been answered too.
+
+    producer, dates = stamped.producer(), []
+    producer.produce(stamped.name, b"", on_delivery=lambda error, it: error or dates.append(it.timestamp()[1] / 1000))
+    producer.flush(120)
+    assert dates[0] > time.time() - 3600, "it would expire a day early"
+
+
 def test_a_clock_that_was_ahead_at_a_deletion_holds_up_no_purge(clocks, start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK | {"undelete.window": "3s"})
     Topic(cluster)

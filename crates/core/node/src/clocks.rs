@@ -19,6 +19,8 @@ const LEAST_JUMP: Duration = Duration::from_secs(1);
 /// A jump may be a correction, so in the end it is believed.
 const DOUBT_A_JUMP_FOR: Duration = Duration::from_secs(3600);
 const FAR_APART: Duration = ClusterTime::FAR_APART;
+/// It allows 15 minutes either way. A bucket that accepts two times further apart shares the clock.
+const BUCKET_ACCEPTS_WITHIN: Duration = Duration::from_secs(1800);
 /// After a pause, the first heartbeats that are read are old ones.
 const TROUBLE_AFTER: Duration = Duration::from_secs(5);
 
@@ -81,7 +83,8 @@ impl Clocks {
         };
         self.without_stop.take_if(|_| bucket_answers && now - self.started_at >= DOUBT_A_JUMP_FOR);
         // No stop explains a clock that is behind. If the bucket accepts it, it has been set right.
-        if bucket_answers && self.jumped_at.is_none() && self.resumed(now) > Some(wall) {
+        let is_behind = |resumed| wall < resumed && between(wall, resumed) <= BUCKET_ACCEPTS_WITHIN;
+        if bucket_answers && self.jumped_at.is_none() && self.resumed(now).is_some_and(is_behind) {
             self.without_stop = None;
         }
         self.bucket = bucket;
@@ -356,6 +359,32 @@ mod tests {
             assert_eq!(agreed.for_records(at(0), time(0)), expected);
             assert_eq!(agreed.reached_here, Some(expected), "the next process doubts its return");
         }
+    }
+
+    /// A lone broker starts with a clock that is so far behind for a minute, and the bucket accepts it.
+    /// Returns how many seconds too old a record and a deletion of that minute seem two hours later.
+    fn aged_by_a_start_behind(behind: i64) -> [i64; 2] {
+        let mut clocks = Clocks::default();
+        clocks.resume(at(0), time(0));
+        clocks.read(at(0), time(-behind), Accepts);
+        let then = clocks.agreed(false);
+        for seconds in [60, 7200] {
+            clocks.read(at(seconds), time(seconds as i64), Accepts);
+        }
+        let expiry = clocks.agreed(false).for_expiry().unwrap();
+        [Some(then.for_records(at(0), time(-behind))), then.witnessed().at_the_latest()]
+            .map(|date| date.map_or(0, |it| (expiry.0 - it.0) / 1000 - 7200))
+    }
+
+    #[test]
+    fn a_bucket_that_shares_a_clock_which_was_set_back_in_a_stop_makes_nothing_expire_early() {
+        assert_eq!(aged_by_a_start_behind(DAY), [0, 0]);
+    }
+
+    #[test]
+    #[should_panic = "they expire early"] // A known issue.
+    fn a_lone_clock_that_was_set_back_by_minutes_in_a_stop_makes_nothing_expire_early() {
+        assert_eq!(aged_by_a_start_behind(600), [0, 0], "they expire early");
     }
 
     #[test]
