@@ -307,7 +307,6 @@ def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
     assert not holders(), "this topic's retention was never changed"
 
 
-@pytest.mark.xfail(strict=False, reason="a connection's deletions each wait for the bucket, one after another")
 def test_many_deletions_of_topics_on_one_connection_succeed_over_a_slow_bucket(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "128MiB"})
     admin, names = AdminClient({"bootstrap.servers": cluster.bootstrap}), [f"scans-{number}" for number in range(60)]

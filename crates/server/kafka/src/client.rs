@@ -10,9 +10,10 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, UserKey, prefetch_whole};
+use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
+use crate::admin::archiving::Awaited;
 use crate::answered::Answered;
 use crate::behind_refusals::BehindRefusals;
 use crate::dating::Dating;
@@ -103,10 +104,10 @@ pub struct AdminState {
     pub ids: Cell<Option<CorrelationIds>>,
     /// How many requests other than produces have been read from it, answered or not.
     pub requests: Arc<AtomicU64>,
-    /// The shards in which it has deleted, purged or brought back offsets, and has not waited for a seal.
+    /// The shards in which it has deleted, purged or brought back offsets, and has not asked for a seal.
     pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
-    /// The version of the catalog in which it has changed settings, and has not waited for the archive.
-    pub has_altered: Cell<Option<CatalogVersion>>,
+    /// What must reach the bucket before the response that has just been built may leave.
+    pub awaited: Cell<Awaited>,
     pub moves: AdminMoves,
     pub deletions: RefCell<Answered>,
     /// It has closed the connection itself, and had read every answer. Locked until that is known.
@@ -175,6 +176,7 @@ impl Client {
 
     pub fn take_copy_back(&self, copy: Box<Self>) {
         self.table_bytes_elsewhere.set(copy.unshared_table_bytes());
+        self.admin.awaited.set(copy.admin.awaited.take());
         self.elsewhere.set(Some(copy));
     }
 

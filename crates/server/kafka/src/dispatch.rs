@@ -128,7 +128,7 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     async move {
         let began = tokio::time::Instant::now();
         let response = answer(call, call.decode().await?).await;
-        crate::admin::wait_for_the_archive(call, began).await;
+        crate::admin::archiving::wait(call, began).await;
         call.encode(&response, call.version())
     }
     .boxed_local()

@@ -189,15 +189,17 @@ impl<R> ConnectionMachine<R> {
         self.queue.front().map(|it| &it.request)
     }
 
-    /// The oldest request, if there is room for its response.
+    /// The oldest request, if there is room for its response. Responses that `are_held` for the bucket
+    /// do not show that the client is slow to read, so they may take more.
     pub fn next_to_answer(
         &mut self,
+        are_held: bool,
         user_has_room: impl FnOnce() -> bool,
     ) -> Option<(Api, &mut R)> {
         let unsent = self.unsent_bytes;
+        let limit = if are_held { self.most_in_flight } else { UNSENT_LIMIT };
         let Begun { kind, request, .. } = self.queue.front_mut()?;
-        (unsent < ALLOWANCE || (unsent < UNSENT_LIMIT && user_has_room()))
-            .then_some((kind.api(), request))
+        (unsent < ALLOWANCE || (unsent < limit && user_has_room())).then_some((kind.api(), request))
     }
 
     /// The oldest request's response is among the `unsent_bytes`.
@@ -282,10 +284,11 @@ mod tests {
         let mut it = machine();
         (1..=2).for_each(|request| it.begin(Kind::InTurn(Api::Fetch), 10, request));
         it.answered(UNSENT_LIMIT);
-        assert_eq!(it.next_to_answer(|| true), None);
+        assert_eq!(it.next_to_answer(false, || true), None);
+        assert!(it.next_to_answer(true, || true).is_some());
         it.sent(ALLOWANCE, false);
-        assert_eq!(it.next_to_answer(|| false), None);
-        assert_eq!(it.next_to_answer(|| true), Some((Api::Fetch, &mut 2)));
+        assert_eq!(it.next_to_answer(false, || false), None);
+        assert_eq!(it.next_to_answer(false, || true), Some((Api::Fetch, &mut 2)));
     }
 
     #[test]

@@ -251,6 +251,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if !std::mem::take(&mut self.has_new_change) {
                 busy |= self.answer(cx, &turn_is_over)?;
             }
+            self.response_queue.release(cx, &self.wire.backend);
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
@@ -439,8 +440,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        while let Some((api, (request, read_at))) =
-            self.machine.next_to_answer(|| self.share.account.has_room())
+        while let Some((api, (request, read_at))) = self
+            .machine
+            .next_to_answer(self.response_queue.is_held(), || self.share.account.has_room())
         {
             self.tables_may_have_changed |=
                 !matches!(request, Queued::Produce(it) if !it.is_remembered());
@@ -452,7 +454,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Queued::Other(running) => running.poll_unpin(cx)?.map(|response| {
                     self.client.member.awaited_coordinators.note_answered(api);
                     self.unsent_offsets.note_answered(api, self.client.profile.get());
-                    self.response_queue.push(response, api == Api::Fetch);
+                    let awaited = self.client.admin.awaited.take();
+                    self.response_queue.push(response, api == Api::Fetch, awaited);
                 }),
             };
             if answered.is_pending() {

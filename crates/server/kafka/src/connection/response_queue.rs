@@ -16,6 +16,8 @@ use tokio::time::{Sleep, sleep};
 
 use weir_types::prefetch;
 
+use crate::Backend;
+use crate::admin::archiving::Awaited;
 use crate::response::{Response, size};
 
 /// The most memory that an idle connection keeps for its next response.
@@ -30,6 +32,10 @@ const BYTES_IN_A_WRITE: usize = 256 << 10;
 /// response can keep a whole range in memory. Pieces that wait this long are copied.
 const LONGEST_LOAN: Duration = Duration::from_secs(1);
 
+/// What a [`Hold`] takes of memory.
+const HOLD_BYTES: usize = 128;
+const LOOK_AT_A_HOLD_EVERY: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 pub struct ResponseQueue {
     pieces: VecDeque<Bytes>,
@@ -39,6 +45,16 @@ pub struct ResponseQueue {
     /// The stream may be holding bytes back, as TLS does.
     unflushed: bool,
     loan: Loan,
+    /// How many bytes of pieces have left.
+    position: u64,
+    holds: VecDeque<Hold>,
+    next_look: Option<Pin<Box<Sleep>>>,
+}
+
+/// Nothing leaves from this `position` on, until the bucket has what the response there confirms.
+struct Hold {
+    position: u64,
+    awaited: Awaited,
 }
 
 /// Whether the pieces may be slices of another's memory.
@@ -54,7 +70,7 @@ enum Loan {
 impl ResponseQueue {
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.piece_bytes + self.open.len()
+        self.piece_bytes + self.open.len() + self.holds.len() * HOLD_BYTES
     }
 
     #[inline]
@@ -76,13 +92,40 @@ impl ResponseQueue {
     }
 
     /// Only a response with records `borrows` memory.
-    pub fn push(&mut self, response: Response, borrows: bool) {
+    pub fn push(&mut self, response: Response, borrows: bool, awaited: Awaited) {
         self.close_open();
+        if !awaited.is_nothing() {
+            self.holds
+                .push_back(Hold { position: self.position + self.piece_bytes as u64, awaited });
+        }
         self.piece_bytes += size(&response);
         self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
         if borrows && let Loan::None = self.loan {
             self.loan = Loan::Fresh;
         }
+    }
+
+    pub fn is_held(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    /// Ends the holds that are over.
+    #[inline]
+    pub fn release(&mut self, cx: &mut Context, backend: &impl Backend) {
+        while let Some(hold) = self.holds.front() {
+            if hold.awaited.is_over(&backend.view()) {
+                self.holds.pop_front();
+                self.next_look = None;
+            } else if self.next_look.as_mut().is_some_and(|it| it.poll_unpin(cx).is_pending()) {
+                return;
+            } else {
+                self.next_look = Some(Box::pin(sleep(LOOK_AT_A_HOLD_EVERY)));
+            }
+        }
+    }
+
+    fn bytes_free_to_leave(&self) -> usize {
+        self.holds.front().map_or(self.bytes(), |it| (it.position - self.position) as usize)
     }
 
     /// Writes once. True if the stream took anything.
@@ -92,7 +135,7 @@ impl ResponseQueue {
         mut stream: Pin<&mut impl AsyncWrite>,
     ) -> io::Result<bool> {
         let mut sent = false;
-        if !self.is_empty()
+        if self.bytes_free_to_leave() > 0
             && let Poll::Ready(count) = self.write(cx, stream.as_mut())?
         {
             if count == 0 {
@@ -134,7 +177,8 @@ impl ResponseQueue {
             return stream.poll_write(cx, &self.open);
         }
         self.close_open();
-        let pieces = self.pieces.iter().take(PIECES).scan(BYTES_IN_A_WRITE, |left, piece| {
+        let most = BYTES_IN_A_WRITE.min(self.bytes_free_to_leave());
+        let pieces = self.pieces.iter().take(PIECES).scan(most, |left, piece| {
             let size = piece.len().min(*left);
             *left -= size;
             (size > 0).then(|| IoSlice::new(&piece[..size]))
@@ -151,12 +195,16 @@ impl ResponseQueue {
         }
         self.close_open();
         self.piece_bytes -= count;
+        self.position += count as u64;
         while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= count) {
             count -= piece.len();
         }
         match self.pieces.front_mut() {
             Some(piece) => piece.advance(count),
-            None => self.pieces.shrink_to(8),
+            None => {
+                self.pieces.shrink_to(8);
+                self.holds.shrink_to_fit();
+            }
         }
     }
 

@@ -434,7 +434,6 @@ async fn of_deletions_that_are_sent_at_once_all_are_made_and_the_last_waits_for_
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic = "a restore could undo it"]
 async fn the_first_of_deletions_that_are_sent_at_once_waits_for_the_bucket_too() {
     assert_eq!(delete_three_groups().await[0], 9, "a restore could undo it");
 }

@@ -1,0 +1,90 @@
+//! A disaster undoes what the bucket lacks, so a change that takes something away is answered once it is there.
+//!
+//! It is in force already, and must work without the bucket too. So each wait has a deadline.
+//!
+//! Invariant: only the answer waits. The requests behind it are carried out meanwhile.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_group::{GroupReply, GroupRequest};
+use weir_node::View;
+use weir_types::{CatalogVersion, Incarnation, LogIndex, ShardId};
+
+use super::LOOK_AGAIN_AFTER;
+use crate::Backend;
+use crate::api::Api;
+use crate::call::Call;
+
+/// For settings and groups, whose requests name no time. A seal takes four of the bucket's answers, which
+/// may take 2 s each, and franz-go gives up after 10 s.
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(9);
+
+/// What one answer waits for, and until when at most.
+#[derive(Default)]
+pub struct Awaited(Vec<(Goal, Instant)>);
+
+enum Goal {
+    Archived(CatalogVersion),
+    Sealed(ShardId, Incarnation, LogIndex),
+    /// The shard's next leader seals at once, but nobody here knows how far.
+    Unknown,
+}
+
+impl Awaited {
+    pub fn is_nothing(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_over(&self, view: &View) -> bool {
+        let is_lacking = |goal: &Goal| match *goal {
+            Goal::Archived(version) => view.catalog.archive_end().through < version,
+            Goal::Sealed(shard, incarnation, index) => {
+                view.catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
+            }
+            Goal::Unknown => true,
+        };
+        !self.0.iter().any(|(goal, until)| is_lacking(goal) && Instant::now() < *until)
+            || !view.is_archiving()
+    }
+}
+
+/// Leaves the rest of the wait to the connection as soon as another request is behind this one. librdkafka
+/// sends one for each group, all at once, and a deletion that has lain for a second is refused.
+pub(crate) async fn wait<B: Backend>(call: &Call<'_, B>, began: Instant) {
+    let (admin, awaited) = (&call.client.admin, awaited_by(call, began + ARCHIVED_WITHIN).await);
+    while !awaited.is_nothing() && !awaited.is_over(&call.view()) {
+        if admin.requests.load(Relaxed) > call.frame.number {
+            return admin.awaited.set(awaited);
+        }
+        sleep(LOOK_AGAIN_AFTER).await;
+    }
+}
+
+async fn awaited_by<B: Backend>(call: &Call<'_, B>, usual_end: Instant) -> Awaited {
+    let mut goals = Vec::new();
+    if let Some((version, deadline)) = call.has_taken_away.take() {
+        let until = match call.frame.api {
+            Api::AlterConfigs | Api::IncrementalAlterConfigs => usual_end,
+            _ => Instant::now() + (deadline - Instant::now()) / 2,
+        };
+        goals.push((Goal::Archived(version), until));
+    }
+    let shards = call.client.admin.has_deleted_in.take();
+    if !shards.is_empty() && call.view().is_archiving() {
+        let seals = join_all(shards.into_iter().map(|it| ask_to_seal(call, it, usual_end))).await;
+        goals.extend(seals.into_iter().map(|it| (it, usual_end)));
+    }
+    goals.shrink_to_fit();
+    Awaited(goals)
+}
+
+/// Groups reach the bucket only in their shard's checkpoints.
+async fn ask_to_seal<B: Backend>(call: &Call<'_, B>, shard: ShardId, until: Instant) -> Goal {
+    match timeout_at(until, call.ask_shard(shard, GroupRequest::Seal)).await {
+        Ok(Ok(GroupReply::Sealing(incarnation, index))) => Goal::Sealed(shard, incarnation, index),
+        _ => Goal::Unknown,
+    }
+}
