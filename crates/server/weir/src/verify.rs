@@ -211,6 +211,12 @@ fn print(report: &Report) {
         println!("Found {orphans} ({size}). Orphans hold no data, and the cluster deletes them.");
     }
     report.skipped.iter().for_each(|skipped| println!("Since a restore, {skipped}."));
+    if report.lacks_its_spare {
+        println!(
+            "The archive's spare snapshot, or a segment after it, is missing. A restore needs those \
+             only if the newest snapshot is damaged. The cluster's next snapshot makes up for them."
+        );
+    }
     report.problems.iter().for_each(|problem| println!("! {problem}"));
     if report.unnamed_problems > 0 {
         println!("! and {} more problems", report.unnamed_problems);
@@ -218,7 +224,8 @@ fn print(report: &Report) {
     if report.is_cut_short {
         println!("It stopped there. Mend that, and run it again.");
     } else if report.is_sound() {
-        println!("Nothing is wrong in what was checked.");
+        let other = if report.lacks_its_spare { " else" } else { "" };
+        println!("Nothing{other} is wrong in what was checked.");
     }
 }
 

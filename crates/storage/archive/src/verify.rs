@@ -39,6 +39,8 @@ pub struct Report {
     pub strays: Option<Strays>,
     /// Records that a restore from a copy did not find. Readers step over their offsets.
     pub skipped: Vec<Skipped>,
+    /// Nothing could stand in for the newest snapshot. A restore still finds every record, so it is no problem.
+    pub lacks_its_spare: bool,
     /// What is wrong, each in a sentence that names the object or partition.
     pub problems: Vec<String>,
     pub unnamed_problems: u64,
@@ -342,7 +344,13 @@ async fn read_archive(bucket: &dyn Bucket, report: &mut Report) -> Result<Catalo
             report.note(error);
         }
     }
-    check_the_spare(archive).await?.iter().for_each(|error| report.note(error));
+    for error in check_the_spare(archive).await? {
+        match error {
+            // It may have been pruned while this copy of the bucket was made.
+            ArchiveError::Missing { .. } => report.lacks_its_spare = true,
+            _ => report.note(error),
+        }
+    }
     Ok(catalog)
 }
 
@@ -360,14 +368,17 @@ async fn check_the_spare(archive: Archive<'_>) -> Result<Vec<ArchiveError>, Arch
         return Ok(Vec::new());
     }
     let reads = stream::iter(first.0..newest.0)
-        .map(|number| archive.segment(ArchiveSegmentNumber(number)))
+        .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
     let mut errors = Vec::from_iter(reads.try_for_each(|_| async { Ok(()) }).await.err());
     if let Some(older) = older {
         errors.extend(archive.snapshot(older).await.err());
     }
-    // What is missing may have been pruned, meanwhile or while this copy of the bucket was made.
-    errors.retain(|it| !matches!(it, ArchiveError::Missing { .. } | ArchiveError::TooOld(_)));
+    errors.retain(|it| !matches!(it, ArchiveError::TooOld(_)));
+    // A running cluster prunes them only after it has written a newer snapshot.
+    if !errors.is_empty() && archive.snapshots().await?.last() != Some(&newest) {
+        errors.retain(|it| !matches!(it, ArchiveError::Missing { .. }));
+    }
     Ok(errors)
 }
 

@@ -67,6 +67,22 @@ async fn what_stands_in_for_the_newest_snapshot_is_checked_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missing_spare_is_reported_though_a_restore_would_succeed() {
+    let (cluster, _) = sealed(30).await;
+    assert!(!verify(&cluster.bucket).await.lacks_its_spare);
+    let older = cluster.keys("archive/snapshots").into_iter().nth_back(1).unwrap();
+    let segment = older.replace("snapshots", "slots");
+    let segment = cluster.keys("archive/slots").into_iter().find(|it| *it >= segment).unwrap();
+    for key in [&older, &segment] {
+        let sound = cluster.bucket.peek(key);
+        cluster.bucket.replace(key, None);
+        let report = verify(&cluster.bucket).await;
+        assert!(report.lacks_its_spare && report.is_sound(), "{key}: {report:?}");
+        cluster.bucket.replace(key, sound);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_bucket_is_not_sound() {
     assert!(!verify(&MemoryBucket::new(1)).await.is_sound());
 }
