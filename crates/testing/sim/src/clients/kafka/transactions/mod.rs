@@ -53,6 +53,10 @@ pub async fn audit(world: &Rc<World>) {
     };
     // First, while only timeouts can have ended what the producers left open.
     read_everything().await;
+    // While most clocks are a year behind, every record is rightly refused as one from the future.
+    if world.oracle.borrow().records.skews.may_be_believed_when_behind() {
+        world.cluster().machines.iter().for_each(|machine| machine.wall_skew_ms.set(0));
+    }
     for application in APPLICATIONS {
         let commit = async || Instance::start(world, application).await?.commit_one().await;
         world.eventually("a transaction is committed", commit).await;
