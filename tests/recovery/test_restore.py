@@ -5,11 +5,13 @@ import json
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from confluent_kafka import Producer
 
 import raw_kafka
 from cluster import ROOT, WEIR, Cluster, pause_all, wait_until, weir
@@ -109,6 +111,30 @@ def test_a_restore_undoes_no_confirmed_deletion_of_a_group_or_change_of_retentio
         assert topic.committed("readers") < 0
     else:
         assert retention in weir("topic", "describe", topic.name, "--json", at)
+
+
+def test_a_restore_undoes_not_even_the_first_of_deletions_that_were_sent_at_once(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    topic, groups = Topic(cluster, partitions=1), [f"readers-{number}" for number in range(20)]
+    topic.write(10)
+    # A request waits for 9 s at most, and is refused if it lies for one. A machine that stands still can cause either.
+    for attempt in range(3):
+        for group in groups:
+            assert commit(cluster.brokers[0].kafka, f"{group}-{attempt}", topic.name, 0, 7) == 0
+        cluster.wait_sealed()
+        cluster.bucket.set_faults(latency_ms={"p50": 300, "p99": 300})
+        began, names = time.monotonic(), [raw_kafka.string(f"{group}-{attempt}") for group in groups]
+        requests = [struct.pack(">hhihi", 42, 0, 0, 0, 1) + name for name in names]
+        first = raw_kafka.exchange(cluster.brokers[0].kafka, b"".join(struct.pack(">i", len(it)) + it for it in requests))
+        if time.monotonic() - began < 9 and first.endswith(names[0] + bytes(2)):
+            break
+    else:
+        pytest.fail("each deletion was refused, or waited its time out")
+    kill_at_once(*cluster.brokers)
+    cluster.bucket.kill()
+    cluster.bucket.restart()
+    lose_every_disk_and_restore(cluster)
+    assert topic.committed(f"{groups[0]}-{attempt}") < 0
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])
@@ -634,3 +660,34 @@ def test_a_check_goes_on_after_a_stop_and_reads_again_only_what_was_wrong(start_
     report = json.loads(weir(*resumed))
     assert report["records"] == 3000 and not progress.exists()
     assert cluster.bucket.stats()["get_bytes"] - before < report["bytes"] / 2
+
+
+def test_what_is_read_from_the_old_cluster_makes_a_transaction_whole_that_a_restore_aborts(start_cluster):
+    """By the steps in docs/operations.md, but that the old cluster is read before it is restored from."""
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"producers.transactions": "true", "seal.interval": "1h"})
+    topic, at = Topic(cluster, partitions=1), f"--dir={cluster.dir}"
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": "bank", "transaction.timeout.ms": 900_000})
+    producer.init_transactions(120)
+    producer.begin_transaction()
+    producer.produce(topic.name, "debit")
+    assert producer.flush(120) == 0
+    weir("produce", topic.name, at, input="plain")
+    # A new leader seals at once.
+    cluster.brokers[0].kill()
+    cluster.brokers[0].restart()
+    wait_until(lambda: cluster.verify()["records"] == 2, "the seal")
+    producer.produce(topic.name, "credit")
+    producer.commit_transaction(120)
+    wait_until(lambda: "credit" in weir("consume", topic.name, at), "the marker")
+    old_from = [weir("consume", topic.name, f"--from={offset}", "--json", at) for offset in range(3)]
+    kill_at_once(*cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+
+    described = lambda: json.loads(weir("topic", "describe", topic.name, "--json", at))["partitions"][0]
+    noted = described()
+    weir("resume", at)
+    wait_until(lambda: described()["stable"] >= noted["end"], "the transaction to end")
+    kept = weir("consume", topic.name, f"--from={noted['stable']}", f"--until={noted['end']}", "--json", at).splitlines()
+    lacking = [line for line in old_from[noted["stable"]].splitlines() if line not in kept]
+    weir("produce", topic.name, "--from-json", at, input="\n".join(lacking))
+    assert weir("consume", topic.name, at).split() == ["plain", "debit", "credit"]

@@ -122,7 +122,7 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
         Command::List { deleted: false } => return list(&client, json).await,
         Command::List { deleted: true } => return undelete::list_topics(&client, json).await,
         Command::Describe { name, all_settings } => {
-            return describe(&client, &name, all_settings, json).await;
+            return describe(client, &name, all_settings, json).await;
         }
         Command::Create { name, partitions, set, if_not_exists } => {
             let is_new =
@@ -218,7 +218,7 @@ async fn list(client: &Client, json: bool) -> Result<()> {
     Ok(())
 }
 
-async fn describe(client: &Client, name: &str, all_settings: bool, json: bool) -> Result<()> {
+async fn describe(client: Client, name: &str, all_settings: bool, json: bool) -> Result<()> {
     let topic = client.topic(name).await?;
     let led = Vec::from_iter(topic.led().cloned());
     let starts = client.offsets(&led, Position::Start).await?;
@@ -228,10 +228,12 @@ async fn describe(client: &Client, name: &str, all_settings: bool, json: bool) -
     let settings =
         settings.inspect_err(|why| anstream::eprintln!("weir: no settings: {why:#}")).ok();
     if json {
+        let stable = client.reading_committed(true).offsets(&led, Position::End).await?;
         let partitions = topic.partitions.iter().map(|(partition, it)| {
             json!({
                 "partition": partition.index, "leader": it.leader, "replicas": it.replicas,
                 "in_sync": it.in_sync, "start": starts.get(partition), "end": ends.get(partition),
+                "stable": stable.get(partition).min(ends.get(partition)),
             })
         });
         let partitions = Vec::from_iter(partitions);
