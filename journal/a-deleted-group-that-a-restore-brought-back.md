@@ -22,8 +22,7 @@ An independent tester of this change found that librdkafka failed to delete 197 
 To excuse them would still have cost a seal each. So a request now stops waiting when another arrives behind it, and the last change waits for all. To give way only to other changes still left 168 groups.
 The test is `of_deletions_that_are_sent_at_once_all_are_made_and_the_last_waits_for_the_bucket`.
 
-The earlier answers of such a run leave before the bucket has them: `the_first_of_deletions_that_are_sent_at_once_waits_for_the_bucket_too` is expected to fail.
-The cure would be to hold an answer while the next request runs. A connection cannot do that today, and it has not been tried.
+The earlier answers of such a run then left before the bucket had them. [They are now held](holding-an-answer-for-the-bucket.md), which replaces this rule and the next.
 
 ## Nothing waited in the place of a change of settings
 

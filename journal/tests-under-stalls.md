@@ -38,4 +38,4 @@ Such elections are rare without a heavy load on the cluster itself. An idle one 
 
 **What is left.** Some other tests use one connection, or count orphans. KafkaJS's scripted sends can still meet a second new leader.
 Three tests demand that kafka-go's consumer repeats nothing, and two that a producer which gives up quickly does not fail. An election can still fail each of these.
-Under stalls, a shard whose history a fork had sealed over once took a record just after the catalog's revival. Its leader's catalog probably lagged, but that was not shown.
+Under stalls, a shard whose history a fork had sealed over once took a record just after the catalog's revival. Its leader's catalog probably lagged, but that [was not shown](a-forked-shard-that-took-a-record.md).

@@ -13,3 +13,8 @@
 **Test.** `what_stands_in_for_the_newest_snapshot_is_checked_too`.
 
 **Cost.** About 512 more small reads, 16 at a time.
+
+## A missing spare
+
+The promises say that `weir verify` reports what the bucket has lost, so the developer who went through the open leads took this up again. It now says that the spare is missing, and has `lacks_its_spare` in its JSON.
+It still exits with 0, since a restore finds every record, and a sound copy can look the same. That costs one more listing when something is missing. The test is `a_missing_spare_is_reported_though_a_restore_would_succeed`.
