@@ -13,8 +13,8 @@ use weir_node::View;
 use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
-use crate::admin::archiving::Awaited;
 use crate::answered::Answered;
+use crate::awaited::Awaited;
 use crate::behind_refusals::BehindRefusals;
 use crate::dating::Dating;
 use crate::fetcher::{Backlog, Redirects, Session};

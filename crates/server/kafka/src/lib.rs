@@ -26,6 +26,7 @@ mod admin;
 mod answered;
 mod api;
 mod api_versions;
+mod awaited;
 mod backend;
 mod behind_refusals;
 mod budget;

@@ -10,46 +10,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_group::{GroupReply, GroupRequest};
-use weir_node::View;
-use weir_types::{CatalogVersion, Incarnation, LogIndex, ShardId};
+use weir_types::ShardId;
 
 use super::LOOK_AGAIN_AFTER;
 use crate::Backend;
 use crate::api::Api;
+use crate::awaited::{Awaited, Goal};
 use crate::call::Call;
 
 /// For settings and groups, whose requests name no time. A seal takes four of the bucket's answers, which
 /// may take 2 s each, and franz-go gives up after 10 s.
 const ARCHIVED_WITHIN: Duration = Duration::from_secs(9);
-
-/// What one answer waits for, and until when at most.
-#[derive(Default)]
-pub struct Awaited(Vec<(Goal, Instant)>);
-
-enum Goal {
-    Archived(CatalogVersion),
-    Sealed(ShardId, Incarnation, LogIndex),
-    /// The shard's next leader seals at once, but nobody here knows how far.
-    Unknown,
-}
-
-impl Awaited {
-    pub fn is_nothing(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn is_over(&self, view: &View) -> bool {
-        let is_lacking = |goal: &Goal| match *goal {
-            Goal::Archived(version) => view.catalog.archive_end().through < version,
-            Goal::Sealed(shard, incarnation, index) => {
-                view.catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
-            }
-            Goal::Unknown => true,
-        };
-        !self.0.iter().any(|(goal, until)| is_lacking(goal) && Instant::now() < *until)
-            || !view.is_archiving()
-    }
-}
 
 /// Leaves the rest of the wait to the connection as soon as another request is behind this one. librdkafka
 /// sends one for each group, all at once, and a deletion that has lain for a second is refused.
