@@ -32,7 +32,7 @@ An election that a cut link caused was refused in 2 of 2 runs. The price is that
 - The flood of creations and the test of added shards ask again only after an election that a broker has logged.
 - The scripted producers lose their request at whichever broker gets it, or first wait for a moment without an election.
 
-Under `--stalls` the seven cases of the first three items, without the leads and the hoarding neighbour, failed 7 of 21 runs before, and none of 35 after.
+Under `--stalls`, seven of these cases failed 7 of 21 runs before, and none of 35 after. The rule then watched only the threads that run Raft. It now watches all, since any may hold a lock that those need.
 
 Such elections are rare without a heavy load on the cluster itself. An idle one had none in nine minutes beside a full run, at a load of up to 209.
 
