@@ -30,7 +30,7 @@ An election that a cut link caused was refused in 2 of 2 runs. The price is that
 - The neighbour, the chosen producer ids, the log of single records and the leads that come to rest use that rule. After an election an offset may be ahead only by the writes whose answers left that open.
 - The throttle's test finds in the objects' keys which uploads a leader of another term repeated. Exactly those may be orphans.
 - The flood of creations and the test of added shards ask again only after an election that a broker has logged.
-- The scripted producers lose their request at whichever broker gets it, or first wait for a moment without an election.
+- The scripted producers lose their request at whichever broker gets it, or first wait for a moment without an election. A muted leader that is deposed hangs up on Java, which could not hear of it otherwise.
 
 Under `--stalls`, seven of these cases failed 7 of 21 runs before, and none of 35 after. The rule then watched only the threads that run Raft. It now watches all, since any may hold a lock that those need.
 

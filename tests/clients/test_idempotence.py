@@ -39,10 +39,10 @@ class JavaBehindProxies:
         settings = {"client.id": "java", "metadata.max.age.ms": "500", "request.timeout.ms": "100000"}
         self.program = topic.start(JAVA_CLIENT, "produce", settings=settings, flush=False)
 
-    def write_a_batch(self):
+    def write_a_batch(self, meanwhile=lambda: None):
         self.program.tell(self.topic.new_records(1))
         stored = self.topic.observer.stored
-        wait_until(lambda: len(stored(self.topic.name)[0]) == len(self.topic.given), "the batch to be stored")
+        wait_until(lambda: len(stored(self.topic.name)[0]) == len(self.topic.given) or meanwhile(), "the batch to be stored")
 
     def meet_another_broker(self):
         """Returns the leader's proxy. With no other connection, Java would ask for metadata on that one."""
@@ -93,10 +93,16 @@ def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(java, muted):
     java.write_a_batch()
     wait_until(lambda: old.muted, "its answer to be lost")
     new = java.change_leader(old)
+    _, term = terms(java.cluster)
+
+    def follow_an_unplanned_election():
+        """Java cannot hear of it from a broker that is muted."""
+        if terms(java.cluster)[1] != term or java.cluster.leader() is not new.broker:
+            new.hang_up()
 
     new.mutes = muted == "both_leaders"
     for _ in range(5):
-        java.write_a_batch()
+        java.write_a_batch(follow_an_unplanned_election)
     old.hang_up()
     new.hang_up()
     java.check()
