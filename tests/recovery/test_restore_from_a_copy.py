@@ -14,6 +14,8 @@ from confluent_kafka import KafkaError, KafkaException
 
 import raw_kafka as kafka
 from cluster import WEIR, wait_until, weir
+from kits.founding_by_hand import Site
+from kits.old_disks import kill_at_once
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -502,6 +504,69 @@ def test_objects_that_reach_the_copy_after_its_restore_stop_neither_sealing_nor_
     weir("resume", f"--admin={broker.admin}")
     write_and_seal_one(cluster, topic)
     assert "with 1 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
+
+
+@pytest.mark.parametrize("tried", ["never started", "resumed"])
+def test_a_restore_that_was_tried_on_a_backup_hides_nothing_that_is_copied_there_later(start_cluster, tmp_path, tried):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    bucket, brokers, config = cluster.bucket, cluster.brokers, f"--config={cluster.dir}/broker-0.toml"
+
+    def lose_every_disk():
+        kill_at_once(*brokers)
+        for broker in brokers:
+            broker.wipe()
+
+    def start_and_resume():
+        for broker in brokers:
+            broker.restart()
+        wait_until(lambda: cluster.status()["shards"], "the shards")
+        cluster.wait_in_sync()
+        weir("resume", f"--admin={brokers[0].admin}")
+
+    topic = Topic(cluster)
+    topic.write(40)
+    cluster.wait_sealed()
+    bucket.kill()
+    backup = shutil.copytree(bucket.dir, tmp_path / "rehearsal/bucket")
+    bucket.restart()
+    with Site(tmp_path / "rehearsal", brokers=1) as rehearsal:
+        rehearsal.run(*RESTORE, "--era=1", "--brokers=1")
+        if tried == "resumed":
+            rehearsal.start()
+            weir("resume", rehearsal.admin())
+            Topic(rehearsal, exists=True).write(8)
+            rehearsal.wait_sealed()
+
+    # The real cluster goes on, is copied over the backup, and is lost with its bucket.
+    topic.write(40)
+    cluster.wait_sealed()
+    lose_every_disk()
+    bucket.kill()
+    shutil.copytree(bucket.dir, backup, dirs_exist_ok=True)
+    shutil.copytree(backup, bucket.dir, dirs_exist_ok=True)
+    bucket.restart()
+
+    for flags in [[], ["--dry-run"], ["--skip-missing"]]:
+        assert "Add --from-era" in weir(*RESTORE, config, "--era=2", *flags, succeeds=False)
+    assert "already had era 1" in weir(*RESTORE, config, "--era=1", "--from-era=0", succeeds=False)
+    assert "no history of era 2" in weir(*RESTORE, config, "--era=3", "--from-era=2", succeeds=False)
+    reports = [weir(*RESTORE, config, "--era=2", f"--from-era={era}", "--dry-run", "--json") for era in (0, 1)]
+    real, rehearsed = (json.loads(it)["shards"][0]["complete_until_ms"] for it in reports)
+    assert real > rehearsed
+
+    weir(*RESTORE, config, "--era=2", "--from-era=0")
+    start_and_resume()
+    topic.write(40)
+    cluster.wait_sealed()
+    assert topic.read() == topic.acknowledged
+    weir("verify", config)
+
+    # That cluster has outlived both, so the next restore needs no choice.
+    lose_every_disk()
+    weir(*RESTORE, config, "--era=3")
+    start_and_resume()
+    topic.write(40)
+    assert topic.read() == topic.acknowledged
 
 
 def restore_without(cluster, find_late, is_interrupted=False):

@@ -1,11 +1,12 @@
 //! `weir found` and `weir restore`: the two ways in which a cluster begins.
 
-use anstream::println;
-use anyhow::{Result, bail, ensure};
+use anstream::{eprintln, println};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use weir_archive::{
-    Arrived, ROLL_CALL_LASTS, Skipped, TransactionsInDoubt, check_has_checkpoints, rehearse_restore,
+    Arrived, Fork, ROLL_CALL_LASTS, Skipped, TransactionsInDoubt, check_has_checkpoints,
+    rehearse_restore,
 };
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
@@ -51,12 +52,15 @@ pub struct RestoreArgs {
     accept_data_loss: bool,
     /// Your word that this is the very bucket in which the cluster last ran, and that no backup was put
     /// back into it. Otherwise give --era, or offsets can be used twice
-    #[arg(long, conflicts_with_all = ["era", "skip_missing"])]
+    #[arg(long, conflicts_with_all = ["era", "from_era", "skip_missing"])]
     original: bool,
     /// Needed for any copy of the bucket. From 1 to 15, and above every era that this cluster has ever
     /// had, which only your own records can say. A cluster is founded in era 0
     #[arg(long, value_name = "N")]
     era: Option<Era>,
+    /// With --era: the era whose history to restore, if a restore was once tried on this copy
+    #[arg(long, value_name = "N", requires = "era")]
+    from_era: Option<u32>,
     /// With --era: go on without the recent objects that the copy lacks, and say what that costs
     #[arg(long)]
     skip_missing: bool,
@@ -100,6 +104,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         accept_data_loss,
         original,
         era,
+        from_era,
         skip_missing,
         json,
     } = args;
@@ -115,7 +120,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             dry_run || accept_data_loss,
             "a copy may lack the last records, so this needs --dry-run or --accept-data-loss"
         );
-        let arrived = Arrived::find(&bucket, settings.backup.window);
+        let arrived = find_arrived(&bucket, &settings, from_era.map(Era));
         let arrived = Progress::during("looking for what is missing", arrived).await?;
         ensure!(
             skip_missing || arrived.seems_whole(),
@@ -240,6 +245,34 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         println!("Run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
     }
     Ok(())
+}
+
+async fn find_arrived(
+    bucket: &S3Bucket,
+    settings: &Settings,
+    from: Option<Era>,
+) -> Result<Arrived> {
+    let window = settings.backup.window;
+    if let Some(era) = from {
+        let arrived = Arrived::find_of_era(bucket, window, era).await?;
+        return arrived.with_context(|| format!("the bucket has no history of era {era}"));
+    }
+    if let Some(Fork { branches, is_settled }) = Fork::find(bucket).await? {
+        let branches = branches.into_iter().map(|(era, sealed)| match sealed {
+            Some(at) => format!("era {era} last sealed at {}", in_utc(at)),
+            None => format!("era {era} shows no sealed records"),
+        });
+        let fork = format!(
+            "the bucket has more than one history, since more was copied to it after a restore: {}",
+            Vec::from_iter(branches).join(", and ")
+        );
+        ensure!(
+            is_settled,
+            "{fork}. Add --from-era N, with the era that your clients last used. The other history is given up"
+        );
+        eprintln!("Note: {fork}. The last is taken. If that was only a rehearsal, see --from-era.");
+    }
+    Ok(Arrived::find(bucket, window).await?)
 }
 
 fn print_what_is_skipped(arrived: &Arrived) {

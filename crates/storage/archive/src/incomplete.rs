@@ -95,8 +95,25 @@ struct Stretch {
 impl Arrived {
     /// Only reads. The copy may have taken as long as `window`, or lag by that much.
     pub async fn find(bucket: &dyn Bucket, window: Duration) -> Result<Self, ArchiveError> {
+        Self::find_in(Archive::find(bucket).await?, window).await
+    }
+
+    /// Likewise for one branch of a [`Fork`](crate::Fork). `None` if the copy has no catalog of that era.
+    pub async fn find_of_era(
+        bucket: &dyn Bucket,
+        window: Duration,
+        era: Era,
+    ) -> Result<Option<Self>, ArchiveError> {
         let archive = Archive::find(bucket).await?;
-        let stretch = Stretch::read(archive, window).await?;
+        let arrived = Self::find_in(archive.through(era), window).await?;
+        // The claim must still fence the last era, and the new one lie beyond it.
+        let end = archive.segments(arrived.end).await?.pop().map_or(arrived.end, |it| it.next());
+        let end = end.max(archive.snapshots().await?.pop().unwrap_or_default());
+        Ok((arrived.catalog.era() == era).then_some(Self { end, ..arrived }))
+    }
+
+    async fn find_in(archive: Archive<'_>, window: Duration) -> Result<Self, ArchiveError> {
+        let (bucket, stretch) = (archive.bucket, Stretch::read(archive, window).await?);
         let mut recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
         if let Some(earlier) = &stretch.earlier {
             let segments = read_between(archive, earlier, &stretch.since).await?;
@@ -206,7 +223,7 @@ async fn read_start(
 }
 
 /// Leaves out those that are missing or damaged.
-async fn read_segments(
+pub(crate) async fn read_segments(
     archive: Archive<'_>,
     numbers: Vec<ArchiveSegmentNumber>,
 ) -> Result<Vec<ArchiveSegment>, ArchiveError> {

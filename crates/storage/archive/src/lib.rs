@@ -8,11 +8,12 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance`, `growth` |
-//! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `fork`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
+mod fork;
 mod growth;
 mod heartbeat;
 mod home;
@@ -35,6 +36,7 @@ mod transactions;
 mod verify;
 
 pub use claims::look_for_a_claim;
+pub use fork::Fork;
 pub use growth::grow;
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use prost::Message;
 use weir_bucket::{Bucket, KEYS_PER_DELETE, LISTING_PAGE, retry};
 use weir_catalog::{
-    ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, CatalogHeader, Founding, Notice,
-    check_is_known,
+    ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, CatalogHeader, Era, Founding,
+    Notice, check_is_known,
 };
 use weir_index::BucketError;
 use weir_types::format::{Format, decode_versioned, encode_versioned};
@@ -30,23 +30,31 @@ pub(crate) struct Archive<'a> {
     pub bucket: &'a dyn Bucket,
     /// If the keys name it.
     cluster: Option<ClusterId>,
+    /// Listings leave out later ones.
+    last_era: Option<Era>,
 }
 
 impl<'a> Archive<'a> {
     pub fn of(bucket: &'a dyn Bucket, founding: Founding) -> Self {
         let cluster = founding.version.names_cluster_in_archive().then_some(founding.cluster);
-        Self { bucket, cluster }
+        Self { bucket, cluster, last_era: None }
+    }
+
+    /// As it would be listed if no later era had begun.
+    pub fn through(self, era: Era) -> Self {
+        Self { last_era: Some(era), ..self }
     }
 
     /// That of whichever cluster has the bucket.
     pub async fn find(bucket: &'a dyn Bucket) -> Result<Self, ArchiveError> {
-        match (Self { bucket, cluster: None }).existing_segment(ArchiveSegmentNumber::FIRST).await {
+        let unnamed = Self { bucket, cluster: None, last_era: None };
+        match unnamed.existing_segment(ArchiveSegmentNumber::FIRST).await {
             Err(ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. }) => {}
             first => return Ok(Self::of(bucket, first?.founding)),
         }
         // Late writes are few, so it is the cluster that has most.
         let mut counts = BTreeMap::new();
-        let first = Self { bucket, cluster: None }.key(SEGMENTS, ArchiveSegmentNumber::FIRST);
+        let first = unnamed.key(SEGMENTS, ArchiveSegmentNumber::FIRST);
         for (prefix, after) in [(SEGMENTS, Some(first.as_str())), (SNAPSHOTS, None)] {
             for listed in retry(|| bucket.list(prefix, after)).await? {
                 let cluster = listed.key.rsplit_once("-c").and_then(|(_, id)| id.parse().ok());
@@ -54,7 +62,7 @@ impl<'a> Archive<'a> {
             }
         }
         let most = counts.into_iter().max_by_key(|&(_, count)| count);
-        Ok(Self { bucket, cluster: most.and_then(|(cluster, _)| cluster) })
+        Ok(Self { cluster: most.and_then(|(cluster, _)| cluster), ..unnamed })
     }
 }
 
@@ -254,10 +262,13 @@ impl Archive<'_> {
         let mut after = first.previous().map(|number| self.key(prefix, number));
         loop {
             let page = retry(|| self.bucket.list(prefix, after.as_deref())).await?;
-            numbers.extend(page.iter().filter_map(|listed| {
+            let listed = page.iter().filter_map(|listed| {
                 let number = listed.key.strip_prefix(prefix)?.split('-').next()?.parse().ok()?;
                 Some(ArchiveSegmentNumber(number)).filter(|&it| self.key(prefix, it) == listed.key)
-            }));
+            });
+            numbers.extend(
+                listed.filter(|&it| self.last_era.is_none_or(|last| Era::of_segment(it) <= last)),
+            );
             // Going on to an empty page would chase a busy leader for ever.
             let Some(last) = page.get(LISTING_PAGE - 1) else { return Ok(numbers) };
             after = Some(last.key.clone());
