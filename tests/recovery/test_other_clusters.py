@@ -107,6 +107,58 @@ def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cl
     assert "stop this" not in troubles_of(empty)
 
 
+@pytest.mark.parametrize("faults", [{}, SLOWEST_BUCKET], ids=["quick bucket", "slow bucket"])
+def test_an_empty_broker_does_not_join_a_rehearsal_of_the_same_era(tmp_path, faults):
+    with Site(tmp_path) as site:
+        topic = restore_beside_a_rehearsal(site, "--era=1")
+        restored, empty, leftover = site.brokers
+        site.bucket.set_faults(**faults)
+        leftover.restart()
+        empty.restart()
+        wait_until(lambda: "another restore" in troubles_of(empty), "it to turn the rehearsal away")
+        site.bucket.set_faults()
+        leftover.kill()
+        leftover.wipe()
+        site.start([restored, leftover])
+        assert topic.read() == topic.acknowledged
+
+
+def test_an_empty_broker_first_turns_away_an_era_that_its_bucket_does_not_show(tmp_path):
+    with Site(tmp_path) as site:
+        restore_beside_a_rehearsal(site)
+        _, empty, leftover = site.brokers
+        leftover.restart()
+        empty.restart()
+        wait_until(lambda: "bucket does not show" in (tmp_path / "broker-1.log").read_text(), "it to object")
+
+
+@pytest.mark.xfail(reason="after 5 s it takes its own bucket for an old copy", strict=False)
+def test_an_empty_broker_that_hears_only_a_rehearsal_of_a_later_era_does_not_join_it(tmp_path):
+    with Site(tmp_path) as site:
+        restore_beside_a_rehearsal(site)
+        restored, empty, leftover = site.brokers
+        leftover.restart()
+        empty.restart()
+        time.sleep(10)
+        leftover.kill()
+        leftover.wipe()
+        leftover.restart()
+        restored.restart()
+        site.wait_whole(20)
+
+
+def restore_beside_a_rehearsal(site, *flags):
+    """Broker 0 has the real restore, broker 2 that of a copy in era 1, and none runs."""
+    topic = Topic(site.found())
+    topic.write(40)
+    site.wait_sealed()
+    site.lose_every_disk()
+    with copy_of_the_bucket(site) as copy:
+        site.run("restore", "--accept-data-loss", "--era=1", f"--set=bucket.endpoint={copy.url}", on=2)
+    site.run("restore", "--accept-data-loss", *flags)
+    return topic
+
+
 EARLIER = ["from a copy of the bucket"]
 REHEARSED = 10**6
 

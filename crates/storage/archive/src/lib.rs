@@ -43,7 +43,7 @@ pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};
 pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{
-    check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,
+    Owner, check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,
 };
 pub use restore::{
     archived_catalog, archived_catalog_from, bare_claim, check_not_lately_running,

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Founding};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Era, Founding};
 use weir_index::BucketError;
-use weir_types::{CatalogVersion, ClusterId, Generation};
+use weir_types::{BootId, CatalogVersion, ClusterId, Generation};
 
 use crate::store::{Archive, SNAPSHOTS};
 
@@ -88,17 +88,38 @@ pub async fn owner(bucket: &dyn Bucket) -> Result<Option<(ClusterId, Generation)
         .map(|it| (it.founding.cluster, it.generation)))
 }
 
+/// Who last wrote to the archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Owner {
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    /// Sought only for an era's first generation, which a rehearsal on another copy may share.
+    pub restored_by: Option<BootId>,
+}
+
 /// [`owner`], for a caller that must go on without the bucket. One more request tells slow from down.
-pub async fn owner_unless_down(bucket: &dyn Bucket) -> Option<(ClusterId, Generation)> {
+pub async fn owner_unless_down(bucket: &dyn Bucket) -> Option<Owner> {
     let is_down = async {
         let sign_of_life = timeout(WAITS_THROUGH_SILENCE, bucket.list(SNAPSHOTS, None));
         if let (Ok(Ok(_)), ()) = futures::join!(sign_of_life, sleep(WAITS_THROUGH_ERRORS)) {
             sleep(WAITS_FOR_A_SLOW_BUCKET).await;
         }
     };
+    let mut found = None;
+    let search = async {
+        let (cluster, generation) = owner(bucket).await.ok()??;
+        let owner = found.insert(Owner { cluster, generation, restored_by: None });
+        if (1..=Era::LAST.0).any(|era| Era(era).first_generation() == generation) {
+            let archive = Archive::find(bucket).await.ok()?;
+            let newest = archive.snapshot(archive.snapshots().await.ok()?.pop()?).await.ok()?;
+            owner.restored_by = newest.restored_by().filter(|_| newest.generation() == generation);
+        }
+        Some(())
+    };
     tokio::select! {
         biased;
-        owner = owner(bucket) => owner.ok().flatten(),
-        () = is_down => None,
+        _ = search => {}
+        () = is_down => {}
     }
+    found
 }

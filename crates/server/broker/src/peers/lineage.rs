@@ -13,17 +13,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
+use weir_archive::Owner;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
-use weir_types::{ClusterId, Generation};
 
 const ANSWER_LASTS: Duration = Duration::from_secs(1);
-/// If only another cluster's brokers call for this long, the mistake may be in the bucket's settings.
+/// If only another cluster's or a later generation's brokers call for this long, the mistake may be in the bucket's settings.
 /// The broker then joins them, and its check of the bucket tells the operator.
 const WAITS_FOR_THE_BUCKETS_CLUSTER: Duration = Duration::from_secs(5);
-
-/// The cluster and the generation that last wrote to the archive.
-type Owner = (ClusterId, Generation);
 
 /// What the bucket has to say about the peers of a broker with an empty disk.
 pub(super) struct Referee {
@@ -39,23 +36,32 @@ impl Referee {
 
     /// Why this broker should not take the lineage.
     pub async fn objection(&self, theirs: Lineage) -> Option<&'static str> {
-        let (cluster, generation) = self.owner().await?;
+        let Owner { cluster, generation, restored_by } = self.owner().await?;
         let first_answered = self.first_answered.get().unwrap_or_else(Instant::now);
         self.first_answered.set(Some(first_answered));
-        let is_stranger = cluster != theirs.cluster;
-        if is_stranger && first_answered.elapsed() > WAITS_FOR_THE_BUCKETS_CLUSTER {
+        // A bucket that is a copy may lack a later generation.
+        let is_unknown = cluster != theirs.cluster || generation < theirs.generation;
+        if is_unknown && first_answered.elapsed() > WAITS_FOR_THE_BUCKETS_CLUSTER {
             return None;
         }
-        // A bucket that is a copy may lack a later generation.
-        let generation = generation.max(theirs.generation);
-        complaint(Lineage { cluster, generation, ..theirs }, theirs)
+        let ours = Lineage { cluster, generation, restored_by: restored_by.or(theirs.restored_by) };
+        if is_succeeded(ours, theirs) {
+            return Some(
+                "is of a restore that this broker's bucket does not show; stop it if that is a rehearsal, and otherwise correct the bucket's settings here",
+            );
+        }
+        complaint(ours, theirs)
     }
 
     async fn owner(&self) -> Option<Owner> {
         let mut answer = self.answer.lock().await;
         if answer.is_none_or(|(at, _)| at.elapsed() > ANSWER_LASTS) {
             let owner = weir_archive::owner_unless_down(&*self.bucket).await;
-            *answer = Some((Instant::now(), owner.or(answer.and_then(|(_, known)| known))));
+            let known = answer.and_then(|(_, known)| known);
+            // An answer that was cut short says nothing new.
+            let owner = owner
+                .filter(|&it| known.is_none_or(|known| it != Owner { restored_by: None, ..known }));
+            *answer = Some((Instant::now(), owner.or(known)));
         }
         answer.and_then(|(_, owner)| owner)
     }
