@@ -28,6 +28,8 @@ pub struct Commit {
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,
+    /// Its member may have reached these positions in an earlier topic of the same name, whatever its fence says.
+    pub stale: BTreeSet<PartitionId>,
     /// Filled in by the node. A partition is left out if its end was known to be high enough.
     pub ends: BTreeMap<PartitionId, End>,
 }

@@ -25,6 +25,7 @@ use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::forgotten_ids::Readmission;
 use crate::quirks::held_commits::HeldCommits;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
+use crate::quirks::kept_positions::KeptPositions;
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
 use crate::quirks::unheard_coordinators::VainLookups;
@@ -93,6 +94,7 @@ pub struct MemberState {
     pub awaited_coordinators: AwaitedCoordinators,
     pub vain_lookups: VainLookups,
     pub held_commits: HeldCommits,
+    pub kept_positions: RefCell<KeptPositions>,
     pub readmission: Readmission,
     pub rewinds: Rewinds,
     pub presence: Presence,

@@ -51,8 +51,10 @@ impl Coordinator {
         };
         let lapsed = self.outbox.lapsed.doubt(now, &commit, topics);
         let lapsed = lapsed.or_else(|| self.fence_of_nobody(groups, &commit, topics));
+        let stale = std::mem::take(&mut commit.stale);
         let is_fenced = |it: PartitionId| {
-            lapsed.into_iter().chain([fence]).any(|fence| fence.excludes(it.topic, topics))
+            stale.contains(&it)
+                || lapsed.into_iter().chain([fence]).any(|fence| fence.excludes(it.topic, topics))
         };
         let fenced = commit.offsets.iter().map(|(it, _)| *it).filter(|&it| is_fenced(it));
         let fenced = BTreeSet::from_iter(fenced);
@@ -210,7 +212,7 @@ impl Coordinator {
         let fence = live.fence(Some(&caller.member));
         let given = commit.offsets.iter().map(|(partition, _)| partition);
         let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
-        partitions.any(|it| fence.excludes(it.topic, topics))
+        partitions.any(|it| commit.stale.contains(it) || fence.excludes(it.topic, topics))
     }
 
     /// A transaction need not name its member. It is then taken to work for the one that holds its

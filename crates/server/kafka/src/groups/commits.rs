@@ -2,7 +2,7 @@
 //!
 //! A long list goes to the coordinator in parts, one after another, so that none holds up the node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -66,7 +66,8 @@ async fn commit_each<B: Backend>(
     let caller = (generation >= 0)
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
     let (is_member, user) = (caller.is_some(), call.client.login().to_owned());
-    let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
+    let mut head =
+        Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
     call.client.member.presence.speak();
@@ -83,6 +84,9 @@ async fn commit_each<B: Backend>(
     if is_member && call.client.member.readmission.refuses_commits() {
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
+    }
+    if is_member && call.client.profile.get().keeps_positions_through_any_rebalance() {
+        head.stale = stale_positions(call, &request.topics, &parts);
     }
     let note_rewind = |partition, code| {
         if let Some((user, (client, presence))) = &client {
@@ -130,6 +134,18 @@ async fn commit_each<B: Backend>(
             .with_name(topic.name)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+fn stale_positions<B: Backend>(
+    call: &Call<'_, B>,
+    topics: &[OffsetCommitRequestTopic],
+    parts: &[Part],
+) -> BTreeSet<PartitionId> {
+    let names = topics.iter().flat_map(|it| it.partitions.iter().map(|_| it.name.as_str()));
+    let names = Vec::from_iter(names);
+    let offsets = parts.iter().flat_map(|part| &part.offsets);
+    let named = Vec::from_iter(offsets.map(|(place, (partition, _))| (names[*place], *partition)));
+    call.client.member.kept_positions.borrow_mut().note_commit(&named)
 }
 
 /// Returns a code for each partition, with no allowance for any client's quirks.

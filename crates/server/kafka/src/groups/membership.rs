@@ -109,6 +109,7 @@ pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> 
         Ok(GroupReply::Synced(synced)) => {
             call.client.member.is_assigned.set(true);
             call.client.member.readmission.note_assignment();
+            call.client.member.kept_positions.borrow_mut().note_assignment();
             SyncGroupResponse::default()
                 .with_protocol_type(Some(text(synced.protocol_type)))
                 .with_protocol_name(Some(text(synced.protocol)))
@@ -134,6 +135,9 @@ pub async fn heartbeat<B: Backend>(
     };
     let reply = ask(call, GroupRequest::Heartbeat(heartbeat)).await;
     let code = code_for_member(call, ApiKey::Heartbeat, codes::of(reply));
+    if code == codes::Code::RebalanceInProgress.code() {
+        call.client.member.kept_positions.borrow_mut().note_rebalance();
+    }
     HeartbeatResponse::default().with_error_code(code)
 }
 

@@ -103,6 +103,9 @@ async fn fetch_group<B: Backend>(
     only_stable: bool,
     size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
+    if call.client.profile.get().keeps_positions_through_any_rebalance() {
+        note_dropped_positions(call, &asked);
+    }
     let asked = asked.map(each_once);
     let found = async {
         let named = only_stable.then(|| ids(&call.view(), &asked)).flatten();
@@ -174,6 +177,15 @@ async fn fetch_group<B: Backend>(
         }
     });
     OffsetFetchResponseGroup::default().with_topics(topics.collect()).with_error_code(code)
+}
+
+fn note_dropped_positions<B: Backend>(call: &Call<B>, asked: &Asked) {
+    let (view, mut kept) = (call.view(), call.client.member.kept_positions.borrow_mut());
+    for (key, indexes) in asked.iter().flatten() {
+        let TopicKey::Name(name) = key else { continue };
+        let topic = key.find(&view).map(|it| it.id);
+        indexes.iter().for_each(|&index| kept.note_fetch(name, index as u32, topic));
+    }
 }
 
 /// The partitions that are asked for by a name that no topic has, if one of `held` is in a deleted topic

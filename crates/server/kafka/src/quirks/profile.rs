@@ -108,6 +108,11 @@ impl ClientProfile {
             )
     }
 
+    /// Even when it comes back as a newcomer: see `kept_positions`.
+    pub fn keeps_positions_through_any_rebalance(self) -> bool {
+        self.0 == Library::KafkaPython
+    }
+
     /// If its coordinator is loading or has moved: see `unstable_offsets`.
     pub fn gives_up_fetching_offsets(self) -> bool {
         self.is_librdkafka()
