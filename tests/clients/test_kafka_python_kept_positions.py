@@ -20,8 +20,8 @@ pytestmark = pytest.mark.weir_only
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    # Or the consumer could create the topic itself, while there is none.
-    with Cluster(tmp_path_factory.mktemp("weir"), settings=SMALL_LOG | {"topics.auto_create": "false"}) as cluster:
+    # With one broker the coordinator never changes. The consumer must not create the topic itself, while there is none.
+    with Cluster(tmp_path_factory.mktemp("weir"), brokers=1, settings=SMALL_LOG | {"topics.auto_create": "false"}) as cluster:
         yield cluster.start()
     shutil.rmtree(cluster.dir)
 

@@ -8,6 +8,8 @@ from contextlib import closing, suppress
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
+from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata
+from kafka import errors as kafka_python
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
@@ -174,6 +176,55 @@ def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_out
         wait_until(lambda: copy_one() == b"third", "the last copy")
     wait_until(lambda: "third" in read(cluster), "its marker")
     assert set(read(cluster)) == {"first", "second", "third"}
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="input was skipped"),
+    reason="it keeps its position if its join, and not its heartbeat, tells it that it was put out",
+)
+def test_kafka_python_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    settings = {"bootstrap_servers": cluster.bootstrap, "group_id": "copiers", "session_timeout_ms": 300_000}
+    with closing(KafkaConsumer("orders", **settings, enable_auto_commit=False, auto_offset_reset="earliest")) as member:
+
+        def order(value):
+            weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
+
+        def copy_one():
+            ((partition, (record,)),) = wait_until(lambda: member.poll(5000, max_records=1), "an order").items()
+            with closing(KafkaProducer(bootstrap_servers=cluster.bootstrap, transactional_id="copier")) as producer:
+                producer.init_transactions()
+                producer.begin_transaction()
+                producer.send("payments", record.value).get(120)
+                try:
+                    producer.send_offsets_to_transaction({partition: OffsetAndMetadata(record.offset + 1, "", -1)}, member.group_metadata())
+                except kafka_python.KafkaError:
+                    producer.abort_transaction()
+                    return None
+                producer.commit_transaction()
+            return record.value
+
+        order("first")
+        assert copy_one() == b"first"
+        order("second")
+        cluster.wait_sealed()
+        cluster.bucket.kill()
+        assert copy_one() == b"second"
+        pause_all(cluster.brokers)
+        cluster.bucket.restart()
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+        order("third")
+        copy_one()
+        # As if a rebalance had begun just before that transaction was refused.
+        member._coordinator.request_rejoin()
+        order("fourth")
+        wait_until(lambda: copy_one() == b"fourth", "the last copy")
+    wait_until(lambda: "fourth" in read(cluster), "its marker")
+    assert set(read(cluster)) == {"first", "second", "third", "fourth"}, "input was skipped"
 
 
 def coordinator_of(cluster, key, is_transactional_id=False):
