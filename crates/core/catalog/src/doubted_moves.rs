@@ -103,9 +103,14 @@ impl Catalog {
         });
     }
 
+    /// The shards that must say whether they took a partition from this one, before it can be revived.
+    pub fn awaited_targets(&self, source: ShardId) -> impl Iterator<Item = ShardId> {
+        let in_doubt = self.moves.values().filter(|it| matches!(it.opening, Opening::InDoubt(_)));
+        in_doubt.filter(move |it| it.from == source).map(|it| it.to)
+    }
+
     pub(crate) fn check_no_target_is_awaited(&self, source: ShardId) -> Result<(), Rejection> {
-        let awaited = |it: &&Move| it.from == source && matches!(it.opening, Opening::InDoubt(_));
-        self.moves.values().find(awaited).map_or(Ok(()), |it| Err(Rejection::AwaitsTarget(it.to)))
+        self.awaited_targets(source).next().map_or(Ok(()), |it| Err(Rejection::AwaitsTarget(it)))
     }
 
     /// For a shard's revival. Its survivor has given back what it had, but the lost log may have had more.

@@ -32,14 +32,29 @@ pub enum Remedy {
 }
 
 impl View {
-    /// The catalog's comes first, since no shard can be revived without it.
+    /// The catalog's comes first, since no shard can be revived without it. Likewise the target of a
+    /// move that is in doubt comes before its source.
     pub fn advice(&self) -> Vec<Advice> {
         if self.is_catalog_losing_its_leader() {
             return Vec::new();
         }
         let shards = self.catalog.shards().iter();
         let shards = shards.map(|(&id, info)| LogId::Shard(id, info.incarnation));
-        [LogId::Catalog].into_iter().chain(shards).filter_map(|log| self.advise(log)).collect()
+        let logs = [LogId::Catalog].into_iter().chain(shards);
+        let mut advice = Vec::from_iter(logs.filter_map(|log| self.advise(log)));
+        for placed in 0..advice.len() {
+            let left = &mut advice[placed..];
+            let next = left.iter().position(|it| !self.awaits_any(it.log, left)).unwrap_or(0);
+            left[..=next].rotate_right(1);
+        }
+        advice
+    }
+
+    fn awaits_any(&self, log: LogId, others: &[Advice]) -> bool {
+        let LogId::Shard(source, _) = log else { return false };
+        let is_among_them =
+            |target| others.iter().any(|it| matches!(it.log, LogId::Shard(id, _) if id == target));
+        self.catalog.awaited_targets(source).any(is_among_them)
     }
 
     /// The broker, of those that are up, that has most of the log.
