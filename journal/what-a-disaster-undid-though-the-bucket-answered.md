@@ -16,3 +16,5 @@ What only the lost disks had cannot come back.
 **Cost.** Such a request takes two or three more round trips to the bucket. In the first seconds of an outage it takes up to 12 s.
 
 **Tests.** `test_a_restore_keeps_every_commit_once_no_bytes_are_unsealed`, `test_a_restore_undoes_no_deletion_that_was_confirmed_while_the_bucket_answered`.
+
+**A later lead.** The tester of the operator's tools once lost a group's undeletion in this way, at cluster version 5, in runs that mix this build with 3e6cb107. That release does so by itself. After an undeletion with the bucket down, it reported 0 unsealed bytes, and this build at version 5 reported 11. The loss was not seen with this build alone.

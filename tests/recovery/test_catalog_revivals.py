@@ -16,7 +16,8 @@ import time
 import pytest
 from confluent_kafka.admin import NewPartitions
 
-from cluster import WEIR, wait_until, weir
+from cluster import WEIR, pause_all, wait_until, weir
+from kits.any_request import Link, ask
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, holds_within, kill_at_once, spoil_the_catalogs_checkpoint, status_of, troubles_of
 from survivors import HOLE, assert_keeps, replace_disks, revival_command, revive
 from traffic import Topic
@@ -300,3 +301,101 @@ def test_an_added_partition_keeps_its_records_through_a_revival_and_an_upgrade(s
     lose_the_catalog_and_revive_it(cluster, survivor, finish)
     wait_for_leaders(cluster, [0])
     assert_kept(topic)
+
+
+# --- A revival keeps the changes that its survivor has, even if that has crashed since (P1).
+
+SCANS = {"ResourceType": 2, "ResourceName": "scans"}
+KEEP_FOR_EVER = {"Resources": [SCANS | {"Configs": [{"Name": "retention.ms", "Value": "-1"}]}]}
+
+
+def end_the_bucket(cluster):
+    cluster.bucket.kill()
+    cluster.wait_for_all(lambda status: not any(it["reaches_bucket"] for it in status["brokers"]), "the outage")
+
+
+def leader_and_followers(cluster):
+    cluster.wait_in_sync()
+    (leader,) = wait_until(lambda: {cluster.status()["catalog"]["leader"]} - {None}, "a leader")
+    return sorted(cluster.brokers, key=lambda it: it.id != leader)
+
+
+def retention_after_a_crash_and_a_revival(cluster, survivor):
+    kill_at_once(*(it for it in cluster.brokers if it.pid))
+    survivor.restart()
+    replace_disks(*(it for it in cluster.brokers if it is not survivor))
+    cluster.bucket.restart()
+    wait_until(lambda: is_advised(survivor, "--catalog"), "advice")
+    revive(survivor, "--catalog")
+    asked = [SCANS | {"ConfigurationKeys": ["retention.ms"]}]
+    settings = lambda: ask(survivor.kafka, "DescribeConfigs", 4, Resources=asked)["Results"][0]["Configs"]
+    wait_until(lambda: is_led(survivor), "the survivor to serve")
+    survivor.let_its_port_open()
+    return wait_until(settings, "the topic's settings")[0]["Value"]
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_a_revival_keeps_a_change_that_its_survivor_confirmed_just_before_a_crash(start_cluster, role):
+    cluster = start_cluster(shards=1, settings=MEDIUM_LOGS_ALONE)
+    topic = Topic(cluster, partitions=1, config={"retention.ms": "86400000"})
+    producer = topic.producer()
+
+    def write():
+        topic.send(producer, 1)
+        topic.settle(producer)
+
+    end_the_bucket(cluster)
+    leader, follower, absent = leader_and_followers(cluster)
+    survivor = leader if role == "leader" else follower
+    absent.kill()
+    write()
+    alter = lambda: ask(survivor.kafka, "IncrementalAlterConfigs", 1, **KEEP_FOR_EVER)["Responses"][0]
+    wait_until(lambda: alter()["ErrorCode"] == 0, "the change to be confirmed")
+    # This needs the survivor's disk. However slow that is, it has then done what it was asked before.
+    write()
+    assert retention_after_a_crash_and_a_revival(cluster, survivor) == "-1"
+
+
+@pytest.mark.xfail(strict=False, reason="a revival drops the entries that its survivor does not know to be committed")
+def test_a_revival_keeps_a_change_that_was_confirmed_after_its_survivor_stored_it_and_crashed(start_cluster):
+    cluster = start_cluster(shards=1, settings=MEDIUM_LOGS_ALONE)
+    Topic(cluster, partitions=1, config={"retention.ms": "86400000"})
+    end_the_bucket(cluster)
+    leader, survivor, other = leader_and_followers(cluster)
+    with Link(leader.kafka) as link:
+        pause_all([survivor, other])
+        link.send("IncrementalAlterConfigs", 1, **KEEP_FOR_EVER)
+        time.sleep(0.05)
+        leader.pause()
+        survivor.resume()
+        time.sleep(0.1)
+        survivor.kill()
+        other.resume()
+        leader.resume()
+        assert link.receive()["Responses"][0]["ErrorCode"] == 0
+    assert retention_after_a_crash_and_a_revival(cluster, survivor) == "-1"
+
+
+def test_the_target_of_a_move_in_doubt_is_advised_before_its_source(start_cluster):
+    cluster = start_cluster(shards=2, settings={"log.capacity": "96MiB", "balance.partitions": "false"})
+    topic, survivor = Topic(cluster, partitions=1), cluster.brokers[0]
+    move = ["move", f"--topic={topic.name}", "--partition=0", f"--admin={survivor.admin}"]
+    weir(*move, "--to=0")
+    topic.write(10)
+    cluster.wait_in_sync()
+    cluster.bucket.kill()
+    weir(*move, "--to=1", "--no-wait")
+    time.sleep(1.5)
+    replace_disks(*cluster.brokers[1:])
+    cluster.bucket.restart()
+    wait_until(lambda: is_advised(survivor, "--catalog"), "advice")
+    revive(survivor, "--catalog")
+
+    def both():
+        shards = [it["log"]["Shard"][0] for it in survivor.status()["advice"] if it["log"] != "Catalog"]
+        return len(shards) == 2 and shards
+
+    assert wait_until(both, "advice for both shards") == [1, 0]
+    assert "shard 1 may have taken a partition" in weir("revive", "--shard=0", "--dry-run", f"--admin={survivor.admin}")
+    for shard in 1, 0:
+        revive(survivor, f"--shard={shard}")

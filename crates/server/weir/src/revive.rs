@@ -3,6 +3,7 @@
 //! Invariant: nothing is given up but what a plan names. A dry run prints the command that has the
 //! plan, and the survivor holds that against what it sees when the command comes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anstream::println;
@@ -252,6 +253,12 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
             println!(
                 "  gives up  changes to users, ACLs, settings and empty topics that neither has"
             );
+            if let Some(copy) = copy.filter(|it| it.last > it.committed) {
+                println!(
+                    "  and       any in its last {} entries, which it does not know to be committed",
+                    copy.last.0 - copy.committed.0
+                );
+            }
         }
         (Some(_), Some(&CopyStatus { committed, last, unsealed_bytes, cut_off, .. })) => {
             // That size includes what lies behind any damage.
@@ -298,6 +305,14 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
     }
     if let Some(best) = survivors.best.filter(|&best| best != from) {
         println!("  but       broker {best} has more of it");
+    }
+    let in_doubt = status.moves.iter().filter(|it| it.in_doubt && target.0 == Some(it.from));
+    for to in BTreeSet::from_iter(in_doubt.map(|it| it.to)) {
+        if status.shard(to).is_some_and(|it| it.log.leader.is_none()) {
+            println!(
+                "  but       shard {to} may have taken a partition from it: mend that first, or revive both in one command"
+            );
+        }
     }
     for broker in target.stakes(status)?.down {
         println!(

@@ -193,7 +193,7 @@ impl CatalogCopy {
             }
             match self.decoding.pop() {
                 Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
-                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry)),
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, out)),
                 None => match committed.next() {
                     Some(next) => self.decoding.push(next, at_once, out),
                     None => break,
@@ -427,7 +427,7 @@ impl CatalogCopy {
         self.proposals.reached(checkpoint.position);
     }
 
-    fn apply(&mut self, entry: Entry) -> Option<Settled> {
+    fn apply(&mut self, entry: Entry, out: &mut Output) -> Option<Settled> {
         assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
         debug_assert_eq!(
             entry.position.index,
@@ -444,10 +444,26 @@ impl CatalogCopy {
         }
         let Proposal { id, command } = format::decode(&entry.data)
             .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
+        let is_a_new_change =
+            command.is_client_write() && Some(entry.position.index) > self.replays_through;
+        let version = self.catalog.version();
         let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        if is_a_new_change && self.catalog.version() > version {
+            self.write_down_commit(out);
+        }
         self.expect_peers();
         self.has_news = true;
         let purpose = self.proposals.applied(id)?;
         Some((purpose, Ok(outcome)))
+    }
+
+    /// A revival keeps only what its survivor knows to be committed, so that must outlive a crash.
+    /// The replica's own hint waits for some later write.
+    fn write_down_commit(&self, out: &mut Output) {
+        // While the entry waited for a checkpoint to be decoded, the log may have been cut or replaced.
+        if self.replica.holds(self.applied) {
+            out.write(LogId::Catalog, Change::Commit(self.applied.index));
+            out.write(LogId::Catalog, Change::Flush);
+        }
     }
 }
