@@ -20,6 +20,7 @@ use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 use crate::late_objects::Recent;
 use crate::late_revisions::replace_missing_revisions;
 use crate::lost_markers::LostMarkers;
+use crate::maintenance::time_of_horizon;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, copy_checkpoints, find_donors, is_absence, write_stand_ins};
@@ -93,7 +94,7 @@ struct Stretch {
 }
 
 impl Arrived {
-    /// Only reads. The copy may have taken as long as `window`, or lag by that much.
+    /// Only reads. The copy may have taken or lag by `window`, or by the cluster's own if that was longer.
     pub async fn find(bucket: &dyn Bucket, window: Duration) -> Result<Self, ArchiveError> {
         Self::find_in(Archive::find(bucket).await?, window).await
     }
@@ -284,7 +285,7 @@ impl Stretch {
         listed.retain(|&it| Era::of_segment(it) == Era::of_segment(last));
 
         let (mut snapshots, mut damage) = (Vec::new(), None);
-        let (mut newest, mut since) = (None::<Catalog>, None);
+        let (mut newest, mut since, mut began) = (None::<Catalog>, None, None);
         for &number in listed.iter().rev() {
             let catalog = match read_start(archive, number).await {
                 Err(error) if is_absence(&error) || matches!(error, ArchiveError::TooOld(_)) => {
@@ -295,8 +296,12 @@ impl Stretch {
             };
             archive.check_no_strays(catalog, [].into_iter()).await?;
             snapshots.push(number);
-            let copy_began = last_seal(newest.get_or_insert_with(|| catalog.clone()));
-            let is_older = copy_began.is_none_or(|it| last_seal(catalog) <= Some(it - window));
+            if newest.is_none() {
+                let horizon = time_of_horizon(archive.bucket, catalog.cluster()).await?;
+                let by_window = last_seal(newest.insert(catalog.clone())).map(|it| it - window);
+                began = by_window.map(|it| it.min(horizon.unwrap_or(it)));
+            }
+            let is_older = began.is_none_or(|it| last_seal(catalog) <= Some(it));
             // The newest snapshot may always name records that have not arrived.
             if is_older && snapshots.len() > 1 {
                 break;
@@ -316,7 +321,6 @@ impl Stretch {
             }
         }
 
-        let began = last_seal(&newest).map(|it| it - window);
         let earlier = match began.filter(|&it| last_seal(&since) > Some(it)) {
             Some(began) => read_earlier_era(archive, all, Era::of_segment(last), began).await?,
             None => None,

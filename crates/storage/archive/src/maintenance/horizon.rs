@@ -7,9 +7,9 @@
 
 use std::sync::Arc;
 
-use weir_bucket::retry;
+use weir_bucket::{Bucket, LISTING_PAGE, retry};
 use weir_catalog::{ArchiveError, Catalog};
-use weir_types::{CatalogVersion, Generation, Offset, PartitionId, Timestamp};
+use weir_types::{CatalogVersion, ClusterId, Generation, Offset, PartitionId, Timestamp};
 
 use super::{Maintenance, Trouble};
 
@@ -64,6 +64,26 @@ struct Dated {
     archived_by: Timestamp,
 }
 
+fn folder(cluster: ClusterId) -> String {
+    format!("horizons/c{cluster}/")
+}
+
+/// How early a copy may have begun, by the cluster's own window: when its horizon was archived.
+pub(crate) async fn time_of_horizon(
+    bucket: &dyn Bucket,
+    cluster: ClusterId,
+) -> Result<Option<Timestamp>, ArchiveError> {
+    let (folder, mut after, mut all) = (folder(cluster), None::<String>, Vec::new());
+    loop {
+        let page = retry(|| bucket.list(&folder, after.as_deref())).await?;
+        all.extend(page.iter().filter_map(|it| Dated::parse(it.key.strip_prefix(&folder)?)));
+        let Some(last) = page.get(LISTING_PAGE - 1) else { break };
+        after = Some(last.key.clone());
+    }
+    // A copy that no deletion reaches has every one that there ever was.
+    Ok(all.iter().rev().take(2 * STEPS_PER_WINDOW as usize).map(|it| it.archived_by).min())
+}
+
 /// Returns false if it is too early to try.
 async fn advance(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
     let (bucket, broker) = (maintenance.bucket, maintenance.broker);
@@ -73,7 +93,7 @@ async fn advance(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
         return Ok(false);
     };
     let (window, generation) = (maintenance.config.backup_window, archived.generation());
-    let folder = format!("horizons/c{}/", archived.cluster());
+    let folder = folder(archived.cluster());
     let listed = retry(|| bucket.list(&folder, None)).await?;
     let all = listed.iter().filter_map(|it| Dated::parse(it.key.strip_prefix(&folder)?));
     let all = Vec::from_iter(all);

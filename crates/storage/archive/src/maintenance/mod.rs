@@ -32,6 +32,7 @@ use weir_index::FANOUT;
 use weir_types::Generation;
 
 pub use absence::Absence;
+pub(crate) use horizon::time_of_horizon;
 pub use local_broker::LocalBroker;
 
 use crate::store::Archive;

@@ -188,16 +188,24 @@ async fn any_lagging_copy_keeps_all_until_its_time_and_names_no_recent_object_th
     }
 }
 
-/// Meanwhile the cluster seals, folds, releases records, and writes dozens of snapshots.
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_takes_an_hour_restores_to_a_moment_within_it() {
+    restore_a_copy_that_took_an_hour(MaintenanceConfig::default().backup_window).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_with_a_shorter_backup_window_than_its_cluster_had_loses_no_more() {
+    restore_a_copy_that_took_an_hour(Duration::from_secs(600)).await;
+}
+
+/// Meanwhile the cluster seals, folds, releases records, and writes dozens of snapshots.
+async fn restore_a_copy_that_took_an_hour(window: Duration) {
     const MINUTES: usize = 60;
     let ledger =
         Ledger { catalog_version: 1, ..Ledger::decode(Shard::first_checkpoint()).unwrap() };
     for order in ["listed first", "archive first", "archive last", "snapshots last", "any"] {
         let mut old = Cluster::found(1);
-        let window = MaintenanceConfig::default().backup_window;
-        old.config.backup_window = window;
+        old.config.backup_window = MaintenanceConfig::default().backup_window;
         let topics = [("scans", "-1"), ("brief", "600000")];
         let all = topics.map(|(name, kept)| old.topic(name, 1, &[("retention.ms", kept)]));
         let [scans, brief] = all.map(|topic| PartitionId::new(topic, 0));
