@@ -183,6 +183,7 @@ def test_librdkafka_aborts_though_a_write_in_flight_must_be_sent_again(start_clu
 
 
 @pytest.mark.weir_only
+@pytest.mark.xfail(strict=False, raises=KafkaException, reason="it is fenced, as on Kafka, since KafkaJS must be")
 def test_librdkafka_outlives_an_abort_that_comes_after_the_timeout(start_cluster):
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap).create() as topic:
         producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name, "transaction.timeout.ms": 20_000})
@@ -192,6 +193,16 @@ def test_librdkafka_outlives_an_abort_that_comes_after_the_timeout(start_cluster
         assert producer.flush(120) == 0
         wait_until(lambda: RawProducer(topic).ends() == (2, 2), "the timeout's marker")
         producer.abort_transaction(120)
+
+
+def test_kafkajs_hears_at_its_abort_that_the_timeout_has_fenced_it(topic):
+    """It asks for no new epoch, and its later aborts reach no broker. So it would otherwise fail and abort for ever."""
+    (kafkajs,) = [it for it in CLIENTS if it.name == "kafkajs"]
+    producer = topic.start(kafkajs, "transactions", id=topic.name)
+    begin(topic, producer)
+    wait_until(lambda: RawProducer(topic).ends()[0] > 0, "the timeout's marker")
+    producer.tell({"end": "abort"})
+    assert producer.exit_code() != 0
 
 
 def test_a_transaction_that_is_left_open_times_out_and_lets_readers_through(topic):

@@ -27,7 +27,7 @@ pub(crate) struct IdState {
     pub instance: ProducerEpoch,
     /// The instance before, which may not have heard that it has become this one.
     pub previous: Option<ProducerEpoch>,
-    /// How the last transaction ended, unless the producer has started again since, or is about to.
+    /// How the last transaction ended, unless the producer has started again since.
     pub last_decision: Option<Decision>,
     pub timeout: Duration,
     pub used: Timestamp,
@@ -162,26 +162,17 @@ impl IdState {
         (instance, protocol): (ProducerEpoch, TransactionProtocol),
         decision: Decision,
         fresh: Option<ProducerId>,
-        is_at_version_6: bool,
     ) -> Judged<()> {
         let is_doomed = |open: &Transaction| open.is_doomed && open.instance == instance;
         if decision == Decision::Commit && self.open.as_ref().is_some_and(is_doomed) {
             return Err(InvalidState);
         }
         let repeat = |last| if last == Some(decision) { Ok(()) } else { Err(InvalidState) };
-        let is_previous = Some(instance) == self.previous && self.open.is_none();
         if protocol == TransactionProtocol::Classic {
-            // It has timed out, and librdkafka asks for the new epoch only once its abort has succeeded.
-            // KafkaJS never asks, and so must hear at its next abort that it is fenced.
-            let has_timed_out = is_previous && self.last_decision == Some(Decision::Abort);
-            if is_at_version_6 && has_timed_out && decision == Decision::Abort {
-                self.last_decision = None;
-                return Ok(());
-            }
             self.check(instance)?;
             return if self.decide(decision) { Ok(()) } else { repeat(self.last_decision) };
         }
-        if is_previous && self.last_decision.is_some() {
+        if Some(instance) == self.previous && self.open.is_none() && self.last_decision.is_some() {
             // It may have timed out. Kafka Streams recovers from this refusal, and not from the other.
             if (self.last_decision, decision) == (Some(Decision::Abort), Decision::Commit) {
                 return Err(Fenced);

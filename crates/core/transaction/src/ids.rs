@@ -66,7 +66,7 @@ impl TransactionalIds {
                     state.doom()
                 }
                 Change::End { transactor: from, decision, fresh } => {
-                    state.end((from.instance, from.protocol), *decision, *fresh, is_at_version_6)?
+                    state.end((from.instance, from.protocol), *decision, *fresh)?
                 }
                 Change::Abort { number, .. } if *number == state.number => state.time_out(),
                 Change::Complete { number, proof, .. } => {

@@ -193,27 +193,6 @@ fn a_commit_that_comes_after_the_timeout_is_fenced_in_either_protocol() {
 }
 
 #[test]
-fn an_abort_that_comes_after_the_timeout_succeeds_once_unless_another_producer_has_started() {
-    let mut stage = Stage::default();
-    let first = stage.init(ID, "", None).unwrap();
-    stage.add(first, 1).unwrap();
-    stage.time_out(1);
-    stage.complete(1);
-    let transactor = Transactor { id: ID.into(), instance: first, protocol: Classic };
-    let abort = Change::End { transactor, decision: Abort, fresh: None };
-    assert_eq!(stage.ids.apply(&abort, stage.now, LIMIT, &Split::default(), false), Err(Fenced));
-    assert!(stage.end(first, Classic, Abort).is_ok());
-    assert_eq!(stage.add(first, 1), Err(Fenced));
-    assert_eq!([Commit, Abort].map(|it| stage.end(first, Classic, it)), [Err(Fenced); 2]);
-
-    let second = stage.init(ID, "", Some(first)).unwrap();
-    stage.add(second, 1).unwrap();
-    stage.time_out(2);
-    stage.init(ID, "", None).unwrap();
-    assert_eq!(stage.end(second, Classic, Abort), Err(Fenced));
-}
-
-#[test]
 fn a_producer_that_starts_again_after_a_timeout_gets_the_timeout_that_it_asks_for() {
     for (is_at_version_6, expected) in [(false, 60), (true, 300)] {
         let mut stage = Stage::default();
