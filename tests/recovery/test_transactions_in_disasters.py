@@ -434,6 +434,24 @@ def test_a_trim_that_is_held_back_names_its_cause(start_cluster):
     copier.commit_transaction(120)
     said = weir("topic", "trim", "orders", "--before=1", "--yes", f"--bootstrap={cluster.bootstrap}", succeeds=False)
     assert "transaction is not yet sealed" in said
+    assert "restart the consumers" in said
+
+
+@pytest.mark.xfail(strict=False, reason="it is not told from a group whose transactional commits are all lost")
+def test_a_group_that_never_used_a_transaction_holds_no_trim_after_a_disaster(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "orders")
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond\nthird")
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "plain", "session.timeout.ms": 300_000}
+    with closing(Consumer(settings | {"enable.auto.commit": False, "auto.offset.reset": "earliest"})) as member:
+        member.subscribe(["orders"])
+        wait_until(lambda: (it := member.poll(0.1)) and not it.error(), "an order")
+        member.commit(asynchronous=False)
+        cluster.wait_sealed()
+        pause_all(cluster.brokers)
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+        weir("topic", "trim", "orders", "--before=2", "--yes", f"--bootstrap={cluster.bootstrap}")
 
 
 def test_a_trim_behind_a_transactions_offset_succeeds_once_that_is_sealed(start_cluster):
