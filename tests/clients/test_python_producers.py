@@ -8,8 +8,9 @@ import pytest
 from aiokafka import AIOKafkaProducer
 from aiokafka.errors import KafkaError
 from kafka import KafkaProducer
+from kafka.errors import KafkaError as KafkaPythonError
 
-from cluster import SMALL_LOG
+from cluster import SMALL_LOG, wait_until, weir
 from kits import any_request as wire
 
 pytestmark = pytest.mark.weir_only
@@ -29,6 +30,34 @@ def test_kafka_pythons_commit_returns_after_its_coordinator_was_killed(start_clu
         committing = threading.Thread(target=producer.commit_transaction, daemon=True)
         committing.start()
         committing.join(30)
+        assert not committing.is_alive()
+    finally:
+        producer.close(0)
+
+
+@pytest.mark.xfail(strict=False, reason="it reports success after a write was refused for its old epoch")
+def test_kafka_pythons_commit_fails_if_its_transaction_has_timed_out(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"producers.transactions": "true"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    producer = KafkaProducer(bootstrap_servers=cluster.bootstrap, transactional_id="billing", transaction_timeout_ms=4000)
+    successes = []
+
+    def commit():
+        with contextlib.suppress(KafkaPythonError):
+            producer.send("scans", b"second")
+            producer.commit_transaction()
+            successes.append("the commit")
+
+    try:
+        producer.init_transactions()
+        producer.begin_transaction()
+        producer.send("scans", b"first").get(30)
+        weir("produce", "scans", f"--bootstrap={cluster.bootstrap}", input="behind it")
+        wait_until(lambda: weir("consume", "scans", f"--bootstrap={cluster.bootstrap}"), "the timeout's marker")
+        committing = threading.Thread(target=commit, daemon=True)
+        committing.start()
+        committing.join(30)
+        assert not successes
         assert not committing.is_alive()
     finally:
         producer.close(0)
