@@ -12,6 +12,8 @@
 `a_partition_that_takes_its_namesakes_place_after_a_restore_reuses_no_offset` guards the first offset, which is 0 for a creation but not always for a growth.
 
 **Cost.** Added partitions that had namesakes are spread no better than those were, even if the cluster has more shards by now.
+The independent tester of the fix measured that once, with `balance.partitions = false`. A topic of 24 partitions on three shards was created again with one, and grown to 24 after three shards had been added.
+The old shards got eight each and the new ones none, where each had got four before the fix. Only moves fill the new ones then.
 
 **What is left.** An undeleted topic keeps its own shards and shifts, so its epochs can be lower than those of a topic that had its name in between. Two cures were weighed, and neither was built.
 
