@@ -737,6 +737,29 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 - [A test's commit met a split, and librdkafka gave up](a-commit-during-a-split.md).
 - [A test logged in before the port had opened](a-login-before-the-port-opened.md).
+- [A bucket that shared a wrong clock vouched for it](a-bucket-that-shared-a-clock-that-was-behind.md).
+- [A catalog's revival dropped a change that its survivor had confirmed](a-change-that-its-survivor-forgot-was-committed.md).
+- [A shard that a fork had sealed over took a record](a-forked-shard-that-took-a-record.md).
+- [Open: the balancer never acts on a load with lulls](a-load-with-lulls.md).
+- [Partly open: a group that never used a transaction held back trims after a revival](a-plain-group-that-held-trims.md).
+- [A shard without recent transactions marked no member after a revival](a-quiet-shard-marked-no-member.md).
+- [A restore that was tried on a backup hid all that was copied there later](a-restore-that-was-tried-on-a-backup.md).
+- [A restore went by its own backup window, and not by the cluster's](a-restore-with-a-shorter-window.md).
+- [A retry that names no member took its group past lost output](a-retry-that-names-no-member.md).
+- [The steps for a cluster that was restored from lost half a transaction](a-runbook-that-lost-half-a-transaction.md).
+- [A test read sealed records while the bucket was down](a-test-that-read-sealed-records-without-the-bucket.md).
+- [Trims still took input that a group had to read again](a-trim-up-to-a-lost-commit.md).
+- [Open: some classic groups read added partitions only after five minutes](added-partitions-and-cached-metadata.md).
+- [Open: librdkafka's abort hung for a minute after a pause, and then ended its producer](an-abort-that-came-after-the-timeout.md).
+- [`weir transaction abort` waited 30 s for a fence that could not come](an-abort-that-waited-in-vain.md).
+- [Late offsets passed for the next transaction's, since their age did not grow on the way to the shard](an-age-that-did-not-grow.md).
+- [An empty broker joined a rehearsal's leftover](an-empty-broker-that-joined-a-rehearsal.md).
+- [An answer left before the bucket had its deletion](holding-an-answer-for-the-bucket.md).
+- [kafka-go starved under a quota that it shared](kafka-go-under-a-shared-quota.md).
+- [A partition that was added to a recreated topic had lower leader epochs](lower-epochs-of-an-added-partition.md).
+- [kafka-python kept its old positions as a newcomer, and its group skipped a recreated topic's start](positions-that-outlived-a-membership.md).
+- [The status advised a revival that could not yet succeed](revivals-advised-in-the-wrong-order.md).
+- [The simulator demanded a commit while most clocks were a year behind](seeds-187-and-191.md).
 
 ## Old words for Raft and the disk
 
