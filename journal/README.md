@@ -760,6 +760,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [kafka-python kept its old positions as a newcomer, and its group skipped a recreated topic's start](positions-that-outlived-a-membership.md).
 - [The status advised a revival that could not yet succeed](revivals-advised-in-the-wrong-order.md).
 - [The simulator demanded a commit while most clocks were a year behind](seeds-187-and-191.md).
+- [Over a slow bucket a log holds twice as much as it did](what-the-looks-cost-over-a-slow-bucket.md).
 
 ## Old words for Raft and the disk
 
