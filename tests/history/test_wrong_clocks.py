@@ -177,6 +177,42 @@ def test_a_bucket_that_shares_a_clock_which_was_set_back_gets_no_record_dated_by
     assert dates[0] > time.time() - 3600, "it would expire a day early"
 
 
+@pytest.fixture
+def set_right_with_its_bucket(clocks, start_cluster, monkeypatch):
+    """A single broker that shares its bucket's clock, which ran two hours ahead until both were stopped."""
+    file = clocks.folder / "shift"
+    file.write_text("7200")
+    monkeypatch.setenv("SHIFTED_CLOCK_FILE", str(file))
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    wait_until(lambda: any(it.stat().st_size for it in cluster.dir.rglob("time")), "the time to be noted")
+    clocks.restart_shifted([*cluster.brokers, cluster.bucket], 0)
+    cluster.wait_in_sync()
+    return cluster
+
+
+def test_a_rightly_dated_record_is_taken_after_a_shared_clock_was_set_right_in_a_stop(set_right_with_its_bucket):
+    strict = Topic(set_right_with_its_bucket, config={"message.timestamp.before.max.ms": "3600000"})
+    producer, codes = strict.producer(), []
+    for age in 0, 5400:
+        date = int((time.time() - age) * 1000)
+        producer.produce(strict.name, b"", timestamp=date, on_delivery=lambda error, _: codes.append(error and error.code()))
+        producer.flush(120)
+    assert codes == [None, KafkaError.INVALID_TIMESTAMP]
+
+
+@pytest.mark.xfail(strict=False, reason="a clock that was set back by over 30 minutes in a stop is doubted for an hour")
+def test_records_are_dated_by_a_shared_clock_that_was_set_right_in_a_stop(set_right_with_its_bucket):
+    stamped = Topic(set_right_with_its_bucket, config={"message.timestamp.type": "LogAppendTime"})
+    stamped.write(10)
+    set_right_with_its_bucket.wait_sealed()
+    time.sleep(3)  # Its check of the bucket has been answered too.
+
+    producer, dates = stamped.producer(), []
+    producer.produce(stamped.name, b"", on_delivery=lambda error, it: error or dates.append(it.timestamp()[1] / 1000))
+    producer.flush(120)
+    assert dates[0] < time.time() + 120, "it is dated two hours ahead"
+
+
 def test_a_clock_that_was_ahead_at_a_deletion_holds_up_no_purge(clocks, start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK | {"undelete.window": "3s"})
     Topic(cluster)

@@ -153,7 +153,8 @@ impl Clocks {
         let shown = self.peers.values().chain(&self.own).map(|&(at, it)| it.wall + (now - at));
         let count = earliest.len();
         let (median, is_refused) = (latest[count / 2], self.bucket == Witness::Refuses);
-        let is_disputed = between(median, sorted(shown)[(count - 1) / 2]) >= FAR_APART;
+        let ahead_by = between(median, sorted(shown)[(count - 1) / 2]);
+        let is_disputed = ahead_by >= FAR_APART;
         let is_uncompared = needs_a_peer && self.peers.is_empty();
         // Most clocks come first. A clock that the bucket refuses never vouches for itself.
         let is_outvoted =
@@ -172,6 +173,7 @@ impl Clocks {
             reached: (!is_uncompared && !is_refused).then(|| earliest[(count - 1) / 2]),
             reached_here: self.resumed(now).or(self.was_accepted.then_some(own.without_jump)),
             median: Some((now, median)),
+            may_be_ahead_by: if is_disputed { ahead_by } else { Duration::ZERO },
             sound: sound.map(|it| (now, it)),
             has_a_witness: !is_disputed && (count > 1 || self.bucket == Witness::Accepts),
         }
@@ -385,6 +387,26 @@ mod tests {
     #[should_panic = "they expire early"] // A known issue.
     fn a_lone_clock_that_was_set_back_by_minutes_in_a_stop_makes_nothing_expire_early() {
         assert_eq!(aged_by_a_start_behind(600), [0, 0], "they expire early");
+    }
+
+    #[test]
+    fn dates_may_be_ahead_after_a_clock_was_set_back_but_not_after_a_plain_stop() {
+        for (times, expected) in [
+            (&[-7200][..], 7200),
+            (&[-7200; 3], 7200),
+            (&[DAY], 0),
+            (&[0, 9], 0),
+            (&[0, 0, -DAY], 0),
+        ] {
+            let mut clocks = Clocks::default();
+            clocks.resume(at(0), time(0));
+            clocks.read(at(0), time(times[0]), Accepts);
+            for (id, &seconds) in (1..).zip(&times[1..]) {
+                let reading = ClockReading { wall: time(seconds), without_jump: time(0) };
+                clocks.hear(at(0), BrokerId(id), Some(reading));
+            }
+            assert_eq!(clocks.agreed(false).may_be_ahead_by.as_secs(), expected, "{times:?}");
+        }
     }
 
     #[test]

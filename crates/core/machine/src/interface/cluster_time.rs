@@ -14,6 +14,8 @@ pub struct ClusterTime {
     pub reached_here: Option<Timestamp>,
     /// What the middle clock showed, and when. Of two middle clocks it is the later.
     pub median: Option<(Moment, Timestamp)>,
+    /// How far that is ahead of what most clocks show now, if they are far apart. Either may be the true time.
+    pub may_be_ahead_by: Duration,
     /// The time that overrules a clock which is far ahead of it, if most clocks or the bucket vouch for one.
     pub sound: Option<(Moment, Timestamp)>,
     /// Another broker's clock agrees, or the bucket answers, which it would not to one that is far off.
