@@ -4,8 +4,9 @@ import json
 import time
 
 import pytest
+from confluent_kafka.admin import AdminClient
 
-from cluster import SMALL_LOG, wait_until, weir
+from cluster import SMALL_LOG, pause_all, wait_until, weir
 from kits import any_request
 from kits import record_requests as wire
 from kits.restores import lose_every_disk_and_restore
@@ -37,6 +38,29 @@ def test_a_restored_cluster_neither_expires_nor_purges_a_group_before_it_is_resu
 
     weir("resume", f"--dir={cluster.dir}")
     wait_until(lambda: any_request.committed(broker.kafka, "idle", "scans", 0) != 1, "the group to expire")
+
+
+@pytest.mark.xfail(strict=False, reason="all but a shard's first deletion need a second seal, which outlasts their wait of 9 s")
+def test_a_restore_brings_back_no_group_of_those_deleted_together_over_a_slow_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "60s"})
+    groups = [f"readers-{number}" for number in range(20)]
+    wire.create_topic(cluster.bootstrap, "scans")
+    for group in *groups, "sealer":
+        any_request.commit(cluster.brokers[0].kafka, group, "scans", 0, 0)
+    admin, other = (AdminClient({"bootstrap.servers": cluster.bootstrap, "log_level": 0}) for _ in range(2))
+    admin.delete_consumer_groups(["sealer"])["sealer"].result(120)  # A deletion starts a seal.
+    cluster.wait_sealed()
+
+    cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
+    first = admin.delete_consumer_groups(groups[:1])
+    time.sleep(0.5)  # Its seal begins. Within one call, that is a race.
+    for deleted in (first | other.delete_consumer_groups(groups[1:])).values():
+        deleted.result(120)
+    pause_all(cluster.brokers)
+    cluster.bucket.kill()
+    cluster.bucket.restart()
+    lose_every_disk_and_restore(cluster)
+    assert json.loads(weir("group", "list", "--json", f"--bootstrap={cluster.bootstrap}")) == []
 
 
 @pytest.mark.parametrize("before", [2, 1])

@@ -423,6 +423,25 @@ def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluste
         wait_until(lambda: any(trim_orders(cluster.brokers[id].kafka, offset, partition) == (0, start) for id in sound), f"start {start}")
 
 
+@pytest.mark.xfail(strict=False, reason="with transactions on, a trim to an offset needs the leader of every shard")
+def test_a_shard_without_a_majority_stops_no_trim_of_a_topic_that_no_group_reads(start_cluster):
+    cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    cluster.wait_in_sync()
+    status = cluster.status()
+    sound = replicas_beside_the_catalog(status)
+    wire.create_topic(cluster.bootstrap, "orders", 6)
+    partition = next(index for index, it in enumerate(shards_of(cluster, "orders")) if set(status["shards"][it]["replicas"]) == sound)
+    weir("produce", "orders", f"--partition={partition}", f"--bootstrap={cluster.bootstrap}", input="first")
+    for broker in cluster.brokers:
+        if broker.id not in sound:
+            broker.kill()
+
+    def leaders_answer():
+        return {trim_orders(cluster.brokers[id].kafka, 1, partition)[0] for id in sound} & {0, KafkaError.REQUEST_TIMED_OUT}
+
+    assert any(0 in wait_until(leaders_answer, "the partition's leader") for _ in range(3)), "every trim timed out"
+
+
 def test_a_trim_that_is_held_back_names_its_cause(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
     for topic in "orders", "payments":
