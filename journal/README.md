@@ -738,6 +738,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A test's commit met a split, and librdkafka gave up](a-commit-during-a-split.md).
 - [A test logged in before the port had opened](a-login-before-the-port-opened.md).
 - [A bucket that shared a wrong clock vouched for it](a-bucket-that-shared-a-clock-that-was-behind.md).
+- [Partly open: a rightly dated record seemed too old, though every clock was right](a-right-record-that-seemed-too-old.md).
 - [A catalog's revival dropped a change that its survivor had confirmed](a-change-that-its-survivor-forgot-was-committed.md).
 - [A shard that a fork had sealed over took a record](a-forked-shard-that-took-a-record.md).
 - [Open: the balancer never acts on a load with lulls](a-load-with-lulls.md).

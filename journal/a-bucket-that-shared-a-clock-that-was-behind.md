@@ -10,7 +10,7 @@
 
 **Tests.** `test_a_bucket_that_shares_a_clock_which_was_set_back_gets_no_record_dated_by_it`, `a_bucket_that_shares_a_clock_which_was_set_back_in_a_stop_makes_nothing_expire_early`.
 
-**Cost.** If such a shared clock was far ahead, and is set right in a stop, records are dated ahead for another hour.
+**Cost.** If such a shared clock was far ahead, and is set right in a stop, records are dated ahead for another hour. At first that also [had rightly dated records refused](a-right-record-that-seemed-too-old.md).
 
 **What is left.** A step back of up to 30 minutes is still believed, so what is dated until its correction expires that much early. `a_lone_clock_that_was_set_back_by_minutes_in_a_stop_makes_nothing_expire_early` is expected to fail.
 To doubt it too was the earlier rule, which refused rightly dated records. To date by one time and age by the other would change what is stored, and was not tried.

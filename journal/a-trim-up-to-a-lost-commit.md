@@ -33,5 +33,8 @@ The group itself may be lost too, so a cure would have to stop every trim for mi
 **Cost.** Two fields of cluster version 6. With transactions on, a trim to an offset takes a round trip to each shard's leader, and fails while one is out of reach.
 After a disaster it cannot pass even an abandoned group for about five minutes. With transactions off, it asks nobody, as before.
 
+**That cost breaks P8,** by which the other shards carry on. The independent tester of this fix killed two of nine brokers, in a cluster with no group at all. All 48 trims of sound partitions timed out, each after 3 s. Before the fix, all succeeded within 0.5 s.
+The fix is kept, since only the missing shard knows what its groups need, and a trim can be repeated but not undone. No cure was tried. `test_a_shard_without_a_majority_stops_no_trim_of_a_topic_that_no_group_reads` is expected to fail.
+
 **Tests.** `test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_read_again`, `test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_other_brokers`,
 `test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer`, `test_a_trim_that_is_held_back_names_its_cause` and `a_group_holds_trims_until_some_minutes_after_its_last_old_member_has_gone`.
