@@ -34,6 +34,8 @@ An election that a cut link caused was refused in 2 of 2 runs. The price is that
 
 Under `--stalls`, seven of these cases failed 7 of 21 runs before, and none of 35 after. The rule then watched only the threads that run Raft. It now watches all, since any may hold a lock that those need.
 
+A second reader showed that the elections of a cluster's start excused any hang-up in its first seven seconds. Under that rule, such an answer now needs a stall or an election of its own.
+
 Such elections are rare without a heavy load on the cluster itself. An idle one had none in nine minutes beside a full run, at a load of up to 209.
 
 **What is left.** Some other tests use one connection, or count orphans. KafkaJS's scripted sends can still meet a second new leader.

@@ -14,7 +14,7 @@ from kafka import KafkaConsumer, TopicPartition
 
 import raw_kafka
 from cluster import wait_until
-from kits.elections import blame_an_election, no_election_without_a_stall
+from kits.elections import no_election_without_a_stall
 from kits.settling import settle
 from raw_groups import array, ask
 from traffic import MB, Topic
@@ -103,9 +103,9 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
                     return codes
         return [None] * 500
 
-    with disks_stay_within_capacity(cluster), no_election_without_a_stall(cluster):
+    with disks_stay_within_capacity(cluster), no_election_without_a_stall(cluster) as blame:
         while others := [it for it in write_until_refused() if it not in (0, raw_kafka.NOT_ENOUGH_REPLICAS)]:
-            blame_an_election(cluster, *others)
+            blame(*others)
             in_doubt += len(others) - others.count(raw_kafka.NOT_LEADER)
     assert taken > 200_000
     grown = max(broker.peak_memory() for broker in cluster.brokers) - idle

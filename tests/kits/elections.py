@@ -9,7 +9,7 @@ import multiprocessing
 import re
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -70,8 +70,17 @@ def watch_for_stalls(brokers: list[Path], test: Connection) -> None:
 
 
 @contextlib.contextmanager
-def no_election_without_a_stall(cluster: Cluster) -> Iterator[None]:
-    """A lead that a stall has moved may also go back."""
+def no_election_without_a_stall(cluster: Cluster) -> Iterator[Callable[..., None]]:
+    """A lead that a stall has moved may also go back.
+
+    It gives a `blame_an_election` for which the elections of the cluster's start are no excuse.
+    """
+    blamed: set[int | None] = set()
+
+    def blame(*codes: int | None) -> None:
+        blame_an_election(cluster, *codes)
+        blamed.update(codes)
+
     # A process, since a thread would have to take turns with the test's own.
     forking = multiprocessing.get_context("fork")
     ours, theirs = forking.Pipe()
@@ -81,17 +90,18 @@ def no_election_without_a_stall(cluster: Cluster) -> Iterator[None]:
     theirs.close()
     try:
         began, terms_before = time.time(), terms(cluster)
-        yield
+        yield blame
         if terms(cluster) != terms_before:
             wait_until(lambda: elections(cluster)[-1].at > began, "the new term's leader", FOLLOWS_WITHIN)
         held = elections(cluster)
         # The kernel counts a wait only when it has ended, which may be after the election.
-        time.sleep(1 if held[-1].at > began else 0)
+        time.sleep(1 if blamed or held[-1].at > began else 0)
         ours.send("it is over")
         stalls = ours.recv()
     finally:
         watcher.kill()
         watcher.join()
+    assert not blamed or stalls or held[-1].at > began - 1, f"neither an election nor a stall explains {blamed}"
     first_leaders = {it.log: it.winner for it in held if it.at <= began}
     leaders = dict(first_leaders)
     for election in (it for it in held if it.at > began):

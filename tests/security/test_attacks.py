@@ -19,7 +19,7 @@ import attacks
 import raw_kafka as kafka
 from attacks import ATTACKS, HOARDING, Target, attacking
 from cluster import wait_until
-from kits.elections import blame_an_election, elections, no_election_without_a_stall
+from kits.elections import elections, no_election_without_a_stall
 from kits.hostile_user import ask
 from kits.single_links import within
 from secured import Secured, connect
@@ -130,8 +130,8 @@ def start_with_history(cluster):
 class LinkToTheLeader:
     """One connection, for as long as there is no election."""
 
-    def __init__(self, cluster, login, broker):
-        self.cluster, self.login, self.broker, self.link = cluster, login, broker, None
+    def __init__(self, cluster, login, broker, blame):
+        self.cluster, self.login, self.broker, self.blame, self.link = cluster, login, broker, blame, None
 
     def ask(self, request):
         """None if the broker hangs up."""
@@ -144,7 +144,7 @@ class LinkToTheLeader:
         return self.cluster.brokers[[it.winner for it in elections(self.cluster) if it.log != "catalog"][-1]]
 
     def follow_an_election(self, code):
-        blame_an_election(self.cluster, code)
+        self.blame(code)
         self.close()
         self.broker, self.link = self.leader(), None
 
@@ -162,9 +162,9 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
         cluster.wait_in_sync()
         cluster.wait_for_all(lambda status: status["shards"][0]["leader"] == target.broker.id, "the preferred leader")
         memory_before = [broker.peak_memory() for broker in cluster.brokers]
-        with no_election_without_a_stall(cluster), attacking(target, ATTACKS | more) as answers:
+        with no_election_without_a_stall(cluster) as blame, attacking(target, ATTACKS | more) as answers:
             ends, offset, in_doubt = time.monotonic() + 20, -1, 0
-            with contextlib.closing(LinkToTheLeader(cluster, van, target.broker)) as link:
+            with contextlib.closing(LinkToTheLeader(cluster, van, target.broker, blame)) as link:
                 while time.monotonic() < ends or offset < 0:
                     answer = link.ask(kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
                     code, given = struct.unpack_from(">hq", answer, 18 + len(ours)) if answer else (None, None)

@@ -13,7 +13,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 
 import raw_kafka as kafka
 from cluster import wait_until
-from kits.elections import blame_an_election, no_election_without_a_stall
+from kits.elections import no_election_without_a_stall
 from kits.hostile_user import SETTINGS, ask
 from kits.settling import settle
 from secured import Secured
@@ -126,10 +126,10 @@ def test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins(start_
         answer = kafka.exchange(leader.kafka, request)
         assert (waited := time.monotonic() - began) < 2, f"the shard was held up for {waited:.1f} s"
         codes = {it[1] for it in struct.iter_unpack(">ihqq", answer[14 + len(topic.name) : -4])} if answer else {None}
-        return codes == {0} or blame_an_election(cluster, *codes)
+        return codes == {0} or blame(*codes)
 
     settle(cluster)
-    with no_election_without_a_stall(cluster):
+    with no_election_without_a_stall(cluster) as blame:
         for request in requests:
             wait_until(partial(is_taken, request), "the batches to be taken")
     assert topic.bounds(0)[1] == 1 + 2 * REQUESTS * IN_A_REQUEST
