@@ -413,3 +413,18 @@ def test_new_partitions_go_to_no_shard_that_has_lost_its_majority(start_cluster)
     for command, partitions in ("create", 5), ("alter", 10):
         weir("topic", command, "scans", f"-p{partitions}", f"--bootstrap={site.asked.kafka}")
         assert set(site.shards_of("scans")) == set(site.sound)
+
+
+@pytest.mark.xfail(strict=False, reason="the second keeps the generation that it learned from the first")
+def test_a_cluster_grows_though_two_new_brokers_were_started_too_early(tmp_path):
+    with Site(tmp_path) as site:
+        single, first, second = site.found(brokers=1).brokers
+        Topic(site).write(8)
+        first.restart()
+        time.sleep(3)
+        single.kill(signal.SIGTERM)
+        second.restart()
+        time.sleep(2)
+        site.run("grow")
+        single.restart()
+        site.wait_whole(25)

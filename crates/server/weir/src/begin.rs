@@ -133,6 +133,11 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             Err(error @ ArchiveError::IsACopy) => bail!("{error}; {GIVE_AN_ERA}"),
             checked => checked?,
         }
+        // If the archive cannot be read, the next step says so, and better.
+        if dry_run && let Ok(Some(fork)) = Fork::find(&bucket).await {
+            let fork = describe_fork(&fork);
+            eprintln!("Note: {fork}. This shows the last. For another, give --era and --from-era.");
+        }
         match Progress::during("reading the archive", check_has_checkpoints(&bucket)).await {
             Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
                 bail!("{error}. If there is none, see --skip-missing --dry-run")
@@ -145,6 +150,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         dry_run || original || era.is_some(),
         "if the cluster last ran in this very bucket, add --original. If it is a copy, or a backup that was put back, {GIVE_AN_ERA}"
     );
+    let eras_given_up = match from_era {
+        Some(from) => Fork::eras_after(&bucket, Era(from)).await?,
+        None => Vec::new(),
+    };
     let (catalog, old) = if let Some(arrived) = &arrived {
         let old = OldCluster::find_in_a_copy(&settings).await?;
         let catalog = match era.filter(|_| !dry_run) {
@@ -188,10 +197,14 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         };
         let shards = Vec::from_iter(catalog.recorded_until().map(shard));
         let missing = arrived.iter().flat_map(|it| &it.missing);
+        let eras_given_up = eras_given_up.iter().map(
+            |(era, at)| json!({"era": era.0, "last_seal": at.map(in_utc), "last_seal_ms": at}),
+        );
         let report = json!({
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
             "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
             "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
+            "later_eras_given_up": Vec::from_iter(eras_given_up),
             "missing_objects": Vec::from_iter(missing.map(ToString::to_string)), "skipped": skipped,
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "era": era.map(|it| it.0), "dry_run": dry_run, "transactions_in_doubt": doubt.ok(),
@@ -202,6 +215,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let verb = if dry_run { "Would restore" } else { "Restored" };
     let generation = generation.map(|it| format!(" as generation {it}")).unwrap_or_default();
     println!("{verb} cluster {cluster}{generation}, with {topics} topics.");
+    for later in &eras_given_up {
+        println!("--from-era gives up all of a later era: {}.", describe_era(later));
+    }
     print_shards(&catalog);
     arrived.iter().for_each(print_what_is_skipped);
     skipped.iter().for_each(|skipped| println!("  {skipped}"));
@@ -257,22 +273,29 @@ async fn find_arrived(
         let arrived = Arrived::find_of_era(bucket, window, era).await?;
         return arrived.with_context(|| format!("the bucket has no history of era {era}"));
     }
-    if let Some(Fork { branches, is_settled }) = Fork::find(bucket).await? {
-        let branches = branches.into_iter().map(|(era, sealed)| match sealed {
-            Some(at) => format!("era {era} last sealed at {}", in_utc(at)),
-            None => format!("era {era} shows no sealed records"),
-        });
-        let fork = format!(
-            "the bucket has more than one history, since more was copied to it after a restore: {}",
-            Vec::from_iter(branches).join(", and ")
-        );
+    if let Some(found) = Fork::find(bucket).await? {
+        let fork = describe_fork(&found);
         ensure!(
-            is_settled,
+            found.is_settled,
             "{fork}. Add --from-era N, with the era that your clients last used. The other history is given up"
         );
         eprintln!("Note: {fork}. The last is taken. If that was only a rehearsal, see --from-era.");
     }
     Ok(Arrived::find(bucket, window).await?)
+}
+
+fn describe_fork(fork: &Fork) -> String {
+    format!(
+        "the bucket has more than one history, since more was copied to it after a restore: {}",
+        Vec::from_iter(fork.branches.iter().map(describe_era)).join(", and ")
+    )
+}
+
+fn describe_era(&(era, sealed): &(Era, Option<Timestamp>)) -> String {
+    match sealed {
+        Some(at) => format!("era {era} last sealed at {}", in_utc(at)),
+        None => format!("era {era} shows no sealed records"),
+    }
 }
 
 fn print_what_is_skipped(arrived: &Arrived) {

@@ -51,6 +51,24 @@ impl Fork {
         }
         Ok(Some(fork))
     }
+
+    /// What a restore of `era` gives up: every later one, with its last seal. Only reads.
+    pub async fn eras_after(
+        bucket: &dyn Bucket,
+        era: Era,
+    ) -> Result<Vec<(Era, Option<Timestamp>)>, ArchiveError> {
+        let archive = Archive::find(bucket).await?;
+        let begun = archive.snapshots().await?.into_iter().map(Era::of_segment);
+        let mut eras = BTreeMap::from_iter(begun.map(|it| (it, Vec::new())));
+        for number in archive.segments(ArchiveSegmentNumber::FIRST).await? {
+            eras.entry(Era::of_segment(number)).or_default().push(number);
+        }
+        let mut found = Vec::new();
+        for (later, segments) in eras.into_iter().filter(|it| it.0 > era) {
+            found.push((later, last_seal(archive, &segments).await?));
+        }
+        Ok(found)
+    }
 }
 
 async fn ends_with_a_claim(
