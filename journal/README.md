@@ -745,6 +745,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Partly open: a group that never used a transaction held back trims after a revival](a-plain-group-that-held-trims.md).
 - [A shard without recent transactions marked no member after a revival](a-quiet-shard-marked-no-member.md).
 - [A restore that was tried on a backup hid all that was copied there later](a-restore-that-was-tried-on-a-backup.md).
+- [`--from-era` gave up later eras without a word, and a dry run hid a second history](eras-that-were-given-up-in-silence.md).
+- [Open: the last seal does not always tell a rehearsal from the real history](a-rehearsal-and-its-last-seal.md).
+- [Open: a growth stalls if two new brokers were started before it](two-brokers-that-started-before-a-growth.md).
 - [A restore went by its own backup window, and not by the cluster's](a-restore-with-a-shorter-window.md).
 - [A retry that names no member took its group past lost output](a-retry-that-names-no-member.md).
 - [The steps for a cluster that was restored from lost half a transaction](a-runbook-that-lost-half-a-transaction.md).
