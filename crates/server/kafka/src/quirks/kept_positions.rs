@@ -48,17 +48,23 @@ impl KeptPositions {
 
     /// Returns the stale ones among the partitions of a member's commit.
     pub fn note_commit(&mut self, partitions: &[(&str, PartitionId)]) -> BTreeSet<PartitionId> {
-        let mut stale = BTreeSet::new();
+        let (mut stale, mut old_topics) = (BTreeSet::new(), BTreeSet::new());
         for &(name, partition) in partitions {
-            if let Some(known) = self.positions.get_mut(&key(name, partition.index))
+            if let Some(known) = self.positions.get(&key(name, partition.index))
                 && known.topic != partition.topic
                 && known.refusals < MOST_REFUSALS
             {
-                known.refusals += u8::from(self.is_settled);
+                old_topics.insert(known.topic);
                 stale.insert(partition);
             }
         }
-        self.is_settled &= stale.is_empty();
+        if self.is_settled && !stale.is_empty() {
+            // A refusal that it heeds drops all its positions, whichever of them the commit names.
+            for known in self.positions.values_mut().filter(|it| old_topics.contains(&it.topic)) {
+                known.refusals = known.refusals.saturating_add(1);
+            }
+            self.is_settled = false;
+        }
         for &(name, partition) in partitions.iter().filter(|(_, it)| !stale.contains(it)) {
             self.set(name, partition);
         }
@@ -79,4 +85,48 @@ fn key(name: &str, index: u32) -> u64 {
     // No topic's name is as long, but a request's can be.
     let name = &name.as_bytes()[..name.len().min(256)];
     BuildHasherDefault::<DefaultHasher>::default().hash_one((name, index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: TopicId = TopicId(1);
+    const NEW: TopicId = TopicId(2);
+
+    fn reader_of_the_old_topic() -> KeptPositions {
+        let mut kept = KeptPositions::default();
+        (0..16).for_each(|index| kept.note_fetch("orders", index, Some(OLD)));
+        kept
+    }
+
+    fn is_refused(kept: &mut KeptPositions, index: u32) -> bool {
+        !kept.note_commit(&[("orders", PartitionId::new(NEW, index))]).is_empty()
+    }
+
+    #[test]
+    fn a_member_that_commits_one_partition_at_a_time_is_refused_four_times_in_all() {
+        let mut kept = reader_of_the_old_topic();
+        for commit in 0..100 {
+            kept.note_assignment();
+            assert_eq!(is_refused(&mut kept, commit % 16), commit < 4, "commit {commit}");
+        }
+    }
+
+    #[test]
+    fn refusals_between_two_assignments_count_as_one() {
+        let mut kept = reader_of_the_old_topic();
+        kept.note_assignment();
+        assert!((0..100).all(|commit| is_refused(&mut kept, commit % 16)));
+    }
+
+    #[test]
+    #[should_panic(expected = "a valid commit is refused")] // A known issue.
+    fn a_member_that_recovered_at_another_coordinator_is_not_refused_when_the_first_returns() {
+        let mut first = reader_of_the_old_topic();
+        let mut second = KeptPositions::default();
+        second.note_fetch("orders", 0, Some(NEW));
+        assert!(!is_refused(&mut second, 0));
+        assert!(!is_refused(&mut first, 0), "a valid commit is refused");
+    }
 }
