@@ -762,6 +762,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [kafka-go starved under a quota that it shared](kafka-go-under-a-shared-quota.md).
 - [A partition that was added to a recreated topic had lower leader epochs](lower-epochs-of-an-added-partition.md).
 - [kafka-python kept its old positions as a newcomer, and its group skipped a recreated topic's start](positions-that-outlived-a-membership.md).
+- [A kafka-python member that seeks was put out four times for each partition](four-refusals-for-each-partition.md).
+- [A false refusal of kafka-python, and two hangs of its own](kafka-python-after-a-recreation.md).
 - [The status advised a revival that could not yet succeed](revivals-advised-in-the-wrong-order.md).
 - [The simulator demanded a commit while most clocks were a year behind](seeds-187-and-191.md).
 - [Over a slow bucket a log holds twice as much as it did](what-the-looks-cost-over-a-slow-bucket.md).
