@@ -18,3 +18,5 @@
 
 The promises say that `weir verify` reports what the bucket has lost, so the developer who went through the open leads took this up again. It now says that the spare is missing, and has `lacks_its_spare` in its JSON.
 It still exits with 0, since a restore finds every record, and a sound copy can look the same. That costs one more listing when something is missing. The test is `a_missing_spare_is_reported_though_a_restore_would_succeed`.
+
+**A regression.** The independent tester of the clock fix removed one of the spare's segments and damaged a later one, and `weir verify` exited with 0. The check stopped at the first missing segment, which counts as no problem. It now reads on past those, as it did before. The test is `a_missing_segment_of_the_spare_hides_no_damaged_one`.

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use weir_bucket::{
     Audit, Bucket, Checked, Counts, Findings, Judge, Listing, ObjectStatus, Problem, Scope,
@@ -367,10 +367,19 @@ async fn check_the_spare(archive: Archive<'_>) -> Result<Vec<ArchiveError>, Arch
     if Era::of_segment(first) != Era::of_segment(newest) {
         return Ok(Vec::new());
     }
-    let reads = stream::iter(first.0..newest.0)
+    let mut reads = stream::iter(first.0..newest.0)
         .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
-    let mut errors = Vec::from_iter(reads.try_for_each(|_| async { Ok(()) }).await.err());
+    let mut errors = Vec::new();
+    while let Some(read) = reads.next().await {
+        let Err(error) = read else { continue };
+        let is_missing = matches!(error, ArchiveError::Missing { .. });
+        errors.push(error);
+        if !is_missing {
+            break;
+        }
+    }
+    drop(reads);
     if let Some(older) = older {
         errors.extend(archive.snapshot(older).await.err());
     }

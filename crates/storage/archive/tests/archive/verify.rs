@@ -83,6 +83,19 @@ async fn a_missing_spare_is_reported_though_a_restore_would_succeed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missing_segment_of_the_spare_hides_no_damaged_one() {
+    let (cluster, _) = sealed(30).await;
+    let older = cluster.keys("archive/snapshots").into_iter().nth_back(1).unwrap();
+    let mut segments = cluster.keys("archive/slots");
+    segments.retain(|it| *it >= older.replace("snapshots", "slots"));
+    cluster.bucket.replace(&segments[0], None);
+    cluster.bucket.replace(&segments[1], Some("junk".into()));
+    let report = verify(&cluster.bucket).await;
+    assert!(report.lacks_its_spare, "{report:?}");
+    assert!(report.problems.iter().any(|it| it.contains(&segments[1])), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_bucket_is_not_sound() {
     assert!(!verify(&MemoryBucket::new(1)).await.is_sound());
 }
