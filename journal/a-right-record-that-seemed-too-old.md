@@ -20,3 +20,5 @@ A topic whose `message.timestamp.before.max.ms` was an hour refused rightly date
 
 **What is left.** The dates are still ahead, and the status does not say so. No fix was tried, since to date by one time and age by the other would change what is stored.
 `test_records_are_dated_by_a_shared_clock_that_was_set_right_in_a_stop` is expected to fail. That it ends after an hour was read in the code, and not waited for.
+
+**A regression.** The independent tester of this fix stopped one broker of three and put another's clock a day ahead. That broker took records that were 22 hours old, under a limit of an hour. `for_records` had already left the jump out, and the limit was widened by it too, so it counted twice. `ClusterTime::doubt_of` now takes off what was left out. The test is `a_date_that_leaves_out_a_jump_is_not_doubted_for_it`. The tester also saw that the limit is looser while one clock of one or two is behind, even one that the bucket refuses. That follows from this fix's rule, and docs/settings.md says so.

@@ -410,6 +410,20 @@ mod tests {
     }
 
     #[test]
+    fn a_date_that_leaves_out_a_jump_is_not_doubted_for_it() {
+        for (bucket, expected) in [(Witness::Refuses, 0), (Accepts, DAY as u64)] {
+            let mut clocks = Clocks::default();
+            clocks.read(at(0), time(0), Accepts);
+            clocks.read(at(1), time(1 + DAY), bucket);
+            let reading = ClockReading { wall: time(1), without_jump: time(1) };
+            clocks.hear(at(1), BrokerId(1), Some(reading));
+            let agreed = clocks.agreed(true);
+            let date = agreed.for_records(at(1), time(1 + DAY));
+            assert_eq!(agreed.doubt_of(date).as_secs(), expected);
+        }
+    }
+
+    #[test]
     fn a_time_that_is_in_doubt_is_not_handed_to_the_next_process() {
         let mut clocks = Clocks::default();
         clocks.read(at(0), time(-DAY), Silent);

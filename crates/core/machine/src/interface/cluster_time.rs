@@ -52,4 +52,10 @@ impl ClusterTime {
         let sound = self.sound.map(|(at, sound)| sound + (now - at));
         sound.filter(|&it| it + Self::FAR_APART <= latest).unwrap_or(latest)
     }
+
+    /// How far ahead a `date` from [`Self::for_records`] may be. It may be behind the median already.
+    pub fn doubt_of(self, date: Timestamp) -> Duration {
+        let behind = self.median.map_or(0, |(_, median)| median.0.saturating_sub(date.0).max(0));
+        self.may_be_ahead_by.saturating_sub(Duration::from_millis(behind as u64))
+    }
 }

@@ -309,15 +309,15 @@ impl Checking {
             return Err(Unfit::BehindARefusal);
         }
 
+        let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let of_topic = topic.settings.batch_rules();
         let rules = BatchRules {
             in_transaction: transactional.is_some(),
             knows_time: !view.time.is_unknown,
             dates_the_undated: view.catalog.cluster_version() < ClusterVersion::SIXTH,
-            most_before: of_topic.most_before.saturating_add(view.time.may_be_ahead_by),
+            most_before: of_topic.most_before.saturating_add(view.time.doubt_of(wall)),
             ..of_topic
         };
-        let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         *is_wall_in_doubt |= view.time.is_uncompared || view.time.is_unknown;
         let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
