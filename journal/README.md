@@ -767,6 +767,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The status advised a revival that could not yet succeed](revivals-advised-in-the-wrong-order.md).
 - [The simulator demanded a commit while most clocks were a year behind](seeds-187-and-191.md).
 - [Over a slow bucket a log holds twice as much as it did](what-the-looks-cost-over-a-slow-bucket.md).
+- [A late copy of an aborted batch was stored after an undeletion](a-late-copy-after-an-undeletion.md).
+- [Shards that crowded three short disks were not spread again](shards-that-crowded-three-short-disks.md).
 
 ## Old words for Raft and the disk
 
