@@ -161,3 +161,5 @@ Two fixes gave up part of a promise to save data, and the documents now promise 
 
 The check allows two things that it once reported, since both are true answers. The status may call a clock wrong while the check has one a minute or more out, and must stop once all are right.
 A cluster that was restored from may refuse a change with 44.
+
+At 88417794, 25 runs with 420 faults and 30 million records found that 147 promises held and 5 were broken. Two other testers broke seven more. `git show 51f1e749:tests/PROMISES.md` has each verdict.
