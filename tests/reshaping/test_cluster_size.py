@@ -192,7 +192,7 @@ def test_a_cluster_of_two_finishes_its_upgrade_once_it_has_a_third(start_cluster
     assert "add a broker first" in weir(*finish, succeeds=False)
     join(cluster)
     wait_until_whole(*cluster.brokers)
-    assert "from version 4 to 6" in weir(*finish)
+    assert "from version 4 to 7" in weir(*finish)
     topic.write(1000)
     topic.check()
 

@@ -22,6 +22,7 @@ const FORMATS: &[Formats] = &[
     Formats { bucket: 7, log: 7, peers: 7 },
     Formats { bucket: 8, log: 8, peers: 8 },
     Formats { bucket: 9, log: 9, peers: 9 },
+    Formats { bucket: 10, log: 10, peers: 10 },
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,8 +60,9 @@ impl ClusterVersion {
     pub const SECOND: Self = Self(2);
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
-    /// docs/upgrades.md lists what it brings.
     pub const SIXTH: Self = Self(6);
+    /// CHANGELOG.md lists what it brings.
+    pub const SEVENTH: Self = Self(7);
     /// The oldest that this build runs at. It still reads what earlier ones stored.
     pub const OLDEST: Self = Self::FOURTH;
     /// The first that keeps each kind of number within the band of its era.
