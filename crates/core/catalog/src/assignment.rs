@@ -48,6 +48,8 @@ pub struct ShardAssignment {
     pub has_producer_table: bool,
     /// From here on the shard applies its log by the rules of cluster version 6.
     pub is_at_version_6: bool,
+    /// From here on the shard applies its log by the rules of cluster version 7.
+    pub is_at_version_7: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
     pub amends: Option<Amendment>,
 }
@@ -105,6 +107,7 @@ impl Catalog {
             keeps_log_digest: true,
             has_producer_table: self.cluster_version.has_producer_table(),
             is_at_version_6: self.cluster_version.has_sixth_ledger_rules(),
+            is_at_version_7: self.cluster_version.has_seventh_ledger_rules(),
             amends: None,
         }
     }

@@ -468,6 +468,11 @@ impl Shard {
         self.ledger.is_at_version_6
     }
 
+    /// Whether its log is applied by the rules of cluster version 7.
+    pub fn is_at_version_7(&self) -> bool {
+        self.ledger.is_at_version_7
+    }
+
     pub fn census(&self) -> &Census {
         &self.ledger.census
     }

@@ -64,6 +64,7 @@ impl StandIn {
             writable: _,
             has_producer_table: _,
             is_at_version_6: _,
+            is_at_version_7: _,
             outgoing_moves: _,
             last_undeletion: _,
             unarchived: _,

@@ -155,6 +155,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether assignments tell shards to apply their logs by the rules of version 7.
+    pub fn has_seventh_ledger_rules(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether shards coordinate transactions, and take part in them.
     pub fn has_transactions(self) -> bool {
         self >= Self::FIFTH

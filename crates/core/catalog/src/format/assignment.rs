@@ -39,6 +39,7 @@ impl Format for ShardAssignment {
             keeps_log_digest,
             has_producer_table,
             is_at_version_6,
+            is_at_version_7,
             amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
@@ -68,6 +69,7 @@ impl Format for ShardAssignment {
             keeps_log_digest: *keeps_log_digest,
             has_producer_table: *has_producer_table,
             is_at_version_6: *is_at_version_6,
+            is_at_version_7: *is_at_version_7,
             amends: amends.to_proto(),
         }
     }
@@ -104,6 +106,7 @@ impl Format for ShardAssignment {
             keeps_log_digest: proto.keeps_log_digest,
             has_producer_table: proto.has_producer_table,
             is_at_version_6: proto.is_at_version_6,
+            is_at_version_7: proto.is_at_version_7,
             amends: live(proto.amends)?,
         })
     }

@@ -516,6 +516,7 @@ fn an_assignment_keeps_its_encoding() {
         keeps_log_digest: true,
         has_producer_table: false,
         is_at_version_6: false,
+        is_at_version_7: false,
         amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);

@@ -37,6 +37,7 @@ impl Format for Ledger {
             partitions,
             has_producer_table,
             is_at_version_6,
+            is_at_version_7,
             clock,
             census: _,
             arriving: _,
@@ -66,6 +67,7 @@ impl Format for Ledger {
             uptime_millis: u64::from(clock.now.0) * 1000 + u64::from(*odd_millis),
             retry_window_seconds: has_producer_table.then_some(clock.retry_window),
             is_at_version_6: *is_at_version_6,
+            is_at_version_7: *is_at_version_7,
             horizon_seconds: clock.horizon.0,
             dated_cuts: dated_cuts
                 .iter()
@@ -116,6 +118,7 @@ impl Ledger {
             partitions,
             has_producer_table,
             is_at_version_6: proto.is_at_version_6,
+            is_at_version_7: proto.is_at_version_7,
             clock,
             census,
             sweep,

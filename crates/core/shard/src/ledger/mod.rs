@@ -53,6 +53,8 @@ pub(crate) struct Ledger {
     pub has_producer_table: bool,
     /// Likewise. Until then a replica of an older build may apply the same log, so its rules hold.
     pub is_at_version_6: bool,
+    /// From the first assignment that says so. Until then version 6's rules hold, as at an older build.
+    pub is_at_version_7: bool,
     pub clock: Clock,
     /// Oldest first: the latest cut whose batches are past their retry window, and a few since.
     pub dated_cuts: VecDeque<(LogIndex, Uptime)>,
@@ -323,6 +325,7 @@ impl Ledger {
             self.leave_version_4();
         }
         self.is_at_version_6 |= assignment.is_at_version_6;
+        self.is_at_version_7 |= assignment.is_at_version_7;
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves
             .adopt(&assignment.move_roles, assignment.sealed.max(assignment.recorded));
