@@ -163,6 +163,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [One check of the promises](one-check-of-the-promises.md). Two checks became one stage with two loads.
 - [Checks of the promises](checks-of-the-promises.md). What each check found.
 - [Halving the test run](halving-the-test-run.md). Where the time went, and three tests that failed by chance.
+- [A dependable gate](a-dependable-gate.md). Stages in turn, floods last, and a session and a network for each worker.
 - [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
 - [A dead member lasted three sessions](a-dead-member-and-three-sessions.md).
 - [The load generator](load-generator.md). Two million checked records a second.

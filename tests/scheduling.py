@@ -3,6 +3,8 @@
 The longer a test takes, the earlier it must start. Within that limit its place is drawn from its name,
 because neighbours in a file are alike: forty that each start a JVM or fill a log must not run at once.
 
+Floods and timed tests are a part of their own, which scripts/test runs last and with fewer workers.
+
 durations.json has each function's longest case, in seconds. `--record-durations` brings it up to date.
 """
 
@@ -22,8 +24,13 @@ def function_of(node_id: str) -> str:
     return node_id.partition("[")[0].rpartition("::")[2]
 
 
+def part_of(item: pytest.Item) -> str:
+    return "last" if item.get_closest_marker("flood") or item.get_closest_marker("timed") else "first"
+
+
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--record-durations", action="store_true", help=f"write how long each test took to {DURATIONS.name}")
+    parser.addoption("--part", choices=["first", "last"], help="run only the floods and timed tests (last), or only the others (first)")
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -32,10 +39,13 @@ def pytest_configure(config: pytest.Config) -> None:
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    if part := config.getoption("--part"):
+        config.hook.pytest_deselected(items=[item for item in items if part_of(item) != part])
+        items[:] = [item for item in items if part_of(item) == part]
     if not hasattr(config, "workerinput"):
         return
     durations: dict[str, int] = json.loads(DURATIONS.read_text())
-    longest = max(durations.values(), default=1)
+    longest = max((durations.get(function_of(item.nodeid), 1) for item in items), default=1)
 
     def place(item: pytest.Item) -> float:
         # A test that was never timed starts in the first half.

@@ -28,6 +28,7 @@ TWO_THIRDS = {"memory": (8 << 30) * 2 // 3, "log.capacity": 64 * 10**9 * 2 // 3,
 NOT_ENOUGH_REPLICAS = 19
 
 
+@pytest.mark.flood
 def test_a_retry_after_one_lost_answer_is_stored_once_at_the_fleets_scale(start_cluster):
     """Keyed by parcel, nearly each of the vans' records goes to a partition that is new to its van."""
     cluster = start_cluster(brokers=1, shards=1)
@@ -134,6 +135,7 @@ class Fleet:
         weir("move", "--topic=scans", f"--partition={self.partitions[0]}", "--to=1", f"--dir={self.cluster.dir}")
 
 
+@pytest.mark.flood
 def test_retries_of_3000_producers_that_write_to_every_partition_are_stored_once(start_cluster):
     fleet = Fleet(start_cluster(shards=2, settings=TWO_THIRDS))
     fleet.arrive(3000)
@@ -147,6 +149,7 @@ def test_retries_of_3000_producers_that_write_to_every_partition_are_stored_once
     fleet.retry(range(3000), after_minutes=9)
 
 
+@pytest.mark.flood
 def test_retries_of_400000_vans_that_take_a_new_id_every_five_minutes_are_stored_once(start_cluster):
     """Their 80,000 records a second are each a new pair of producer and partition."""
     fleet, in_a_minute = Fleet(start_cluster(shards=2, settings=TWO_THIRDS)), 60 * PAIRS_PER_S // PARTITIONS

@@ -155,6 +155,7 @@ INCONSISTENT_PROTOCOL, UNKNOWN_MEMBER, INVALID_REQUEST = 23, 25, 42
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
+@pytest.mark.flood
 def test_others_are_served_beside_an_attack_on_a_group(start_cluster, attack):
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
     (broker,), topic, stop = cluster.brokers, Topic(cluster), threading.Event()

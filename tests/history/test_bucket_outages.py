@@ -243,6 +243,7 @@ def steady_load(topics):
         thread.join()
 
 
+@pytest.mark.timed
 def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_spare(start_cluster):
     """The promise is for 30 s and two minutes. This is that at half the scale."""
     cluster = start_cluster(shards=3, settings={"log.capacity": "1GiB", "seal.size": "4MiB"})

@@ -145,6 +145,7 @@ def replay_and_check_shares(cluster, allowed):
 
 # 128 MB is the least that has room for all that the allocator keeps. With 32 the groups must queue.
 @pytest.mark.parametrize(("memory", "allowed"), [(32 * MB, 67 * MB), (128 * MB, 128 * MB)])
+@pytest.mark.flood
 def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, memory, allowed):
     cluster = start_with_history_in_a_slow_bucket(start_cluster, memory)
     (broker,) = cluster.brokers
@@ -160,6 +161,7 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster,
     assert grown < allowed
 
 
+@pytest.mark.flood
 def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluster):
     cluster = start_with_history_in_a_slow_bucket(start_cluster, 32 * MB)
     (broker,) = cluster.brokers
@@ -252,6 +254,7 @@ def check_both_get_on(address, others):
 
 
 @pytest.mark.parametrize("limit", ["a_slow_bucket", "cold.bandwidth"])
+@pytest.mark.flood
 def test_a_sealed_partition_is_served_beside_a_busy_one_while_others_replay(start_cluster, limit):
     """A consumer with one busy partition and one that lags must get on in both.
 
@@ -402,6 +405,7 @@ def seek_together(topics, times):
         return list(threads.map(seek, consumers, itertools.cycle(topics), times))
 
 
+@pytest.mark.flood
 def test_200_groups_seek_at_once_in_a_history_ten_times_cold_memory(start_cluster):
     """A crowd that seeks by time is answered, though the history does not fit in memory.
 

@@ -78,6 +78,7 @@ def test_a_full_log_refuses_retriably_serves_its_backlog_and_recovers(start_clus
     assert cluster.verify()["records"] >= topic.count()
 
 
+@pytest.mark.flood
 def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start_cluster):
     # Without a bound, every batch would stay in memory until it was sealed.
     cluster = start_cluster(shards=1, settings=SMALL_LOG | {"seal.size": "2MiB"})
@@ -256,6 +257,7 @@ def fill_the_log(cluster, broker, topic):
 
 
 @pytest.mark.parametrize("pairs", [0, 150_000])
+@pytest.mark.flood
 def test_a_backlog_takes_bounded_memory_however_many_producers_the_shard_knows(start_cluster, pairs):
     """The case without producers is the control."""
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
@@ -302,6 +304,7 @@ def test_a_backlog_is_read_and_drains_though_few_of_its_checkpoints_were_kept(st
     topic.check()
 
 
+@pytest.mark.flood
 def test_producers_that_come_and_go_take_bounded_memory_however_large_the_log_is(start_cluster):
     settings = SETTINGS | {"log.capacity": "2GiB", "producers.retry_window": "1s"}
     cluster = start_cluster(brokers=1, shards=1, settings=settings)
@@ -395,6 +398,7 @@ def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
     assert counts[LAGGING] >= 100, f"it got {counts[LAGGING]} of the backlog's 400 records in {WATCHED_FOR} s"
 
 
+@pytest.mark.timed
 def test_a_fetch_is_not_held_beyond_its_wait_for_a_backlog(start_cluster):
     with a_backlog_that_others_read(start_cluster) as address, raw_kafka.connect(address) as alone, raw_kafka.connect(address) as both:
 

@@ -210,6 +210,7 @@ def timing_acknowledgements(cluster, topic):
     print(f"{len(waits)} acknowledgements, the slowest in {max(waits, default=0):.3f} s")
 
 
+@pytest.mark.flood
 def test_a_broker_that_lost_its_disk_gets_a_catalog_of_200_000_partitions(start_cluster):
     """A catalog of as many partitions as are allowed can be copied to a broker that lost its disk.
 

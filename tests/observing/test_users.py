@@ -76,6 +76,7 @@ def test_only_whoever_has_logged_in_is_told_which_users_there_are(tmp_path):
                 http(f"{broker.admin}/{path}")
 
 
+@pytest.mark.flood
 def test_a_light_user_still_writes_when_a_flood_has_filled_the_log_in_an_outage(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "100MB"})
     (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
@@ -93,6 +94,7 @@ def test_a_light_user_still_writes_when_a_flood_has_filled_the_log_in_an_outage(
     flood.purge()
 
 
+@pytest.mark.flood
 def test_the_benchmark_of_neighbours_measures_both_users_alone_and_together(start_cluster):
     flags = ["--scale=0.001", "--warmup=1s", "--duration=1s", "--json", f"--cluster={start_cluster(shards=1).dir}"]
     report = json.loads(weir("bench", "neighbours", "flood", *flags))

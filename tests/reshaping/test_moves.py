@@ -87,6 +87,7 @@ def test_a_partition_moves_over_a_slow_bucket(start_cluster):
     topic.check()
 
 
+@pytest.mark.timed
 def test_a_move_over_a_slow_bucket_pauses_its_partition_for_two_seconds_at_most(start_cluster):
     cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
     topic = Topic(cluster, TOPIC, partitions=1)

@@ -66,6 +66,7 @@ EAGER_BALANCE = {"log.capacity": "128MiB", "balance.above": "10kB", "repair.afte
 
 
 @pytest.mark.parametrize("illness", ["down"])
+@pytest.mark.timed
 def test_leads_come_to_rest_beside_a_broker_that_leads_nothing(start_cluster, illness):
     """Under steady traffic the leaders come to rest, also while a stand-in leads for a broker that will not.
 

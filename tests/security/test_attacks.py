@@ -61,6 +61,7 @@ def processor_seconds(broker):
 
 
 @pytest.mark.parametrize("name", COSTLY)
+@pytest.mark.timed
 def test_a_costly_request_is_paid_for_by_other_threads(target, name):
     all_before, acknowledging_before = processor_seconds(target.broker)
     with attacking(target, {getattr(attacks, name): 2}) as answers:
@@ -84,6 +85,7 @@ def test_batches_keep_their_order_and_their_verdicts_wherever_they_are_inflated(
     assert answers == [(0, first + number) for number in range(6)]
 
 
+@pytest.mark.timed
 def test_a_small_lz4_batch_is_cheap_however_large_its_header_says_that_a_block_may_be(target):
     def cost(sizes_and_checksum):
         record = kafka.record(b"a scan")
@@ -154,6 +156,7 @@ class LinkToTheLeader:
 
 
 @pytest.mark.parametrize("more", [{}, HOARDING | {attacks.sips: 1}], ids=["few_connections", "many_connections"])
+@pytest.mark.flood
 def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path, more):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
         their_history, our_history = start_with_history(cluster) if more else (None, None)
@@ -192,6 +195,7 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
 
 
 @pytest.mark.xfail(strict=False, reason="no follower can tell a leader that gets no processor from one that has stopped")
+@pytest.mark.flood
 def test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody(tmp_path):
     """The leader and the neighbour share what the other tests leave of one core."""
     cores = os.sched_getaffinity(0)
@@ -252,6 +256,7 @@ def with_120_connection_slots(cluster):
         yield lambda *login: wait_until(lambda: log_in(*login), "the broker to listen")
 
 
+@pytest.mark.flood
 def test_unauthenticated_clients_put_out_only_each_other_and_a_login_the_idlest(tmp_path):
     with Secured(tmp_path, brokers=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         log_in, (broker,) = stack.enter_context(with_120_connection_slots(cluster.start())), cluster.brokers
@@ -264,6 +269,7 @@ def test_unauthenticated_clients_put_out_only_each_other_and_a_login_the_idlest(
         assert broker.open_files() < 256
 
 
+@pytest.mark.flood
 def test_more_vans_than_the_files_kept_for_logins_all_log_in_at_once_over_slow_links(tmp_path):
     with Secured(tmp_path, brokers=1, **SETTINGS) as cluster:
         van = cluster.start().add_user()
@@ -273,6 +279,7 @@ def test_more_vans_than_the_files_kept_for_logins_all_log_in_at_once_over_slow_l
             assert len(admitted) == 100
 
 
+@pytest.mark.flood
 def test_a_user_who_opens_connections_without_end_puts_out_only_its_own(tmp_path):
     with Secured(tmp_path, brokers=1, **SETTINGS) as cluster:
         van, greedy = cluster.start().add_user(), cluster.add_user()

@@ -41,6 +41,7 @@ def growth_mb(cluster, login, request, connections, seconds=12):
     return growth
 
 
+@pytest.mark.flood
 def test_a_user_with_no_acl_who_asks_for_the_coordinators_of_empty_names_takes_bounded_memory(tmp_path):
     keys = 65_000
     request = kafka.frame(raw_groups.FIND_COORDINATOR, 4, b"\0\0" + raw_groups.compact(b"\1" * keys, keys) + b"\0")
@@ -48,6 +49,7 @@ def test_a_user_with_no_acl_who_asks_for_the_coordinators_of_empty_names_takes_b
         assert growth_mb(cluster.start(), cluster.add_user(), request, 200) < MOST_GROWTH_MB
 
 
+@pytest.mark.flood
 def test_a_user_who_fetches_on_many_connections_and_reads_nothing_takes_bounded_memory(tmp_path):
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"seal.interval": "10m"}) as cluster:
         topic = cluster.start().create_topic(1)
@@ -62,6 +64,7 @@ def test_a_user_who_fetches_on_many_connections_and_reads_nothing_takes_bounded_
 
 
 @pytest.mark.parametrize("api", ["DescribeLogDirs", "Metadata"])
+@pytest.mark.flood
 def test_small_requests_whose_large_answers_are_built_after_a_wait_take_bounded_memory(tmp_path, api):
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"topics.auto_create": "true"}) as cluster:
         user = cluster.start().add_user(("ALL", "TOPIC", "*"), ("DESCRIBE", "BROKER", "kafka-cluster"))
@@ -91,6 +94,7 @@ WAITS = fetch_frame([], max_wait_ms=30_000) * 15
 
 
 @pytest.mark.parametrize("is_padded", [False, True], ids=["small", "padded"])
+@pytest.mark.flood
 def test_fetches_of_nothing_that_wait_keep_no_producer_out(tmp_path, is_padded):
     """A user with no ACL at all must not be able to stop other users' producers."""
     def send(requests, connections):
@@ -160,6 +164,7 @@ def flood(cluster, login, groups, has_begun):
 
 
 @pytest.mark.parametrize("names", [CONNECTIONS])
+@pytest.mark.flood
 def test_one_users_flood_of_leaves_lets_another_users_group_form(tmp_path, names):
     """Costly requests about groups wait in rotation by user, so one user's flood gets one turn in each round.
 
@@ -238,6 +243,7 @@ def create_frame(names, settings=()):
 
 
 @pytest.mark.parametrize("is_down", [True])
+@pytest.mark.flood
 def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
     """What a client sends costs "in proportion to what was sent" (docs/security.md).
 

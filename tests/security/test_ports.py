@@ -513,6 +513,7 @@ def test_a_request_that_is_slow_or_too_large_is_cut_off(cluster):
             assert b" 200 " not in read_to_end(link)
 
 
+@pytest.mark.flood
 def test_pages_that_nobody_reads_take_bounded_memory(start_cluster):
     cluster = start_cluster(brokers=1, shards=1)
     (broker,), topic, partitions = cluster.brokers, Topic(cluster, partitions=2000), 2000

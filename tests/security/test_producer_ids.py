@@ -107,6 +107,7 @@ def produce_frame(topic, ids):
 
 
 @pytest.mark.parametrize("ids", [ordinary_ids, colliding_ids])
+@pytest.mark.timed
 def test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins(start_cluster, ids):
     """A producer id is whatever the client writes in its batch, and every replica keeps those in a hash table.
 
