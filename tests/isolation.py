@@ -14,7 +14,7 @@ import subprocess
 
 import pytest
 
-CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
+CLONE_NEWNET, SIOCSIFFLAGS, SIOCSIFADDR, IFF_UP = 0x40000000, 0x8914, 0x8916, 1
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -43,3 +43,6 @@ def enter_own_network() -> None:
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
         with socket.socket() as any_socket:
             fcntl.ioctl(any_socket, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+            # librdkafka resolves `localhost` with AI_ADDRCONFIG, for which 127.0.0.1 alone does not count as having IPv4.
+            second = struct.pack("16sH2x4s16x", b"lo:1", socket.AF_INET, socket.inet_aton("127.0.0.2"))
+            fcntl.ioctl(any_socket, SIOCSIFADDR, second)
