@@ -90,7 +90,15 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
 
     batch = raw_kafka.batch(raw_kafka.record(b"x"))
     requests = raw_kafka.produce_frame(probed.name, 0, batch) * 500
-    taken = in_doubt = 0
+    taken = in_doubt = acknowledged_end = 0
+
+    def code_of(answer):
+        nonlocal acknowledged_end
+        code, offset = struct.unpack_from(">hq", answer, 18 + len(probed.name))
+        if code == 0:
+            assert offset >= acknowledged_end, "an acknowledged record's offset was given out again"
+            acknowledged_end = offset + 1
+        return code
 
     def write_until_refused():
         """Returns the last 500 codes, with None for each request that got no answer."""
@@ -98,7 +106,7 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
         with contextlib.suppress(ConnectionError), raw_kafka.connect(cluster.leader().kafka) as link, link.makefile("rb") as answers:
             while True:
                 link.sendall(requests)
-                codes = [(it := raw_kafka.receive(answers)) and raw_kafka.produce_error(probed.name, it) for _ in range(500)]
+                codes = [(it := raw_kafka.receive(answers)) and code_of(it) for _ in range(500)]
                 taken += codes.count(0)
                 if set(codes) != {0}:
                     return codes
@@ -113,7 +121,7 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
     print(f"{taken} batches; memory grew by {grown / MB:.0f} MB")
     assert grown < 100 * MB
     start, end = probed.bounds(0)
-    assert start == 0 and taken <= end <= taken + in_doubt
+    assert start == 0 and taken <= acknowledged_end <= end <= taken + in_doubt
 
 
 def test_consumers_read_a_backlog_that_no_leader_has_in_memory(start_cluster):
