@@ -33,7 +33,15 @@ def test_a_fetch_skips_no_sealed_record_when_another_partition_takes_its_room(st
         connection.send_fetch([("live", 0, 0, MIB), ("old", 0, 0, MIB)], wait=5000, min_bytes=MIB, max_bytes=MIB)
         time.sleep(1.6)  # The first range has come, and the second is on its way.
         write(cluster, "live", 1, 200_000)
-        old = connection.receive_fetch()[2].get(("old", 0))
+        offsets = []
 
-    offsets = [it.base for it in batches(old.records)] if old else []
-    assert offsets == list(range(len(offsets)))
+        def has_read_all():
+            # A partition that has found no room is left out, and must then begin where it was.
+            old = connection.receive_fetch()[2].get(("old", 0))
+            offsets.extend(it.base for it in (batches(old.records) if old else []))
+            assert offsets == list(range(len(offsets)))
+            if len(offsets) < 150:
+                connection.send_fetch([("live", 0, 1, MIB), ("old", 0, len(offsets), MIB)], wait=5000, min_bytes=MIB, max_bytes=MIB)
+            return len(offsets) >= 150
+
+        wait_until(has_read_all, "every sealed record")

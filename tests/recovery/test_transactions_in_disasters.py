@@ -14,7 +14,7 @@ from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
 from kits import record_requests as wire
-from kits.any_request import ask
+from kits.any_request import ask, committed
 from kits.restores import lose_every_disk_and_restore
 from kits.single_links import settle
 from survivors import replace_disks, revive
@@ -75,6 +75,34 @@ def test_a_revival_names_a_transaction_that_only_its_survivor_knows(start_cluste
             return None
 
     assert '"billing"' in wait_until(dry_run, "a revival to be possible")
+
+
+def test_a_revival_names_a_committed_transaction_that_it_tears_and_takes_its_group_back(start_cluster):
+    """One half is lost with every disk of its shard. The other half and the group's offset are on a shard that has not sealed them."""
+    cluster = start_cluster(brokers=6, shards=2, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    settle(cluster)
+    status = cluster.status()
+    lost, live = sorted(status["shards"], key=lambda it: len(set(it["replicas"]) & set(status["catalog"]["replicas"])))
+    assert set(lost["replicas"]).isdisjoint(live["replicas"]), "the shards share a broker"
+    asked, group = cluster.brokers[live["replicas"][0]], group_led_by(cluster, set(live["replicas"]))
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic, 2)
+    source, halves = shards_of(cluster, "orders").index(live["id"]), {live["id"]: "kept", lost["id"]: "lost"}
+    weir("produce", "orders", f"--partition={source}", f"--bootstrap={cluster.bootstrap}", input="first")
+    copier = begin(cluster, "copier", *(halves[shard] for shard in shards_of(cluster, "payments")))
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as member:
+        copier.send_offsets_to_transaction([TopicPartition("orders", source, 1)], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    wait_until(lambda: read(cluster) == ["kept", "lost"] and committed(asked.kafka, group, "orders", source) == 1, "the markers")
+
+    stricken = [cluster.brokers[id] for id in lost["replicas"]]
+    pause_all(stricken)
+    replace_disks(*stricken)
+    cluster.wait_for_trouble(f"revive --shard {lost['id']}")
+    assert '"copier"' in weir("revive", f"--shard={lost['id']}", "--dry-run", f"--admin={asked.admin}")
+    assert '"copier"' in revive(asked, f"--shard={lost['id']}")
+    assert read(cluster) == ["kept"]
+    wait_until(lambda: committed(asked.kafka, group, "orders", source) == 0, "the group to go back")
 
 
 def test_a_cluster_that_was_restored_from_serves_the_records_behind_an_open_transaction(start_cluster, tmp_path):
