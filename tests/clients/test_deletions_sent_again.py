@@ -214,6 +214,7 @@ def test_javas_own_repeats_are_refused_though_a_proxy_ends_each_connection_in_or
 
 
 LOOKS_LIKE_A_NEW_CLIENT = pytest.mark.xfail(
+    strict=False,
     raises=pytest.RaisesExc(AssertionError, match="it is deleted again"),
     reason="its repeat is what a new client sends too; on a busy machine the end comes too late to count",
 )

@@ -357,7 +357,11 @@ def test_a_new_protocol_member_reads_and_commits_on_in_a_topic_that_was_deleted_
     topic.wait_committed(stored)
 
 
-@pytest.mark.xfail(strict=False, reason="the group's leader assigns by metadata that it refreshes only every five minutes")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the added partition's record"),
+    reason="the group's leader assigns by metadata that it refreshes only every five minutes",
+)
 @pytest.mark.parametrize("client", [it for it in CLIENTS if it.name in ("java", "franz-go", "aiokafka")], ids=lambda it: it.name)
 def test_a_classic_group_soon_reads_a_partition_that_is_added(topic, client):
     stored = topic.produce(LIBRDKAFKA)

@@ -394,7 +394,11 @@ def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refu
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, reason="librdkafka sends what has not timed out again, under a new epoch")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="stored twice"),
+    reason="librdkafka sends what has not timed out again, under a new epoch",
+)
 def test_librdkafka_stores_nothing_twice_when_part_of_a_batch_in_flight_times_out(start_cluster):
     cluster = start_cluster(brokers=1, shards=1)
     (proxy,) = put_proxies_before(cluster).values()
@@ -409,4 +413,4 @@ def test_librdkafka_stores_nothing_twice_when_part_of_a_batch_in_flight_times_ou
     proxy.mutes = False
     producer.flush(30)
     with wire.Connection(proxy.address) as connection:
-        assert connection.list_offset("scans", 0, -1).offset <= 2
+        assert connection.list_offset("scans", 0, -1).offset <= 2, "a record is stored twice"

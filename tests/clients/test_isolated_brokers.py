@@ -77,7 +77,11 @@ def test_kafkajs_drops_no_records_when_it_is_sent_away(start_cluster, ports):
             assert "no broker answered for its partition" not in errors
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it cannot see that the others run, and so names none")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it stays with that broker"),
+    reason="it cannot see that the others run, and so names none",
+)
 def test_kafkajs_leaves_a_broker_that_is_cut_off_on_every_port(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=SMALL)
     advertised = {broker: next(ports) for broker in cluster.brokers}
@@ -97,7 +101,7 @@ def test_kafkajs_leaves_a_broker_that_is_cut_off_on_every_port(start_cluster, po
                 time.sleep(5)
                 topic.bootstrap = ill.kafka
                 producer = topic.start(KAFKAJS, "produce")
-                assert within(30, lambda: not topic.send(producer, topic.new_records(1)))
+                assert within(30, lambda: not topic.send(producer, topic.new_records(1))), "it stays with that broker"
 
 
 # --- P8: the last broker of three keeps its clients while the others are down, and says that nobody leads.

@@ -415,7 +415,11 @@ def test_librdkafka_writes_to_a_recreated_topic_whose_leader_epochs_are_lower(st
     assert not (left := unwritten()), f"no record gets into the partitions {left}"
 
 
-LOWER_EPOCH = pytest.mark.xfail(strict=False, reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name")
+LOWER_EPOCH = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="nothing is read from the partitions"),
+    reason="librdkafka ignores a leader epoch that is lower than the one it knows for that name",
+)
 
 
 @pytest.mark.parametrize("successor", ["grown", pytest.param("undeleted", marks=LOWER_EPOCH)])

@@ -237,7 +237,11 @@ def test_a_small_users_new_producer_is_admitted_to_a_table_that_small_users_have
     wait_until(lambda: codes_for("127.2.0.1", [2 * 10**9]) == {0}, "the newcomer's batch", seconds=20)
 
 
-@pytest.mark.xfail(strict=False, reason="a shard keeps nothing of a producer that it has forgotten")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it is stored twice"),
+    reason="a shard keeps nothing of a producer that it has forgotten",
+)
 def test_a_retry_that_comes_after_its_producer_was_forgotten_is_stored_once(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=FORGETFUL)
     wire.create_topic(cluster.bootstrap, "scans")

@@ -16,7 +16,11 @@ from kits import any_request as wire
 pytestmark = pytest.mark.weir_only
 
 
-@pytest.mark.xfail(strict=False, reason="it drops the request if it cannot connect, and sends the new coordinator nothing")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the commit hangs"),
+    reason="it drops the request if it cannot connect, and sends the new coordinator nothing",
+)
 def test_kafka_pythons_commit_returns_after_its_coordinator_was_killed(start_cluster):
     cluster = start_cluster(settings=SMALL_LOG | {"producers.transactions": "true"})
     wire.create_topic(cluster.brokers[0].kafka, "scans")
@@ -30,7 +34,7 @@ def test_kafka_pythons_commit_returns_after_its_coordinator_was_killed(start_clu
         committing = threading.Thread(target=producer.commit_transaction, daemon=True)
         committing.start()
         committing.join(30)
-        assert not committing.is_alive()
+        assert not committing.is_alive(), "the commit hangs"
     finally:
         producer.close(0)
 
@@ -63,7 +67,11 @@ def test_kafka_pythons_commit_fails_if_its_transaction_has_timed_out(start_clust
         producer.close(0)
 
 
-@pytest.mark.xfail(strict=False, reason="after a record expires, its next batch has a gap under the same epoch")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it sends nothing any more"),
+    reason="after a record expires, its next batch has a gap under the same epoch",
+)
 def test_aiokafka_sends_again_after_an_outage_in_which_a_record_expired(start_cluster):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     wire.create_topic(cluster.brokers[0].kafka, "scans")
@@ -88,4 +96,4 @@ def test_aiokafka_sends_again_after_an_outage_in_which_a_record_expired(start_cl
             await expiring
             return [await is_acknowledged(producer) for _ in range(4)]
 
-    assert asyncio.run(asyncio.wait_for(run(), 180))[-1]
+    assert asyncio.run(asyncio.wait_for(run(), 180))[-1], "it sends nothing any more"

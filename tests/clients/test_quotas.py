@@ -1,5 +1,6 @@
 """Kafka's quotas, set with Kafka's tools and with `weir quota`, hold stock clients and lose nothing."""
 
+import contextlib
 import json
 import time
 
@@ -11,7 +12,7 @@ from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
 from stock import CLIENTS, KAFKA_GO, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, SARAMA
-from test_transactions import SETTINGS, RawProducer
+from test_transactions import SETTINGS, TRANSACTIONAL_BATCH, RawProducer
 from topic import Topic, check_read_once, records_of, tool
 
 pytestmark = pytest.mark.weir_only
@@ -112,7 +113,11 @@ def test_quotas_survive_a_restore(start_cluster):
     assert listed(cluster) == [{"entity": {"user": "backfill"}, "rates": {"producer_byte_rate": 1e6}}]
 
 
-@pytest.mark.xfail(strict=False, reason="a produce goes ahead after half of its timeout, whatever is owed")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it exceeds its rate"),
+    reason="a produce goes ahead after half of its timeout, whatever is owed",
+)
 def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_rate(start_cluster):
     cluster = start_cluster(brokers=1, shards=1)
     wire.create_topic(cluster.bootstrap, "scans")
@@ -121,10 +126,14 @@ def test_a_producer_with_more_in_flight_than_its_timeout_covers_is_held_to_its_r
     began = time.monotonic()
     for _ in range(3):
         wire.ask(cluster.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
-    assert time.monotonic() - began > 19
+    assert time.monotonic() - began > 19, "it exceeds its rate"
 
 
-@pytest.mark.xfail(strict=False, reason="a quota's hold counts against a transaction's timeout")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="its transaction has timed out"),
+    reason="a quota's hold counts against a transaction's timeout",
+)
 def test_a_quota_holds_no_write_beyond_its_transactions_timeout(start_cluster):
     """This write is held for 5 s. With Kafka Streams' defaults, a hold takes 15 s and a transaction has 10."""
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
@@ -133,7 +142,36 @@ def test_a_quota_holds_no_write_beyond_its_transactions_timeout(start_cluster):
         quota(topic, "set --for-each-user producer_byte_rate=1000")
         data = [{"Name": topic.name, "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(100_000)))}]}]
         wire.ask(topic.bootstrap, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)
-        assert (producer.add(), producer.write(), producer.end(commit=True)) == (0, 0, 0)
+        assert (producer.add(), producer.write(), producer.end(commit=True)) == (0, 0, 0), "its transaction has timed out"
+
+
+def test_a_write_that_a_quota_holds_through_its_abort_does_not_join_the_next_transaction(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic, wire.Link(topic.bootstrap) as link:
+        producer = RawProducer(topic.create())
+        assert (producer.init(), producer.add()) == (0, 0)
+        link.send("ApiVersions", 3, ClientSoftwareName="librdkafka", ClientSoftwareVersion="2.12.0")
+        raw_kafka.receive(link.stream)
+        link.asked.clear()
+        quota(topic, "set --for-each-user producer_byte_rate=10000")
+
+        def send(partition, **fields):
+            """The first of these runs up a debt of 30 s."""
+            batch = raw_kafka.batch(raw_kafka.record(bytes(300_000)), **fields)
+            data = [{"Name": topic.name, "PartitionData": [{"Index": partition, "Records": batch}]}]
+            link.send("Produce", 11, TransactionalId=topic.name if fields else None, Acks=-1, TimeoutMs=60_000, TopicData=data)
+
+        send(1)
+        raw_kafka.receive(link.stream)
+        send(0, codec=TRANSACTIONAL_BATCH, sequence=(*producer.identity.values(), 0))
+        time.sleep(1)  # So that the broker has read it before the abort.
+        assert producer.end(commit=False) == 0
+        wait_until(lambda: len(set(producer.ends())) == 1, "the marker")
+        assert producer.add() == 0
+        with contextlib.suppress(ConnectionError):
+            raw_kafka.receive(link.stream)
+        assert producer.end(commit=True) == 0
+        wait_until(lambda: len(set(producer.ends())) == 1, "the next marker")
+        assert not weir("consume", topic.name, "--partition=0", f"--bootstrap={topic.bootstrap}"), "the aborted record is committed"
 
 
 def test_a_shared_quota_puts_no_sarama_consumer_out_of_its_group(start_cluster):

@@ -157,17 +157,24 @@ def test_java_outlives_such_a_commit_though_its_connection_breaks_before_the_ans
         assert keys.result() == ["only"]
 
 
-@pytest.mark.xfail(strict=False, reason="Java sends the commit first, and Kafka commits without the record too")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match=r"\['same'\] == "),
+    reason="Java sends the commit first, and Kafka commits without the record too",
+)
 def test_a_commit_that_overtakes_javas_last_record_still_has_it(topic):
     assert commit_ahead_of_the_last(["same", "same"], topic) == ["same", "same"]
 
 
-@pytest.mark.weir_only
-@pytest.mark.parametrize(
-    "flushes",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="it neither sends nor drops that record, on Kafka too"))],
-    ids=["flushed", "unflushed"],
+KEEPS_THE_RECORD = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(KafkaException, match="Failed to flush"),
+    reason="it neither sends nor drops that record, on Kafka too",
 )
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("flushes", [True, pytest.param(False, marks=KEEPS_THE_RECORD)], ids=["flushed", "unflushed"])
 def test_librdkafka_aborts_though_a_write_in_flight_must_be_sent_again(start_cluster, flushes):
     (proxy,) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).values()
     with Topic(proxy.address).create() as topic:
@@ -183,7 +190,7 @@ def test_librdkafka_aborts_though_a_write_in_flight_must_be_sent_again(start_clu
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, raises=KafkaException, reason="it is fenced, as on Kafka, since KafkaJS must be")
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(KafkaException, match="_FENCED"), reason="it is fenced, as on Kafka, since KafkaJS must be")
 def test_librdkafka_outlives_an_abort_that_comes_after_the_timeout(start_cluster):
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap).create() as topic:
         producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name, "transaction.timeout.ms": 20_000})

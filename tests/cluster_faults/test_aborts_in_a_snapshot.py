@@ -140,7 +140,11 @@ def test_a_leader_whose_catalog_lags_serves_a_transaction_that_is_longer_than_a_
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, reason="only the catalog says where the marker is")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the reader waits"),
+    reason="only the catalog says where the marker is",
+)
 def test_a_leader_serves_a_sealed_transaction_whose_marker_its_catalog_lacks(start_cluster, ports):
     with leader_whose_catalog_lags(start_cluster, ports, knows_of_the_marker=False) as fetch:
         wait_until(lambda: fetch(isolation=0), "the records at read_uncommitted")

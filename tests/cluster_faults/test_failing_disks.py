@@ -270,7 +270,7 @@ def test_a_shard_seals_though_its_majority_needs_a_broker_whose_reads_hang(start
     assert seals
 
 
-@pytest.mark.xfail(strict=False, reason="freeing a segment waits for a read")
+@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="the shard stopped"), reason="freeing a segment waits for a read")
 def test_a_shard_goes_on_though_a_broker_whose_reads_hang_has_used_every_segment(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, settings={"log.capacity": "64MiB", "seal.interval": "1s"})
     switches = preload_faults(cluster, tmp_path)

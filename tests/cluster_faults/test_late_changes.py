@@ -184,7 +184,9 @@ UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
             1000000,
             {"rounds": 10, "patience": 0},
             id="deletes nothing, given up at once",
-            marks=pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer"),
+            marks=pytest.mark.xfail(
+                strict=False, raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer"
+            ),
         ),
     ],
 )

@@ -475,7 +475,11 @@ def test_trim_and_advance_take_a_record_with_no_sound_date_to_be_as_old_as_its_a
 
 # --- A search that takes longer than a request may keeps its progress.
 
-FAILS_ITS_CALLER = pytest.mark.xfail(strict=False, reason="a request ends after 15 s, and librdkafka does not ask a single broker again")
+FAILS_ITS_CALLER = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="every call has failed"),
+    reason="a request ends after 15 s, and librdkafka does not ask a single broker again",
+)
 
 
 @pytest.mark.parametrize(
@@ -508,5 +512,6 @@ def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, c
     else:
         with contextlib.closing(KafkaConsumer(bootstrap_servers=cluster.bootstrap, request_timeout_ms=120_000)) as other:
             found = other.offsets_for_times({TopicPartition(topic.name, it): date + 1 for it in sought}).values()
+    assert found, "every call has failed"
     assert [it.offset for it in found] == [1] * len(sought)
     assert time.monotonic() - started > 15, "it was too quick to tell"

@@ -81,7 +81,11 @@ def test_a_consumer_misses_nothing_though_erasure_replaces_the_objects_that_it_i
     assert cluster.verify()["records"] == len(expected)
 
 
-@pytest.mark.xfail(strict=False, reason="erasure copies whole extents")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the record to leave the bucket"),
+    reason="erasure copies whole extents",
+)
 def test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"backup.window": "0s"})
     topic, trimmed = Topic(cluster, partitions=1), os.urandom(1000)

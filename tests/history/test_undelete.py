@@ -254,7 +254,11 @@ def test_a_purged_topic_among_a_hundred_that_never_expire_leaves_the_bucket(star
     wait_until(is_erased, "its record to leave the bucket", 30)
 
 
-@pytest.mark.xfail(strict=False, reason="it ignores the topic's return for a while, and then asks again only after five minutes")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it still takes the topic for deleted"),
+    reason="it ignores the topic's return for a while, and then asks again only after five minutes",
+)
 def test_librdkafka_writes_again_soon_after_its_topic_is_back(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     operator = with_scans(cluster)

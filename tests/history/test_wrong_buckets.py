@@ -265,7 +265,11 @@ def is_all_sealed(cluster):
 # --- An endpoint leads to another store for a moment, as in a failover.
 
 
-DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="no broker can tell a whole copy from the bucket if all have it at once")
+DECEIVES_THE_ARCHIVE = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the archive has a gap|'verify'"),
+    reason="no broker can tell a whole copy from the bucket if all have it at once",
+)
 
 
 @pytest.mark.parametrize(
@@ -277,7 +281,7 @@ DECEIVES_THE_ARCHIVE = pytest.mark.xfail(strict=False, reason="no broker can tel
         pytest.param("every broker's", "a copy", marks=DECEIVES_THE_ARCHIVE),
     ],
 )
-def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, ports, tmp_path, whose, other):
+def test_what_was_uploaded_to_another_store_is_uploaded_again(request, start_cluster, ports, tmp_path, whose, other):
     cluster = start_cluster(shards=3, settings={"log.capacity": "128MiB", "seal.interval": "500ms"})
     with contextlib.ExitStack() as stack:
         relays = [stack.enter_context(Relay(cluster.bucket.url)) for _ in cluster.brokers]
@@ -316,12 +320,13 @@ def test_what_was_uploaded_to_another_store_is_uploaded_again(start_cluster, por
         time.sleep(3)
         lead_to(cluster.bucket.url)
         if whose == "the followers'" and any(it["catalog"]["term"] != catalog["term"] for it in cluster.statuses()):
-            pytest.xfail("an election has given the catalog to a broker that had the copy")
+            # An election has given the catalog to a broker that had the copy.
+            request.applymarker(DECEIVES_THE_ARCHIVE)
 
         topic.write(300)
         has_a_gap = lambda: other == "a copy" and "archive/slots/" in str(cluster.status()["troubles"])
         wait_until(lambda: is_all_sealed(cluster) or has_a_gap(), "the seals")
-        assert not has_a_gap()
+        assert not has_a_gap(), "the archive has a gap"
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 900
 

@@ -132,7 +132,11 @@ def test_an_empty_broker_first_turns_away_an_era_that_its_bucket_does_not_show(t
         wait_until(lambda: "bucket does not show" in (tmp_path / "broker-1.log").read_text(), "it to object")
 
 
-@pytest.mark.xfail(reason="after 5 s it takes its own bucket for an old copy", strict=False)
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="waited 20 s for a whole cluster"),
+    reason="after 5 s it takes its own bucket for an old copy",
+)
 def test_an_empty_broker_that_hears_only_a_rehearsal_of_a_later_era_does_not_join_it(tmp_path):
     with Site(tmp_path) as site:
         restore_beside_a_rehearsal(site)

@@ -114,7 +114,11 @@ def test_a_broker_that_ends_while_it_claims_its_proof_needs_only_a_majority(star
         assert takes_a_record([well, restarted], topic.name, 20), troubles_of(well)
 
 
-NOT_CLAIMED_AGAIN = pytest.mark.xfail(strict=False, reason="a broker that is stopping does not repeat a claim")
+NOT_CLAIMED_AGAIN = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it waits for the missing broker"),
+    reason="a broker that is stopping does not repeat a claim",
+)
 
 
 @pytest.mark.parametrize("answer", ["slow", pytest.param("lost", marks=NOT_CLAIMED_AGAIN)])
@@ -142,7 +146,7 @@ def test_a_broker_that_is_rebooted_cleanly_while_it_claims_its_proof_needs_only_
         rebooted.child.wait(120)
         reboot(cluster, rebooted)
         rebooted.restart()
-        assert takes_a_record([well, rebooted], topic.name, 30), troubles_of(well)
+        assert takes_a_record([well, rebooted], topic.name, 30), f"it waits for the missing broker: {troubles_of(well)}"
 
 
 def test_a_clean_reboot_waits_for_the_bucket_and_then_goes_on(start_cluster):

@@ -415,7 +415,11 @@ def test_new_partitions_go_to_no_shard_that_has_lost_its_majority(start_cluster)
         assert set(site.shards_of("scans")) == set(site.sound)
 
 
-@pytest.mark.xfail(strict=False, reason="the second keeps the generation that it learned from the first")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="waited 25 s for a whole cluster"),
+    reason="the second keeps the generation that it learned from the first",
+)
 def test_a_cluster_grows_though_two_new_brokers_were_started_too_early(tmp_path):
     with Site(tmp_path) as site:
         single, first, second = site.found(brokers=1).brokers

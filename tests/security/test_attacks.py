@@ -194,7 +194,11 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
         assert all(answers[attack.__name__] for attack in more)
 
 
-@pytest.mark.xfail(strict=False, reason="no follower can tell a leader that gets no processor from one that has stopped")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the leader was deposed"),
+    reason="no follower can tell a leader that gets no processor from one that has stopped",
+)
 @pytest.mark.flood
 def test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody(tmp_path):
     """The leader and the neighbour share what the other tests leave of one core."""
@@ -230,7 +234,7 @@ def test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody(tmp_pat
         is_over.set()
         for_each_thread(release, target.broker, multiprocessing.current_process(), *multiprocessing.active_children())
         attacker.join()
-        assert not was_deposed
+        assert not was_deposed, "the leader was deposed"
 
 
 def is_served(link):

@@ -328,12 +328,20 @@ def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slo
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, **SLOWEST_BUCKET)
 
 
-@pytest.mark.xfail(strict=False, reason="for a moment it believes that the others still reach the catalog")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="for a moment it believes that the others still reach the catalog",
+)
 def test_a_missed_denial_to_everybody_stops_no_producer_just_as_the_catalog_dies(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, at_once=True, **SLOWEST_BUCKET)
 
 
-@pytest.mark.xfail(strict=False, reason="only the bucket can tell it the rules that it has missed")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="only the bucket can tell it the rules that it has missed",
+)
 def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_down(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, down=True)
 

@@ -459,7 +459,11 @@ def is_guess_refused(cluster, user):
     return False
 
 
-@pytest.mark.xfail(strict=False, reason="each connection gets an answer in 3 s, however many there are")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="too many guesses"),
+    reason="each connection gets an answer in 3 s, however many there are",
+)
 def test_more_connections_make_no_more_guesses(own_cluster):
     began = time.monotonic()
     with ThreadPoolExecutor(100) as guessers:
