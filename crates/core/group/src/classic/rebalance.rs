@@ -44,6 +44,10 @@ impl ClassicGroup {
         if matches!(self.phase, Phase::Syncing { .. })
             && sync.caller.member == self.agreement.leader
         {
+            if self.is_for_other_members(&sync.assignments) {
+                self.rebalance(now, out);
+                return Err(GroupRefusal::RebalanceInProgress);
+            }
             self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
             self.identify(&sync.caller.member, None)?.delay_in_assigning = Delay::default();
@@ -253,6 +257,13 @@ impl ClassicGroup {
         }
         let winner = (0..shared.len()).min_by_key(|&position| Reverse(votes[position]))?;
         Some(shared[winner].clone())
+    }
+
+    /// A deposed coordinator may have begun a generation of the same number, and told its leader of other members.
+    /// Kafka lets a leader name a stranger or leave a member out, so only both together count.
+    fn is_for_other_members(&self, assignments: &[(String, Bytes)]) -> bool {
+        let known = assignments.iter().filter(|(id, _)| self.members.contains_key(id)).count();
+        known < assignments.len() && known < self.members.len()
     }
 
     /// Replaces every member's assignment. One that the leader leaves out gets an empty one.

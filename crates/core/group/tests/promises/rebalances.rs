@@ -163,3 +163,20 @@ fn members_cannot_fill_the_coordinators_memory() {
     assert_eq!(admitted(&|_| GROUP.into()), 3);
     assert_eq!(admitted(&|i| format!("group-{i}")), 44);
 }
+
+#[test]
+fn assignments_for_the_members_of_a_deposed_coordinator_start_another_rebalance() {
+    let mut stage = Stage::new();
+    let joins = [(); 2].map(|()| stage.send(Joining(newcomer())));
+    stage.wait(LULL);
+    let mut joined = joins.map(|ticket| stage.joined(ticket));
+    joined.sort_by_key(|it| it.member != it.leader);
+    let [mut leader, follower] = joined;
+    let waiting = stage.send(sync(&follower));
+    let mistaken = leader.members.iter_mut().find(|it| it.member == follower.member);
+    mistaken.unwrap().member = "a stranger".into();
+    assert_eq!(stage.ask(sync(&leader)), GroupReply::Refused(RebalanceInProgress));
+    assert_eq!(stage.replies.get(&waiting), Some(&GroupReply::Refused(RebalanceInProgress)));
+    let [first, _] = stage.settle([again(&caller(&leader)), again(&caller(&follower))]);
+    assert_eq!(first.generation, GroupGeneration(2));
+}
