@@ -94,6 +94,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Consumer groups: what goes through the log](groups.md).
 - [Refusing offset commits beyond a partition's end](commits-beyond-the-end.md). Asking another shard's leader, cheaply, and never refusing a true offset.
 - [KafkaJS seeks by committing](kafkajs-seeks.md). How to turn a silent skip into an error, and stop nobody else.
+- [A rewind in one step](a-rewind-in-one-step.md). How a group goes back on purpose, and which rules assumed that it never does.
 - [KIP-848's consumer groups](consumer-group-protocol.md). One member to an entry, targets that are not stored, and where assignors and patterns run.
 - [Ending a dead member's session while coordinators keep changing](sessions-across-coordinators.md). Why a group read nothing for ten minutes, and a roll call.
 - [Expiring idle consumer groups, and a share of room for each user](expiring-groups.md).

@@ -58,6 +58,7 @@ def parse():
     whole.add_argument("--transactions", action="store_true", help="with transactional producers, zombies and committed readers")
     whole.add_argument("--zones", type=int, default=0, help="the brokers share so many racks, as gathering leads needs")
     whole.add_argument("--flood", action="store_true", help="with heavy writers that pipeline, one under a quota; not with --secure")
+    whole.add_argument("--rewinds", action="store_true", help="with operators who rewind groups; not with --secure")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 
@@ -94,8 +95,8 @@ def parse():
 def run_command(options):
     if options.secure and (options.sarama or options.kafkajs):
         sys.exit("scripts/chaos: the programs on sarama and KafkaJS cannot log in, so leave out --secure")
-    if options.secure and options.flood:
-        sys.exit("scripts/chaos: the heavy writers cannot log in, so leave out --secure")
+    if options.secure and (options.flood or options.rewinds):
+        sys.exit("scripts/chaos: the clients of --flood and --rewinds cannot log in, so leave out --secure")
     if options.machines:
         machines.enter()
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()

@@ -3,7 +3,7 @@
 import dataclasses
 import time
 
-from chaos import crowd, flooders, leavers, one_by_one, transactions
+from chaos import crowd, flooders, leavers, one_by_one, rewinders, transactions
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
@@ -40,6 +40,7 @@ class Options:
     transactions: bool = False
     zones: int = 0
     flood: bool = False
+    rewinds: bool = False
 
     def more_writers(self):
         wanted = [
@@ -49,6 +50,7 @@ class Options:
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
             (self.transactions, "transactions", transactions.clients),
             (self.flood, "flooders", flooders.clients),
+            (self.rewinds, "rewinders", rewinders.clients),
         ]
         return {name: clients for is_wanted, name, clients in wanted if is_wanted}
 
@@ -89,5 +91,7 @@ def run(folder, port, options):
         freight.sweep("freight-sweep")
         if recovered:
             lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.era)
+            if options.rewinds:
+                rewinders.sweep(stage.target, recorder)
         stage.verify()
         stage.record_bucket()

@@ -95,7 +95,25 @@ def swept(*keys, held_back=()):
     return [transaction("committed", "paid"), read, event("transactions_swept", 20, held_back=held_back)]
 
 
+def moved(*turns):
+    """Each turn is a step of one group, or the offsets that a look at it gives."""
+    look = lambda at, offsets: event("group_offsets", at, group="g", error=0, offsets=offsets)
+    step = lambda at, kind, offset, outcome: event("group_step", at, group="g", kind=kind, offset=offset, outcome=outcome)
+    return [look(at, turn) if isinstance(turn, list) else step(at, *turn) for at, turn in enumerate([[8, 8], *turns], 10)]
+
+
 BROKEN = {
+    "offsets_go_back_only_as_asked_wholly_and_once": {
+        "a commit lowers them": moved(("commit", 3, "done"), [3, 3]),
+        "a late commit lowers them": moved(("commit", 3, "unknown"), [8, 8], [3, 3]),
+        "a rewind is lost": moved(("rewind", 3, "done"), [8, 8]),
+        "a rewind is undone": moved(("rewind", 3, "done"), [3, 3], [8, 8]),
+        "a rewind is torn": moved(("rewind", 3, "unknown"), [3, 8]),
+        "a refused rewind acts": moved(("rewind", 3, "refused"), [3, 3]),
+        "a copy acts": moved(("late copy", 3, "unknown"), [3, 3]),
+        "a rewind acts after a later commit": moved(("rewind", 3, "unknown"), [8, 8], ("commit", 9, "done"), [9, 9], [3, 3]),
+        "a rewind before the upgrade": [*moved(("rewind", 3, "done"), [3, 3]), event("command", 30, command=["upgrade", "finish"], worked=True)],
+    },
     "a_transaction_is_read_wholly_once_and_only_if_committed": {
         "lost": [transaction("committed", "a"), *swept()],
         "torn": [transaction("unknown", "a", "b"), *swept("a")],
@@ -305,6 +323,8 @@ BROKEN = {
 
 ALLOWED = {
     "nothing more": [],
+    "a rewind of unknown fate acts late": moved(("rewind", 3, "unknown"), [8, 8], [3, 3]),
+    "a group that allows it takes a lower commit": moved(("allow", None, "done"), ("commit", 3, "done"), [3, 3]),
     "a true alarm": [event("fault", 10, name="replaced_broker_returns"), alarm(11, "duplicate broker id 1")],
     "two sessions and a rebalance": pause_of("sorters", 80),
     "a group waits while it has no coordinator": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 99))],

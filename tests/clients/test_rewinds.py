@@ -1,4 +1,4 @@
-"""Consumers that seek, backward or past the end, in a group whose offsets cannot move backward."""
+"""Consumers that seek, backward or past the end, in groups that allow rewinds and in those that do not."""
 
 import contextlib
 import json
@@ -15,8 +15,8 @@ from cluster import ROOT, SMALL_LOG, wait_until, weir
 from raw_groups import COMMIT, FETCH_OFFSETS
 from raw_kafka import receive, sized
 from relay import Relay, carry
-from stock import KAFKAJS, LIBRDKAFKA, each_client
-from topic import check_read_once, records_of
+from stock import JAVA_CLIENT, KAFKAJS, LIBRDKAFKA, each_client
+from topic import Topic, check_read_once, records_of, tool
 
 
 def ends_of(stored):
@@ -85,6 +85,84 @@ def test_a_members_commit_beyond_the_end_is_refused_and_the_group_skips_nothing(
         assert refusal.value.args[0].code() == KafkaError.OFFSET_OUT_OF_RANGE
     member.close()
     check_read_once(stored, topic.start(LIBRDKAFKA, "consume"))
+
+
+# --- A group that allows rewinds behaves as on Kafka.
+
+
+def group_command(topic, command, *flags):
+    return weir("group", command, topic.group, *flags, f"--bootstrap={topic.bootstrap}")
+
+
+@pytest.mark.weir_only
+def test_kafkas_tools_allow_a_group_to_rewind_reset_it_and_forbid_that_again(topic):
+    stored = topic.produce(LIBRDKAFKA)
+    configs = "configs --entity-type groups --entity-name GROUP"
+    reset = "consumer-groups --reset-offsets --group GROUP --topic TOPIC --execute --to-offset"
+    assert "must be true or false" in tool(topic, f"{configs} --alter --add-config allow.rewind=1", succeeds=False)
+    tool(topic, f"{configs} --alter --add-config allow.rewind=True")
+    group_command(topic, "advance", f"--topic={topic.name}", "--to=end")
+    assert "allow.rewind=true" in tool(topic, f"{configs} --describe")
+    tool(topic, f"{reset} 1")
+    assert topic.committed() == dict.fromkeys(ends_of(stored), 1)
+
+    tool(topic, f"{configs} --alter --delete-config allow.rewind")
+    assert "PolicyViolation" in tool(topic, f"{reset} 0", succeeds=None)
+    assert topic.committed() == dict.fromkeys(ends_of(stored), 1)
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("is_allowed", [True, False])
+def test_a_seek_back_survives_a_restart_or_is_shown_as_ignored(topic, is_allowed):
+    stored = topic.produce(LIBRDKAFKA)
+    group_command(topic, "alter", "--allow-rewind" if is_allowed else "--no-allow-rewind")
+    group_command(topic, "advance", f"--topic={topic.name}", "--to=end")
+    settings = {"bootstrap.servers": topic.bootstrap, "group.id": topic.group, "enable.auto.commit": False}
+    with contextlib.closing(Consumer(settings)) as member:
+        member.subscribe([topic.name])
+        wait_until(lambda: member.poll(0.1) is None and member.assignment(), "an assignment")
+        member.commit(offsets=[TopicPartition(topic.name, it, 0) for it in ends_of(stored)], asynchronous=False)
+    group = json.loads(group_command(topic, "describe", "--json"))
+    assert (group["allows_rewind"], group["ignored_lower_commits"] == 0) == (is_allowed, is_allowed)
+    if is_allowed:
+        check_read_once(stored, topic.start(JAVA_CLIENT, "consume"))
+    else:
+        assert group["lag"] == 0 and "--allow-rewind" in group_command(topic, "describe")
+
+
+@pytest.mark.weir_only
+def test_the_operator_allows_rewinds_for_every_group_that_does_not_forbid_them(start_cluster):
+    with Topic(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap).create() as topic:
+        stored = topic.produce(LIBRDKAFKA)
+        group_command(topic, "advance", f"--topic={topic.name}", "--to=end")
+        configs = "configs --entity-type brokers --entity-default"
+        reset = "consumer-groups --reset-offsets --group GROUP --topic TOPIC --execute --to-offset"
+        tool(topic, f"{configs} --alter --add-config group.allow.rewind=true")
+        assert "group.allow.rewind=true" in tool(topic, f"{configs} --describe")
+        tool(topic, f"{reset} 1")
+        assert topic.committed() == dict.fromkeys(ends_of(stored), 1)
+
+        group_command(topic, "alter", "--no-allow-rewind")
+        assert "PolicyViolation" in tool(topic, f"{reset} 0", succeeds=None)
+        assert topic.committed() == dict.fromkeys(ends_of(stored), 1)
+        group_command(topic, "alter", "--reset")
+        assert json.loads(group_command(topic, "describe", "--json"))["allows_rewind"]
+        weir("group", "alter", "--default", "--reset", f"--bootstrap={topic.bootstrap}")
+        assert not json.loads(group_command(topic, "describe", "--json"))["allows_rewind"]
+
+
+@pytest.mark.weir_only
+def test_kafkajs_seeks_back_and_resets_in_a_group_that_allows_rewinds(topic):
+    stored = topic.produce(LIBRDKAFKA)
+    group_command(topic, "alter", "--allow-rewind")
+    retrying = topic.start(KAFKAJS, "retry")
+    wait_until(lambda: set(records_of(retrying)) == set(stored), "every record, the retried ones too")
+    topic.wait_committed(stored)
+    retrying.finish()
+
+    topic.start(KAFKAJS, "reset", earliest=True).finish()
+    partitions = json.loads(group_command(topic, "describe", "--json"))["partitions"]
+    assert {it["partition"]: it["committed"] for it in partitions} == dict.fromkeys(ends_of(stored), 0)
 
 
 # --- KafkaJS seeks back, and its connection breaks just then.
@@ -294,6 +372,20 @@ def test_a_consumer_that_has_described_its_group_keeps_its_seek(start_cluster):
     """
     ran = run_node(program, start_cluster(brokers=1, settings=SMALL_LOG))
     assert ran.stdout.split() == ["2"], ran
+
+
+@pytest.mark.weir_only
+def test_a_reset_resolves_where_rewinds_are_allowed(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG)
+    weir("group", "alter", "--default", "--allow-rewind", f"--bootstrap={cluster.bootstrap}")
+    program = """
+    prepare().then(() => admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset: "2" }] }))
+      .then(() => admin.resetOffsets({ groupId, topic, earliest: true }))
+      .then(() => admin.fetchOffsets({ groupId, topics: [topic] }))
+      .then(([{ partitions }]) => say(partitions[0].offset));
+    """
+    ran = run_node(program, cluster)
+    assert ran.stdout.split() == ["0"], ran
 
 
 @pytest.mark.weir_only

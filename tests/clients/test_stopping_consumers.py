@@ -3,6 +3,7 @@
 A consumer that is told to stop just after a broker has died should stop.
 """
 
+import json
 import contextlib
 import shutil
 import subprocess
@@ -176,14 +177,25 @@ def test_sarama_can_close_after_a_refused_commit(start_cluster, tmp_path, offset
 
     Its PartitionOffsetManager sends a refused offset again every second, and `Close` waits for that to succeed.
     """
+    assert close_after_a_reset(start_cluster(settings=SMALL_LOG), tmp_path, offset) == "closed", "Close() hangs"
+
+
+@pytest.mark.weir_only
+def test_sarama_closes_after_a_reset_in_a_group_that_allows_rewinds(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_LOG)
+    weir("group", "alter", "vans", "--allow-rewind", f"--bootstrap={cluster.bootstrap}")
+    assert close_after_a_reset(cluster, tmp_path, 2) == "closed"
+    group = json.loads(weir("group", "describe", "vans", "--json", f"--bootstrap={cluster.bootstrap}"))
+    assert [it["committed"] for it in group["partitions"]] == [2]
+
+
+def close_after_a_reset(cluster, tmp_path, offset):
     for name in "go.mod", "go.sum":
         shutil.copy(ROOT / "tests/clients/programs/go" / name, tmp_path)
     (tmp_path / "main.go").write_text(PROGRAM)
     subprocess.run(["go", "build", "-o", "closing", "main.go"], cwd=tmp_path, check=True)
-    cluster = start_cluster(settings=SMALL_LOG)
     cluster.wait_in_sync()
     command = [tmp_path / "closing", cluster.bootstrap, str(offset)]
-    accepted, refused = subprocess.check_output(command, text=True, timeout=100).split()
-    assert accepted == "closed"
-
-    assert refused == "closed", "Close() hangs"
+    forward, back = subprocess.check_output(command, text=True, timeout=100).split()
+    assert forward == "closed"
+    return back

@@ -19,6 +19,7 @@ import raw_groups as groups
 import raw_kafka as kafka
 from cluster import SMALL_LOG, pause_all, wait_until, weir
 from kits import any_request as wire
+from kits import restores
 from kits.late_commands import QUICK, Operator, finish
 from kits.single_links import SMALL, between, catalog_leader, relays_between, within
 from raw_kafka import connect, exchange, receive, sized
@@ -332,3 +333,23 @@ def overtaken(request):
 def test_a_committed_offset_does_not_fall_when_the_start_passes_it(overtaken):
     address, name = overtaken
     assert wire.committed(address, name, name, 0) >= 10, "nobody deleted the offset, and groups.retention is not set"
+
+
+@pytest.mark.parametrize("by", ["a rewind", "a lower commit"])
+def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by):
+    def run(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    cluster = start_cluster(shards=1, settings=restores.QUICK | {"seal.interval": "60s"})
+    run("topic create scans --partitions 1")
+    run("produce scans", input="scan\n" * 10)
+    run("group advance billing --topic scans --to 8")
+    run("group alter billing --allow-rewind")
+    if by == "a rewind":
+        run("group rewind billing --to 3")
+    else:
+        with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as outsider:
+            outsider.commit(offsets=[TopicPartition("scans", 0, 3)], asynchronous=False)
+    restores.lose_every_disk_and_restore(cluster)
+    group = json.loads(run("group describe billing --json"))
+    assert group["allows_rewind"] and [it["committed"] for it in group["partitions"]] == [3]

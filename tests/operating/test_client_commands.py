@@ -346,6 +346,47 @@ def test_a_group_shows_its_members_and_is_not_changed_under_them(run, protocol):
     run(f"group delete {group}")
 
 
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_a_stopped_group_is_rewound_and_reads_again_after_its_coordinator_dies(start_cluster, protocol):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    run = Commands(cluster)
+    topic = run.topic(2)
+    for partition in range(2):
+        run(f"produce {topic} --partition {partition}", input=lines(range(10)))
+
+    def offsets():
+        return [it["committed"] for it in run.json("group describe billing")["partitions"]]
+
+    assert "no offsets" in run.refused(f"group rewind billing --topic {topic} --to start")
+    run(f"group advance billing --topic {topic} --to 8")
+    assert "weir group advance" in run.refused("group rewind billing --to end")
+    run("group rewind billing --to 3 --dry-run")
+    assert offsets() == [8, 8]
+    run("group rewind billing --to 3")
+    leader = cluster.leader()
+    leader.kill()
+    leader.restart()
+    cluster.wait_in_sync()
+    assert offsets() == [3, 3]
+
+    consumer = run.stock(Consumer, group_id="billing", group_protocol=protocol, enable_auto_commit=False)
+    consumer.subscribe([topic])
+    assert sorted(it.offset() for it in consumer.consume(14, 60)) == sorted([*range(3, 10)] * 2)
+    assert "has members" in run.refused("group rewind billing --to start")
+    consumer.close()
+    assert offsets() == [3, 3]
+
+
+def test_a_rewind_gives_no_offset_to_a_partition_that_had_none(run):
+    topic = group = run.topic(2)
+    for partition in range(2):
+        run(f"produce {topic} --partition {partition}", input=lines(range(10)))
+    run(f"group advance {group} --topic {topic} --partition 0 --to 8")
+    assert "no offsets there" in run.refused(f"group rewind {group} --topic {topic} --partition 1 --to 3")
+    run(f"group rewind {group} --topic {topic} --to 3")
+    assert [it["committed"] for it in run.json(f"group describe {group}")["partitions"]] == [3]
+
+
 def test_lines_are_written_once_and_followed_in_order_while_leaders_die(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     run = Commands(cluster)

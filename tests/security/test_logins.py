@@ -331,6 +331,45 @@ def test_an_open_connection_has_no_rights_in_a_topic_that_is_back_under_another_
         wait_until(lambda: write(f"audit-{name}") == forbidden, "a refusal")
 
 
+@pytest.mark.parametrize("rights", [("read", "delete"), ("delete", "read")])
+def test_rewinding_a_group_takes_the_rights_to_read_and_to_delete_it(cluster, rights):
+    def admin(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    def rewind(succeeds):
+        cluster.settle()
+        login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", f"--user={name}"]
+        return weir("group", "rewind", name, "--to=1", *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
+
+    name = cluster.create_topic()
+    admin(f"user create {name}", input="ink")
+    admin(f"produce {name} --partition 0", input="a\nb\nc\n")
+    admin(f"group advance {name} --topic {name} --partition 0 --to end")
+    admin(f"acl create {name} --operation read --topic {name}")
+    for right in rights:
+        assert "no ACL allows" in rewind(succeeds=False)
+        admin(f"acl create {name} --operation {right} --group {name}")
+    rewind(succeeds=True)
+    assert admin(f"consume {name} --partition 0 --group {name}") == "b\nc\n"
+
+
+def test_a_groups_readers_cannot_allow_it_to_rewind(cluster):
+    def admin(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    def allow(succeeds):
+        cluster.settle()
+        login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", f"--user={name}"]
+        return weir("group", "alter", name, "--allow-rewind", *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
+
+    name = cluster.create_topic()
+    admin(f"user create {name}", input="ink")
+    admin(f"acl create {name} --operation read --group {name}")
+    assert "no ACL allows this user AlterConfigs" in allow(succeeds=False)
+    admin(f"acl create {name} --operation alter-configs --group {name}")
+    allow(succeeds=True)
+
+
 def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):
     def complaint(*flags):
         return weir("topic", "list", f"--bootstrap={cluster.bootstrap}", *flags, succeeds=False)

@@ -93,6 +93,26 @@ def test_an_upgrade_is_finished_only_when_every_broker_knows_the_version(old_clu
     topic.check()
 
 
+def test_a_group_is_rewound_or_altered_only_once_the_upgrade_is_finished(old_cluster):
+    def run(line, **options):
+        return weir(*line.split(), f"--bootstrap={old_cluster.bootstrap}", **options)
+
+    run("topic create scans --partitions 1")
+    run("produce scans", input="a\nb\nc\n")
+    run("group advance billing --topic scans --to end")
+    changes = ["group rewind billing --to 1", "group alter billing --allow-rewind", "group alter --default --allow-rewind"]
+    for change in changes:
+        assert "weir upgrade finish" in run(change, succeeds=False)
+    for broker in old_cluster.brokers:
+        restart(broker, NEW)
+    old_cluster.wait_for_all(lambda seen: all(map(is_new, seen["brokers"])), "the new build")
+    finish(old_cluster)
+    old_cluster.wait_for_all(lambda seen: seen["cluster_version"] > OLD_VERSION, "the new version")
+    for change in changes:
+        run(change)
+    assert run("consume scans --group billing") == "b\nc\n"
+
+
 def test_a_build_that_is_too_old_for_its_disk_or_cluster_says_so_and_changes_nothing(start_cluster):
     cluster = start_cluster(settings={"log.capacity": "64MiB"})
     topic = Topic(cluster)

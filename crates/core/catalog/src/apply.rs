@@ -94,6 +94,7 @@ impl Catalog {
                     | PurgeTopic(_)
                     | RaiseStart(_)
                     | Command::AlterTopic { validate_only: false, .. }
+                    | Command::AlterGroup { .. }
             )
     }
 
@@ -198,6 +199,9 @@ impl Catalog {
             Command::Fold(fold) => self.record_fold(fold),
             Command::Access(change) => self.change_access(change, version),
             Command::AlterQuotas { entity, changes } => self.alter_quotas(entity, &changes),
+            Command::AlterGroup { name, allows_rewind, user } => {
+                self.alter_group(&name, allows_rewind, &user)
+            }
             Command::Erase(step) => self.record_erasure(step),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {

@@ -69,6 +69,7 @@ pub struct Catalog {
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
     pub(crate) client_quotas: Arc<crate::ClientQuotas>,
+    pub(crate) group_settings: Arc<crate::group_settings::GroupSettings>,
     pub(crate) recent_changes: Arc<RecentChanges>,
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
@@ -144,6 +145,7 @@ impl Catalog {
             backlog: Arc::default(),
             access: Arc::default(),
             client_quotas: Arc::default(),
+            group_settings: Arc::default(),
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),

@@ -163,6 +163,15 @@ pub enum Command {
         /// `None` removes a quota.
         changes: BTreeMap<QuotaKind, Option<f64>>,
     },
+    /// Since cluster version 7.
+    AlterGroup {
+        /// [`crate::EVERY_GROUP`] for the cluster's default.
+        name: String,
+        /// `None` removes the setting.
+        allows_rewind: Option<bool>,
+        /// Whose share a new setting takes. It is not in the envelope, since a revival drops that.
+        user: String,
+    },
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
     /// For a client that sends a deletion again by itself. It is rejected while the last such
@@ -253,6 +262,7 @@ impl Command {
                 | Self::PurgeTopic(_)
                 | Self::Access(_)
                 | Self::AlterQuotas { .. }
+                | Self::AlterGroup { .. }
         ) || matches!((self, self.bare()), (Self::Requested { .. }, Self::RaiseStart(_)))
     }
 

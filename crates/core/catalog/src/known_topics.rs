@@ -51,6 +51,10 @@ impl KnownTopics for Catalog {
         self.start(partition).unwrap_or_default()
     }
 
+    fn allows_rewind(&self, group: &str) -> bool {
+        self.rewind_setting(group).or_else(|| self.rewind_setting(crate::EVERY_GROUP)) == Some(true)
+    }
+
     fn next_id(&self) -> TopicId {
         self.next_topic_id()
     }

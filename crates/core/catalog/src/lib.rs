@@ -15,6 +15,7 @@
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | client quotas | `client_quotas` | `quota_commands` |
+//! | groups' settings | `group_settings` | `group_settings` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived`, `era` | `disaster`, `revival` |
@@ -41,6 +42,7 @@ mod disaster;
 mod doubted_moves;
 mod era;
 mod format;
+mod group_settings;
 mod group_splits;
 mod history_commands;
 mod known_topics;
@@ -82,6 +84,7 @@ pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use doubted_moves::{LoggedArrivals, UnarchivedArrival, UnarchivedArrivals};
 pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
+pub use group_settings::EVERY_GROUP;
 pub use lifecycle::{Lifecycle, TopicDeletion};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
 pub use moves::{Arrival, EpochShift, HandOver, Move, MoveId, Opening, Place, PlacementEpoch};

@@ -33,3 +33,5 @@ pub const MAX_UNANSWERED: usize = 2 * MAX_TOPICS;
 
 /// Users, client ids and pairs of them that have a quota of their own.
 pub const MAX_QUOTA_ENTITIES: usize = 10_000;
+/// Names of groups that have a setting of their own.
+pub const MAX_GROUP_SETTINGS: usize = 10_000;

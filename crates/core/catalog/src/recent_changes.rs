@@ -64,6 +64,10 @@ impl Subject {
         Self::of(10, &weir_types::format::encode(entity))
     }
 
+    pub(crate) fn group(name: &str) -> Self {
+        Self::of(15, name.as_bytes())
+    }
+
     /// The hash is stored, so it is part of the format.
     fn of(kind: u64, name: &[u8]) -> Self {
         Self(XxHash64::oneshot(kind, name))

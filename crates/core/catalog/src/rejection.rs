@@ -5,7 +5,8 @@ use weir_index::HistoryRejection;
 use weir_types::{BrokerId, ClusterVersion, Generation, Incarnation, Offset, PartitionId, ShardId};
 
 use crate::limits::{
-    MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES, MAX_SHARDS, MAX_TOPICS,
+    MAX_GROUP_SETTINGS, MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES,
+    MAX_SHARDS, MAX_TOPICS,
 };
 use crate::{ArchiveSegmentNumber, BadSetting};
 
@@ -116,6 +117,13 @@ pub enum Rejection {
         "at most {MAX_QUOTA_ENTITIES} users and client ids have quotas; use a default for the rest"
     )]
     TooManyQuotas,
+    #[error(
+        "at most {MAX_GROUP_SETTINGS} groups can have a setting, and no user may take all of those; \
+         run `weir group alter GROUP --reset` for groups that are gone"
+    )]
+    TooManyGroupSettings,
+    #[error("rewinds can be allowed only after `weir upgrade finish`")]
+    CannotRewindYet,
 
     #[error(
         "a shard has yet to log that the last topic named {0} was deleted; use another name, or \

@@ -69,7 +69,12 @@ impl Catalog {
                 let mut by_topic = starts.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
                 by_topic.all(|starts| may_delete(starts[0].0.topic))
             }
-            Command::AlterQuotas { .. } => may(Operation::AlterConfigs, Resource::Cluster),
+            Command::AlterGroup { name, .. } if name != crate::EVERY_GROUP => {
+                may(Operation::AlterConfigs, Resource::Group(name))
+            }
+            Command::AlterGroup { .. } | Command::AlterQuotas { .. } => {
+                may(Operation::AlterConfigs, Resource::Cluster)
+            }
             Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
             _ => may(Operation::Alter, Resource::Cluster),
         }
@@ -140,6 +145,7 @@ impl Catalog {
             }
             Command::Access(AccessChange::Passwords { .. })
             | Command::AlterQuotas { .. }
+            | Command::AlterGroup { .. }
             | Command::Drain(_)
             | Command::Undrain(_) => self.changes(command),
             Command::Retire(broker) => vec![Subject::role(*broker)],
@@ -165,6 +171,7 @@ impl Catalog {
                 filter.user.iter().map(|user| Subject::acls_removed(user)).collect()
             }
             Command::AlterQuotas { entity, .. } => vec![Subject::quotas(entity)],
+            Command::AlterGroup { name, .. } => vec![Subject::group(name)],
             Command::Drain(broker) | Command::Undrain(broker) => vec![Subject::role(*broker)],
             Command::Move { partitions, .. } => {
                 partitions.iter().copied().map(Subject::placement).collect()

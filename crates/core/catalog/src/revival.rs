@@ -320,6 +320,7 @@ fn is_repeated(command: &Command) -> bool {
     match command {
         Access(_)
         | AlterQuotas { .. }
+        | AlterGroup { .. }
         | Register { .. }
         | Drain(_)
         | Undrain(_)

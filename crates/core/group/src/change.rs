@@ -16,6 +16,7 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         from_member: bool,
+        lower: LowerCommits,
         offsets: Vec<(PartitionId, Committed)>,
     },
     /// They are pending until this producer's transaction ends. Since cluster version 5.
@@ -23,6 +24,13 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         instance: ProducerEpoch,
+        lower: LowerCommits,
+        offsets: Vec<(PartitionId, Committed)>,
+    },
+    /// Lowers all of these offsets, or none if the group has changed since `as_of`. Since cluster version 7.
+    Rewind {
+        group: String,
+        as_of: ChangeCount,
         offsets: Vec<(PartitionId, Committed)>,
     },
     GroupMetadata {
@@ -112,6 +120,19 @@ pub enum GroupChange {
     },
 }
 
+/// What becomes of an offset that is below the group's own. The leader decides by its catalog, and
+/// puts that in the entry (I1).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LowerCommits {
+    /// For an offset that no client has sent, such as a partition's start. The only choice at cluster version 6.
+    #[default]
+    Refused,
+    /// The group does not allow rewinds.
+    RefusedAndCounted,
+    /// The group allows rewinds. Of two commits the later in the log wins, as in Kafka.
+    Taken,
+}
+
 /// The members that have been told to act, and for how long in all.
 pub type Delays = PersistentMap<Arc<str>, Duration>;
 
@@ -131,7 +152,7 @@ pub struct Charge {
 
 /// How many commits and metadata writes a shard's groups had taken at some point of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ChangeCount(pub(crate) u64);
+pub struct ChangeCount(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupOutcome {
@@ -152,6 +173,7 @@ impl GroupChange {
             self,
             Self::Commit { .. }
                 | Self::CommitInTransaction { .. }
+                | Self::Rewind { .. }
                 | Self::Delete { .. }
                 | Self::DeleteOffsets { .. }
                 | Self::DeleteOnce { .. }

@@ -1,6 +1,6 @@
 //! A commit of offsets, and which of them may go to the log.
 //!
-//! An offset can never be lowered (P7), so one that is beyond its partition's end would make the
+//! By default no commit lowers an offset (P7), so one that is beyond its partition's end would make the
 //! group skip every record up to it.
 //!
 //! Invariant: no such offset is proposed, and an offset is refused for good only against an end that
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{Moment, Offset, PartitionId, Transactor};
 
-use crate::{Caller, Committed, GroupRefusal, KnownTopics, limits};
+use crate::{Caller, ChangeCount, Committed, GroupRefusal, KnownTopics, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
@@ -25,6 +25,8 @@ pub struct Commit {
     pub dooms: bool,
     /// When a transaction's producer sent it, at the earliest.
     pub sent_since: Option<Moment>,
+    /// Makes it a rewind of the group as it was at this, its last change.
+    pub rewinds_from: Option<ChangeCount>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,

@@ -1,7 +1,7 @@
 //! The replicated part of a shard's groups: their offsets and their metadata.
 //!
-//! Invariants: this is a pure function of the changes applied (I1), and an offset only ever
-//! grows or is deleted (P7). P7 is decided here, not when a commit arrives, because two commits
+//! Invariants: this is a pure function of the changes applied (I1), and an offset falls only by a rewind,
+//! or in a group that allows it (P7). P7 is decided here, not when a commit arrives, because two commits
 //! can be on their way through the log at once. Every group has members or offsets.
 
 use std::ops::Bound;
@@ -15,7 +15,8 @@ use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
     ChangeCount, Charge, Committed, ConsumersChange, Deletion, GroupChange, GroupMetadata,
-    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Rules, Split, Unanswered, limits, split,
+    GroupOutcome, GroupRefusal, LowerCommits, NotNow, PersistentMap, Rules, Split, Unanswered,
+    limits, split,
 };
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
@@ -51,9 +52,10 @@ impl Groups {
 
     pub fn apply_by(&mut self, rules: Rules, change: &GroupChange) -> GroupOutcome {
         let outcome = match change {
-            GroupChange::Commit { group, charge, from_member, offsets } => {
-                self.commit(rules, group, charge, *from_member, offsets)
+            GroupChange::Commit { group, charge, from_member, lower, offsets } => {
+                self.commit(rules, group, charge, *from_member, *lower, offsets)
             }
+            GroupChange::Rewind { group, as_of, offsets } => self.rewind(group, *as_of, offsets),
             // Whoever holds the transactions takes this one first.
             GroupChange::CommitInTransaction { .. } => {
                 Err(GroupRefusal::Transaction(TransactionRefusal::InvalidState))
@@ -296,6 +298,7 @@ impl Groups {
         name: &str,
         charge: &Charge,
         from_member: bool,
+        lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
     ) -> Result<GroupOutcome, GroupRefusal> {
         let results = self.grow(rules, name, charge, 0, |group, most| {
@@ -304,9 +307,10 @@ impl Groups {
                 group.holds_trims_for = Duration::ZERO;
             }
             Vec::from_iter(
-                offsets.iter().map(|(partition, new)| group.commit(*partition, new, most)),
+                offsets.iter().map(|(partition, new)| group.commit(*partition, new, lower, most)),
             )
         })?;
+        self.count_ignored(name, lower, &results);
         if from_member {
             let backward = results.iter().filter(|it| **it == Err(GroupRefusal::Backward)).count();
             self.backward_commits = self.backward_commits.saturating_add(backward as u64);
@@ -491,7 +495,7 @@ impl Groups {
     }
 
     /// A group that is left with neither members nor offsets goes.
-    fn edit<T>(
+    pub(crate) fn edit<T>(
         &mut self,
         name: &str,
         edit: impl FnOnce(&mut Group) -> T,

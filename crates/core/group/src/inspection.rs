@@ -10,8 +10,8 @@ use crate::classic::ClassicGroup;
 use crate::live::{LiveGroup, LiveGroups};
 use crate::subscription;
 use crate::{
-    Committed, ConsumerDescription, DescribedMember, Description, GroupListing, GroupRefusal,
-    GroupReply, GroupState, GroupType, Groups, Subscription, limits,
+    Committed, ConsumerDescription, DescribedMember, Description, GroupCounters, GroupListing,
+    GroupRefusal, GroupReply, GroupState, GroupType, Groups, Subscription, limits,
 };
 
 pub(crate) fn offsets(
@@ -86,15 +86,22 @@ fn listing(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupListin
 
 pub(crate) fn description(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupReply {
     let GroupListing { state, protocol_type, .. } = listing(groups, name, live);
-    let without_members = Description { state, protocol_type, ..Description::default() };
+    let counters = groups.get(name).map_or_else(GroupCounters::default, |it| GroupCounters {
+        last_change: it.last_change,
+        ignored_commits: it.ignored_commits,
+    });
+    let without_members = Description { state, protocol_type, counters, ..Description::default() };
     match (live, groups.get(name).and_then(|group| group.consumers.as_ref())) {
-        (Some(LiveGroup::Consumer(live)), _) => GroupReply::DescribedConsumers(live.describe()),
+        (Some(LiveGroup::Consumer(live)), _) => {
+            GroupReply::DescribedConsumers(live.describe(counters))
+        }
         (Some(LiveGroup::Classic(live)), _) => {
             GroupReply::Described(with_members(without_members, live))
         }
         (None, Some(consumers)) => GroupReply::DescribedConsumers(ConsumerDescription {
             state,
             epoch: consumers.progress.epoch,
+            counters,
             ..ConsumerDescription::default()
         }),
         (None, None) => GroupReply::Described(without_members),

@@ -13,7 +13,7 @@
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
 //! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
 //! `unanswered` until its client is known not to repeat it, and what it took among the `deleted_offsets`,
-//! for `undelete`. A transaction's offsets are `pending` until it ends.
+//! for `undelete`. A transaction's offsets are `pending` until it ends. A `rewind` takes a stopped group back.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -42,6 +42,7 @@ mod pending;
 mod queue;
 mod reply;
 mod request;
+mod rewind;
 mod rotation;
 mod rules;
 mod shares;
@@ -55,7 +56,9 @@ mod unanswered;
 mod undelete;
 
 pub use assignor::{AssignmentJob, Targets};
-pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
+pub use change::{
+    Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome, LowerCommits,
+};
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::{Coordinator, Unrest};

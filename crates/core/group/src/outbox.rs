@@ -52,6 +52,11 @@ pub(crate) enum Awaited {
         ticket: Ticket,
         screened: Vec<Result<(), GroupRefusal>>,
     },
+    /// Likewise, for an outsider who takes the group back.
+    Lowering {
+        ticket: Ticket,
+        screened: Vec<Result<(), GroupRefusal>>,
+    },
     /// Likewise, but the answer puts its member out, and so also waits for the group's next roll call.
     Expulsion {
         group: String,
@@ -97,6 +102,13 @@ impl Outbox {
                 self.refuse(ticket, refusal)
             }
             (Awaited::Whole(ticket), _) => self.reply(ticket, GroupReply::Done),
+            (Awaited::Lowering { ticket, screened }, outcome) => {
+                let reply = match Awaited::answer_to_items(screened, outcome) {
+                    GroupReply::Each(results) => GroupReply::Lowered(results),
+                    refused => refused,
+                };
+                self.reply(ticket, reply)
+            }
             (
                 Awaited::Items { ticket, screened } | Awaited::Expulsion { ticket, screened, .. },
                 outcome,
@@ -123,7 +135,10 @@ impl Awaited {
         match self {
             Self::Members { .. } | Self::Nobody => Vec::new(),
             Self::Farewells(farewells) => farewells.iter().map(|(ticket, _)| *ticket).collect(),
-            Self::Whole(ticket) | Self::Items { ticket, .. } | Self::Expulsion { ticket, .. } => {
+            Self::Whole(ticket)
+            | Self::Items { ticket, .. }
+            | Self::Lowering { ticket, .. }
+            | Self::Expulsion { ticket, .. } => {
                 vec![*ticket]
             }
         }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use weir_types::{Offset, PartitionId};
 
 use crate::stored_group::Group;
-use crate::{Charge, Committed, DeletedOffsets, GroupRefusal, Groups, Rules, limits, trims};
+use crate::{
+    Charge, Committed, DeletedOffsets, GroupRefusal, Groups, LowerCommits, Rules, limits, trims,
+};
 
 impl Groups {
     /// Judges them as a plain commit would be judged now, and changes nothing.
@@ -17,6 +19,7 @@ impl Groups {
         rules: Rules,
         name: &str,
         Charge { user, limit }: &Charge,
+        lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
     ) -> Result<Vec<Result<(), GroupRefusal>>, GroupRefusal> {
         if !self.split.holds(name) {
@@ -41,7 +44,11 @@ impl Groups {
         let judge = |(partition, new): &(PartitionId, Committed)| {
             let is_below =
                 self.committed(name, *partition).is_some_and(|it| new.offset < it.offset);
-            if is_below { Err(GroupRefusal::Backward) } else { Ok(()) }
+            if is_below && lower != LowerCommits::Taken {
+                Err(GroupRefusal::Backward)
+            } else {
+                Ok(())
+            }
         };
         Ok(offsets.iter().map(judge).collect())
     }
@@ -51,12 +58,19 @@ impl Groups {
         self.weight().min(limit.max(self.kept_room).saturating_sub(self.weight()))
     }
 
-    /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7).
-    pub fn publish(&mut self, name: &str, user: &str, offsets: &[(PartitionId, Committed)]) {
+    /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7),
+    /// unless `lower` ones are taken.
+    pub fn publish(
+        &mut self,
+        name: &str,
+        user: &str,
+        lower: LowerCommits,
+        offsets: &[(PartitionId, Committed)],
+    ) {
         let publish = |group: &mut Group, _| {
             offsets
                 .iter()
-                .for_each(|(partition, new)| _ = group.commit(*partition, new, usize::MAX))
+                .for_each(|(partition, new)| _ = group.commit(*partition, new, lower, usize::MAX))
         };
         // Only a disaster can have passed its name on.
         _ = self.grow_within(name, user, |_, _| 0, publish);
@@ -66,9 +80,9 @@ impl Groups {
     /// Only for a restore: lowers the offset to what it `was`, if it is higher than that.
     pub fn fall_back(&mut self, name: &str, partition: PartitionId, was: Option<&Committed>) {
         if self.committed(name, partition).map(|it| it.offset) > was.map(|it| it.offset) {
-            let lower = |group: &mut Group, _| {
-                group.delete_offset(partition);
-                was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
+            let lower = |group: &mut Group, _| match was {
+                Some(was) => _ = group.commit(partition, was, LowerCommits::Taken, usize::MAX),
+                None => group.delete_offset(partition),
             };
             self.grow_within(name, "", |_, _| 0, lower).expect("the group was just found");
         }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use weir_types::{Incarnation, LogIndex, PartitionId, TransactionRefusal};
 
 use crate::{
-    Assignor, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration, HeartbeatAnswer,
-    MemberEpoch, PartitionSet,
+    Assignor, ChangeCount, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration,
+    HeartbeatAnswer, MemberEpoch, PartitionSet,
 };
 
 /// The variant with the request's name, or `Refused` for the request as a whole.
@@ -22,6 +22,8 @@ pub enum GroupReply {
     Done,
     /// To leaving, committing and deleting offsets: one result an item, in the request's order.
     Each(Vec<Result<(), GroupRefusal>>),
+    /// Likewise, for an outsider's commit that took the group back. A disaster would undo that until it is sealed.
+    Lowered(Vec<Result<(), GroupRefusal>>),
     /// In the request's order; sorted by partition if it asked for all.
     Offsets(Vec<(PartitionId, Option<Committed>)>),
     /// Sorted.
@@ -81,9 +83,13 @@ pub enum GroupRefusal {
     #[error("the offset's metadata is longer than 4096 bytes")]
     MetadataTooLarge,
     #[error(
-        "offsets never move backward; to replay, delete the group's offsets or use a new group"
+        "no commit lowers this group's offsets; use `weir group rewind`, or `weir group alter --allow-rewind`"
     )]
     Backward,
+    #[error("the group has changed since its offsets were read; look, and ask again")]
+    Changed,
+    #[error("an open transaction may yet commit offsets of the group; wait for it, or abort it")]
+    InTransaction,
     #[error("the offset is beyond the end of its partition")]
     BeyondEnd,
     #[error("the partition's leader could not be asked where it ends; try again")]
@@ -175,6 +181,16 @@ pub struct Description {
     pub protocol_type: String,
     pub protocol: String,
     pub members: Vec<DescribedMember>,
+    pub counters: GroupCounters,
+}
+
+/// What the log has counted for one group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GroupCounters {
+    /// A rewind must name it.
+    pub last_change: ChangeCount,
+    /// The commits of which some offset was not taken, for being lower.
+    pub ignored_commits: u64,
 }
 
 impl Description {
@@ -207,6 +223,7 @@ pub struct ConsumerDescription {
     pub epoch: MemberEpoch,
     pub assignor: Assignor,
     pub members: Vec<DescribedConsumer>,
+    pub counters: GroupCounters,
 }
 
 impl ConsumerDescription {

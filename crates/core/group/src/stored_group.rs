@@ -13,7 +13,7 @@ use weir_types::{PartitionId, TopicId};
 use crate::stored_consumers::Consumers;
 use crate::{
     Absences, ChangeCount, Committed, ConsumersChange, Delays, GroupMetadata, GroupRefusal,
-    PersistentMap, limits,
+    LowerCommits, PersistentMap, limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,6 +38,8 @@ pub(crate) struct Group {
     pub past_lost_output: BTreeSet<Arc<str>>,
     /// Counts down once it has no such member. See [`crate::trims`].
     pub holds_trims_for: Duration,
+    /// The commits of which some offset was not taken, for being lower.
+    pub ignored_commits: u64,
     pub weight: usize,
 }
 
@@ -101,10 +103,11 @@ impl Group {
         &mut self,
         partition: PartitionId,
         new: &Committed,
+        lower: LowerCommits,
         most: usize,
     ) -> Result<(), GroupRefusal> {
         let old = self.offsets.get(&partition);
-        if old.is_some_and(|old| new.offset < old.offset) {
+        if lower != LowerCommits::Taken && old.is_some_and(|old| new.offset < old.offset) {
             return Err(GroupRefusal::Backward);
         }
         self.reweigh(old.map_or(0, Committed::weight), new.weight(), most)?;

@@ -60,6 +60,11 @@ pub trait KnownTopics {
 
     /// No topic has had this id, or a higher one.
     fn next_id(&self) -> TopicId;
+
+    /// Whether the catalog has this group as one that takes lower commits.
+    fn allows_rewind(&self, _group: &str) -> bool {
+        false
+    }
 }
 
 /// The first topic that did not yet exist when a member was given its partitions.

@@ -79,10 +79,12 @@ impl ShardMachine {
             {
                 write.refuse(&mut self.around.out, Ok(Unavailable))
             }
-            (Some((lead, shard)), write) => match lead.write(now, shard, from, write) {
-                Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),
-                Err(write) => write.refuse(&mut self.around.out, Ok(Unavailable)),
-            },
+            (Some((lead, shard)), write) => {
+                match lead.write(now, (shard, &self.around.view.catalog), from, write) {
+                    Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),
+                    Err(write) => write.refuse(&mut self.around.out, Ok(Unavailable)),
+                }
+            }
             (None, write) => write.refuse(&mut self.around.out, Err(Refusal::NotLeader)),
         }
     }

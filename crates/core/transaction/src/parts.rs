@@ -46,6 +46,8 @@ pub struct Part {
     /// In a group: its pending offsets, and who sent them.
     pub offsets: BTreeMap<PartitionId, Committed>,
     pub user: Arc<str>,
+    /// One of them came below the group's own, which allowed that. So they replace even higher ones.
+    pub may_rewind: bool,
 }
 
 /// The parts that a partition takes to another shard.
@@ -94,8 +96,11 @@ impl Parts {
 
     pub fn begin(&mut self, participant: &Participant, key: &TransactionKey) {
         if self.get(participant, key.instance.producer).is_none() {
-            let (first, offsets, user) = Default::default();
-            self.insert(participant.clone(), Part { key: key.clone(), first, offsets, user });
+            let (first, offsets, user, may_rewind) = Default::default();
+            self.insert(
+                participant.clone(),
+                Part { key: key.clone(), first, offsets, user, may_rewind },
+            );
         }
     }
 
@@ -144,6 +149,7 @@ impl Parts {
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
         last_counts: bool,
+        may_rewind: bool,
         offsets: impl Iterator<Item = &'a (PartitionId, Committed)>,
     ) -> Result<(), GroupRefusal> {
         let participant = Participant::Group(group.into());
@@ -156,6 +162,7 @@ impl Parts {
         }
         let room = self.pending.room(&part.user, charge.limit / limits::PENDING_SHARE);
         let most = part.weight() + room;
+        part.may_rewind |= may_rewind;
         for (partition, new) in offsets {
             if last_counts || part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset)
             {
@@ -172,6 +179,44 @@ impl Parts {
 
     pub fn rules(&self, is_at_version_6: bool) -> Rules<'_> {
         if is_at_version_6 { Rules::Version6(&self.reserved) } else { Rules::Version5 }
+    }
+
+    /// Drops the group's pending offsets in partitions where a later commit has won.
+    pub fn supersede(
+        &mut self,
+        group: &str,
+        partitions: impl Iterator<Item = PartitionId> + Clone,
+    ) {
+        let is_due = |part: &Part| partitions.clone().any(|it| part.offsets.contains_key(&it));
+        self.edit_group(group, is_due, |part| {
+            partitions.clone().for_each(|it| drop(part.offsets.remove(&it)))
+        });
+    }
+
+    /// None of the offsets that are pending now will lower the group's.
+    pub fn forbid_rewinds(&mut self, group: &str) {
+        self.edit_group(group, |part| part.may_rewind, |part| part.may_rewind = false);
+    }
+
+    /// Each part goes out and in again, so that the sums stay those which a restart works out.
+    fn edit_group(
+        &mut self,
+        group: &str,
+        is_due: impl Fn(&Part) -> bool,
+        edit: impl Fn(&mut Part),
+    ) {
+        if self.is_empty() {
+            return;
+        }
+        let group = Participant::Group(group.into());
+        for mut part in Vec::from_iter(self.of(&group).filter(|it| is_due(it)).cloned()) {
+            edit(&mut part);
+            self.insert(group.clone(), part);
+        }
+    }
+
+    pub fn has_group(&self, group: &str) -> bool {
+        self.hosts.contains_key(&Participant::Group(group.into()))
     }
 
     /// Drops the pending offsets in all other topics.
@@ -288,9 +333,9 @@ impl Parts {
 impl Part {
     /// Of a transaction that is known only from a batch.
     pub fn made_up(Sequence { producer, epoch, .. }: Sequence) -> Self {
-        let (id, number, first, offsets, user) = Default::default();
+        let (id, number, first, offsets, user, may_rewind) = Default::default();
         let key = TransactionKey { id, number, instance: ProducerEpoch { producer, epoch } };
-        Self { key, first, offsets, user }
+        Self { key, first, offsets, user, may_rewind }
     }
 
     /// What its offsets would weigh if they began their group.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_group::{Charge, Committed, GroupOutcome, Groups};
+use weir_group::{Charge, Committed, GroupOutcome, Groups, LowerCommits};
 use weir_types::{
     Aborted, Decision, LogEnd, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId,
     Timestamp, TopicId,
@@ -120,11 +120,13 @@ impl Transactions {
         self.ids.count() == 0 && self.parts.is_empty() && self.fallbacks.is_empty()
     }
 
-    /// A commit of offsets within a transaction. One that is below the group's own is refused.
+    /// A commit of offsets within a transaction. One that is below the group's own is refused, unless
+    /// `lower` ones are taken.
     pub fn hold_offsets(
         &mut self,
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
+        lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
         groups: &Groups,
         is_at_version_6: bool,
@@ -132,16 +134,19 @@ impl Transactions {
         let rules = self.parts.rules(is_at_version_6);
         let lent = if is_at_version_6 { groups.room_for_replacements(charge.limit) } else { 0 };
         let limit = charge.limit.saturating_add(lent * limits::PENDING_SHARE);
-        let held = groups.screen_pending(rules, group, charge, offsets).and_then(|results| {
-            let passed = offsets.iter().zip(&results).filter(|(_, result)| result.is_ok());
-            self.parts.hold_offsets(
-                (group, instance),
-                &Charge { limit, ..charge.clone() },
-                is_at_version_6,
-                passed.map(|(it, _)| it),
-            )?;
-            Ok(results)
-        });
+        let held =
+            groups.screen_pending(rules, group, charge, lower, offsets).and_then(|results| {
+                let passed = offsets.iter().zip(&results).filter(|(_, result)| result.is_ok());
+                self.parts.hold_offsets(
+                    (group, instance),
+                    &Charge { limit, ..charge.clone() },
+                    is_at_version_6,
+                    // Otherwise a transaction that ends late would take its group back behind a later one.
+                    lower == LowerCommits::Taken && groups.is_above_any(group, offsets),
+                    passed.map(|(it, _)| it),
+                )?;
+                Ok(results)
+            });
         held.map_or_else(GroupOutcome::Refused, GroupOutcome::Each)
     }
 
@@ -240,7 +245,7 @@ impl Transactions {
             let firsts = part.offsets.keys().filter(is_first);
             let starts = Vec::from_iter(firsts.map(|&id| (id, Committed::log_start())));
             if !starts.is_empty() {
-                groups.publish(group.name(), &part.user, &starts);
+                groups.publish(group.name(), &part.user, LowerCommits::Refused, &starts);
                 groups.set_topics_aside_in(partitions.is_at_version_6(), group.name(), |topic| {
                     partitions.is_deleted(topic)
                 });
@@ -302,13 +307,17 @@ impl Transactions {
                         .older_one(group, partition)
                         .filter(|_| is_overtaken)
                         .cloned();
-                    self.fallbacks.note_lowest(group, partition, earlier.as_ref().or(position));
+                    // If it takes the group back, nobody knows where its input began.
+                    let is_a_rewind = is_overtaken && part.may_rewind;
+                    let was = earlier.as_ref().or(position).filter(|_| !is_a_rewind);
+                    self.fallbacks.note_lowest(group, partition, was);
                 } else {
                     self.fallbacks.note(group, partition, groups.committed(group, partition));
                 }
             }
             self.fallbacks.note_commit(&marker.key.id);
-            groups.publish(group, &part.user, &offsets);
+            let lower = if part.may_rewind { LowerCommits::Taken } else { LowerCommits::Refused };
+            groups.publish(group, &part.user, lower, &offsets);
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
                 let is_deleted = |topic| partitions.is_deleted(topic);
                 if std::mem::take(&mut looks_at_all) {

@@ -155,6 +155,11 @@ impl ClusterVersion {
         self >= Self::SIXTH
     }
 
+    /// Whether a group can be rewound, or set to take lower commits.
+    pub fn can_rewind(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether assignments tell shards to apply their logs by the rules of version 7.
     pub fn has_seventh_ledger_rules(self) -> bool {
         self >= Self::SEVENTH

@@ -106,7 +106,7 @@ pub struct AdminState {
     pub ids: Cell<Option<CorrelationIds>>,
     /// How many requests other than produces have been read from it, answered or not.
     pub requests: Arc<AtomicU64>,
-    /// The shards in which it has deleted, purged or brought back offsets, and has not asked for a seal.
+    /// The shards in which it has deleted, lowered, purged or brought back offsets, and has not asked for a seal.
     pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
     /// What must reach the bucket before the response that has just been built may leave.
     pub awaited: Cell<Awaited>,

@@ -322,6 +322,8 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
+        GroupRefusal::Changed => Code::InvalidUpdateVersion,
+        GroupRefusal::InTransaction => Code::UnstableOffsetCommit,
         GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
         // Every client tries again, and none goes looking for another coordinator.
         GroupRefusal::EndUnknown | GroupRefusal::Busy | GroupRefusal::MatchAgain(_) => {
@@ -371,7 +373,10 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::Access(BadChange::BadName) => Code::InvalidRequest,
         Rejection::Access(BadChange::ReservedName) => Code::UnacceptableCredential,
         Rejection::Access(BadChange::NoSuchPassword) => Code::ResourceNotFound,
-        Rejection::Access(BadChange::Full) | Rejection::TooManyQuotas => Code::PolicyViolation,
+        Rejection::Access(BadChange::Full)
+        | Rejection::TooManyQuotas
+        | Rejection::TooManyGroupSettings
+        | Rejection::CannotRewindYet => Code::PolicyViolation,
         // No command that a Kafka client can cause is rejected so.
         Rejection::UnknownShard(_)
         | Rejection::UnknownBroker(_)

@@ -68,7 +68,7 @@ enum Command {
     /// Create, list, describe, alter, trim and delete topics
     #[command(after_help = "Example:\n  weir topic create scans --partitions 100")]
     Topic(kafka::topic::Args),
-    /// List consumer groups, show their lag, and advance or delete them
+    /// List consumer groups, show their lag, and advance, rewind, delete or undelete them
     #[command(after_help = "Example:\n  weir group describe billing")]
     Group(kafka::group::Args),
     /// List, describe and abort transactions

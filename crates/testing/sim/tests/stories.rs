@@ -104,14 +104,33 @@ fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_recreated_topic
     assert!(counts.recreated_topics > 2 * TELLINGS, "{counts:?}");
 }
 
-#[test]
-fn undeleted_topics_and_groups_lose_nothing_through_faults_moves_and_disasters() {
+fn faults_moves_and_disasters(seed: u64) -> Plan {
     let strikes = [Fault::DeafenLearners, Fault::MovePartitions, Fault::Kill].map(Strike);
     let disasters = [Revive, LoseTheCatalog(Fate::Wiped), Restore { with_survivors: false }];
     let acts = [strikes, strikes, disasters].concat();
     let acts =
         Vec::from_iter(acts.into_iter().flat_map(|act| [Recover, wait(1000), act, wait(3000)]));
-    let plan = |seed| Plan { brokers: 5, shards: 5, ..story(seed, &acts) }.twisted(Twist::Undelete);
+    Plan { brokers: 5, shards: 5, ..story(seed, &acts) }
+}
+
+#[test]
+fn a_rewind_is_whole_and_made_once_through_faults_moves_and_disasters() {
+    let counts = tell(TELLINGS, |seed| faults_moves_and_disasters(seed).twisted(Twist::Rewind));
+    assert!(counts.rewinds > 3 * TELLINGS, "{counts:?}");
+    assert!(counts.lower_commits_taken > 2 * TELLINGS, "{counts:?}");
+}
+
+#[test]
+fn a_copier_that_seeks_back_skips_no_input_whose_output_a_disaster_has_lost() {
+    let plan =
+        |seed| faults_moves_and_disasters(seed).twisted(Twist::Rewind).twisted(Twist::Transactions);
+    let counts = tell(TELLINGS, plan);
+    assert!(counts.rewinds_in_transactions > 3 * TELLINGS, "{counts:?}");
+}
+
+#[test]
+fn undeleted_topics_and_groups_lose_nothing_through_faults_moves_and_disasters() {
+    let plan = |seed| faults_moves_and_disasters(seed).twisted(Twist::Undelete);
     let counts = tell(2 * TELLINGS, plan);
     assert!(counts.undeleted_topics > 10 * TELLINGS, "{counts:?}");
     assert!(counts.undeleted_offsets > 10 * TELLINGS, "{counts:?}");

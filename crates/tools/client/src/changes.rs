@@ -63,6 +63,6 @@ impl Client {
     }
 }
 
-fn is_outdated(error: &anyhow::Error) -> bool {
+pub(crate) fn is_outdated(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|it: &Refusal| it.code == ResponseError::InvalidUpdateVersion)
 }

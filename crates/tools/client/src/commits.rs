@@ -1,7 +1,10 @@
 //! A group's committed offsets, as a tool sees them: it is no member, so it may change them only
 //! while there is none.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -44,6 +47,17 @@ impl Client {
 
     /// The offsets are of `topics`, and do not count for later topics of the same names.
     pub async fn commit(&self, group: &str, topics: &[Topic], offsets: &Offsets) -> Result<()> {
+        self.persist(async |_| self.commit_once(group, topics, offsets, BTreeMap::new()).await)
+            .await
+    }
+
+    pub(crate) async fn commit_once(
+        &self,
+        group: &str,
+        topics: &[Topic],
+        offsets: &Offsets,
+        tagged_fields: BTreeMap<i32, Bytes>,
+    ) -> Result<()> {
         let entry = |index, &offset| {
             OffsetCommitRequestPartition::default()
                 .with_partition_index(index)
@@ -58,26 +72,24 @@ impl Client {
         });
         let request = OffsetCommitRequest::default()
             .with_group_id(group_id(group))
-            .with_topics(entries.collect());
-        self.persist(async |_| {
-            let (at, by_id) = (self.coordinator(group).await?, Some(TOPIC_IDS_FROM));
-            let is_served = self.serves::<OffsetCommitRequest>(&at, by_id).await?;
-            for answer in self.call_at(&at, &request, by_id.filter(|_| is_served)).await?.topics {
-                let topic = topics.iter().find(|it| is_served && it.id == answer.topic_id);
-                let name = topic.map_or(answer.name.as_str(), |topic| &topic.name);
-                for it in &answer.partitions {
-                    let partition = Partition::new(name, it.partition_index);
-                    if it.error_code == ResponseError::UnknownTopicId.code()
-                        && let Some(topic) = topic
-                    {
-                        self.check_is_same(topic).await?;
-                    }
-                    check(it.error_code).with_context(|| format!("cannot commit {partition}"))?;
+            .with_topics(entries.collect())
+            .with_unknown_tagged_fields(tagged_fields);
+        let (at, by_id) = (self.coordinator(group).await?, Some(TOPIC_IDS_FROM));
+        let is_served = self.serves::<OffsetCommitRequest>(&at, by_id).await?;
+        for answer in self.call_at(&at, &request, by_id.filter(|_| is_served)).await?.topics {
+            let topic = topics.iter().find(|it| is_served && it.id == answer.topic_id);
+            let name = topic.map_or(answer.name.as_str(), |topic| &topic.name);
+            for it in &answer.partitions {
+                let partition = Partition::new(name, it.partition_index);
+                if it.error_code == ResponseError::UnknownTopicId.code()
+                    && let Some(topic) = topic
+                {
+                    self.check_is_same(topic).await?;
                 }
+                check(it.error_code).with_context(|| format!("cannot commit {partition}"))?;
             }
-            Ok(())
-        })
-        .await
+        }
+        Ok(())
     }
 
     pub async fn delete_commits(&self, group: &str, partitions: &[Partition]) -> Result<()> {

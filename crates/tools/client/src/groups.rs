@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use crate::primitives::{Encoding, Input};
 use crate::refusal::{check, check_explained};
+use crate::rewind::{REWIND_TAG, Rewinding};
 use crate::{Address, Client, Partition};
 
 /// Weir's own field: how many shards there are, and then which of them a broker has listed.
@@ -34,6 +35,9 @@ pub struct Group {
     pub listing: GroupListing,
     pub assignor: String,
     pub members: Vec<Member>,
+    /// Kafka does not say, and nor does a cluster at version 6.
+    #[serde(flatten)]
+    pub rewinding: Option<Rewinding>,
 }
 
 #[derive(Serialize)]
@@ -134,7 +138,9 @@ impl Client {
         if !self.serves::<ConsumerGroupDescribeRequest>(coordinator, None).await? {
             return Ok(None);
         }
-        let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group_id(name)]);
+        let request = ConsumerGroupDescribeRequest::default()
+            .with_group_ids(vec![group_id(name)])
+            .with_unknown_tagged_field(REWIND_TAG, Bytes::new());
         let group = self.call(coordinator, &request).await?.groups.pop().unwrap_or_default();
         match check_explained(group.error_code, &group.error_message) {
             Err(refusal) if is_of_another_protocol(refusal.code) => return Ok(None),
@@ -155,11 +161,14 @@ impl Client {
         let (name, state) = (name.into(), group.group_state.to_string());
         let listing = GroupListing { name, state, protocol: "consumer".into() };
         let assignor = group.assignor_name.to_string();
-        Ok(Some(Group { listing, assignor, members: members.collect() }))
+        let rewinding = Rewinding::of(&group.unknown_tagged_fields);
+        Ok(Some(Group { listing, assignor, members: members.collect(), rewinding }))
     }
 
     async fn classic_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
-        let request = DescribeGroupsRequest::default().with_groups(vec![group_id(name)]);
+        let request = DescribeGroupsRequest::default()
+            .with_groups(vec![group_id(name)])
+            .with_unknown_tagged_field(REWIND_TAG, Bytes::new());
         let group = self.call(coordinator, &request).await?.groups.pop().unwrap_or_default();
         check(group.error_code)?;
         // Connect's workers, for one, are assigned other things than partitions.
@@ -176,7 +185,8 @@ impl Client {
         let (name, state) = (name.into(), group.group_state.to_string());
         let listing = GroupListing { name, state, protocol: "classic".into() };
         let (assignor, members) = (group.protocol_data.to_string(), members.collect());
-        Ok((listing.state != "Dead").then_some(Group { listing, assignor, members }))
+        let rewinding = Rewinding::of(&group.unknown_tagged_fields);
+        Ok((listing.state != "Dead").then_some(Group { listing, assignor, members, rewinding }))
     }
 }
 

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | reaching one broker | `address`, `dialer`, `tls`, `login`, `connection` |
 //! | finding the right broker, and trying again | `client`, `changes`, `metadata`, `partition`, `refusal` |
-//! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `transactions`, `undelete`, `users`, `acls` |
+//! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `rewind`, `transactions`, `undelete`, `users`, `acls` |
 //! | records | `producer`, `consumer`, `record` |
 //! | the bytes | [`primitives`], [`compression`] |
 
@@ -30,6 +30,7 @@ mod producer;
 mod quotas;
 mod record;
 mod refusal;
+mod rewind;
 mod tls;
 mod topics;
 mod transactions;
@@ -50,6 +51,7 @@ pub use partition::Partition;
 pub use producer::{Producer, partition_of_key};
 pub use quotas::{QuotaEntity, Quotas};
 pub use record::{Record, records_in};
+pub use rewind::Rewinding;
 pub use tls::trusting;
 pub use topics::Setting;
 pub use transactions::{Transaction, TransactionListing};

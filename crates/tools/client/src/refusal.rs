@@ -58,7 +58,12 @@ fn advice(code: Code) -> &'static str {
         }
         Code::ResourceNotFound => "it is not there any more; look, and ask again",
         Code::InvalidUpdateVersion => "it has changed meanwhile; look, and ask again",
-        Code::PolicyViolation => "a committed offset never moves backward",
+        Code::PolicyViolation => {
+            "no commit lowers this group's offsets; use `weir group rewind`, or `weir group alter --allow-rewind`"
+        }
+        Code::UnstableOffsetCommit => {
+            "an open transaction may yet commit offsets of the group; see `weir transaction list --open`"
+        }
         Code::OffsetOutOfRange => "the partition has no such offset; see `weir topic describe`",
         Code::MessageTooLarge => "a record is larger than the topic's max.message.bytes",
         code if passes(code) => "the cluster cannot answer just now; see `weir status`",

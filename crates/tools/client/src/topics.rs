@@ -26,9 +26,13 @@ use crate::partition::{by_topic, topic_name};
 use crate::refusal::check_explained;
 use crate::{Client, Offsets, Topic};
 
-/// Kafka's numbers for a kind of resource, a setting's source, and two changes to a setting.
+/// Kafka's numbers for kinds of resource, a setting's sources, and two changes to a setting.
 const TOPIC: i8 = 2;
+pub(crate) const BROKER: i8 = 4;
+pub(crate) const GROUP: i8 = 32;
 const SET_ON_TOPIC: i8 = 1;
+const SET_ON_ALL_BROKERS: i8 = 3;
+const SET_ON_GROUP: i8 = 8;
 const SET: i8 = 0;
 const DELETE: i8 = 1;
 
@@ -135,9 +139,13 @@ impl Client {
     }
 
     pub async fn settings(&self, topic: &str) -> Result<Vec<Setting>> {
+        self.settings_of(TOPIC, topic).await
+    }
+
+    async fn settings_of(&self, kind: i8, name: &str) -> Result<Vec<Setting>> {
         let resource = DescribeConfigsResource::default()
-            .with_resource_type(TOPIC)
-            .with_resource_name(topic.to_owned().into())
+            .with_resource_type(kind)
+            .with_resource_name(name.to_owned().into())
             .with_configuration_keys(None);
         let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
         self.persist(async |_| {
@@ -146,7 +154,8 @@ impl Client {
             let settings = result.configs.into_iter().map(|it| Setting {
                 name: it.name.to_string(),
                 value: it.value.unwrap_or_default().to_string(),
-                is_default: it.config_source != SET_ON_TOPIC,
+                is_default: ![SET_ON_TOPIC, SET_ON_ALL_BROKERS, SET_ON_GROUP]
+                    .contains(&it.config_source),
             });
             Ok(settings.collect())
         })
@@ -159,7 +168,15 @@ impl Client {
         topic: &str,
         changes: impl Iterator<Item = (String, Option<String>)>,
     ) -> Result<()> {
-        let wanted = Vec::from_iter(changes);
+        self.change_settings_of(TOPIC, topic, changes.collect()).await
+    }
+
+    pub(crate) async fn change_settings_of(
+        &self,
+        kind: i8,
+        name: &str,
+        wanted: Vec<(String, Option<String>)>,
+    ) -> Result<()> {
         let changes = wanted.iter().cloned().map(|(name, value)| {
             AlterableConfig::default()
                 .with_name(name.into())
@@ -167,8 +184,8 @@ impl Client {
                 .with_value(value.map(Into::into))
         });
         let resource = AlterConfigsResource::default()
-            .with_resource_type(TOPIC)
-            .with_resource_name(topic.to_owned().into())
+            .with_resource_type(kind)
+            .with_resource_name(name.to_owned().into())
             .with_configs(changes.collect());
         let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
         let attempt = async |_| {
@@ -176,7 +193,7 @@ impl Client {
             Ok(check_explained(result.error_code, &result.error_message)?)
         };
         let is_done = async || {
-            let given = self.settings(topic).await?.into_iter().filter(|it| !it.is_default);
+            let given = self.settings_of(kind, name).await?.into_iter().filter(|it| !it.is_default);
             let given = BTreeMap::from_iter(given.map(|it| (it.name, it.value)));
             Ok(wanted.iter().all(|(name, value)| given.get(name) == value.as_ref()))
         };

@@ -98,6 +98,13 @@ impl Format for Command {
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
             }
+            Self::AlterGroup { name, allows_rewind, user } => {
+                Kind::AlterGroup(proto::GroupSetting {
+                    name: name.clone(),
+                    allows_rewind: *allows_rewind,
+                    user: user.clone(),
+                })
+            }
             Self::AlterQuotas { entity, changes } => {
                 Kind::AlterQuotas(pack_quotas(entity, changes))
             }
@@ -265,6 +272,9 @@ impl Format for Command {
                 Self::DateDeletions { through: live(it.through_version)?, at: live(it.at_ms)? }
             }
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
+            Kind::AlterGroup(proto::GroupSetting { name, allows_rewind, user }) => {
+                Self::AlterGroup { name, allows_rewind, user }
+            }
             Kind::AlterQuotas(it) => {
                 let (entity, changes) = unpack_quotas(it)?;
                 Self::AlterQuotas { entity, changes }

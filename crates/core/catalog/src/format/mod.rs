@@ -9,8 +9,9 @@ mod assignment;
 mod catalog;
 mod client_quotas;
 mod command;
+mod group_settings;
 #[cfg(test)]
-mod samples;
+pub(crate) mod samples;
 mod topics;
 
 use weir_types::format::Decoded;

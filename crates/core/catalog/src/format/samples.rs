@@ -30,7 +30,7 @@ const PARTITION: PartitionId = PartitionId { topic: TOPIC, index: 1 };
 const MOVE: MoveId = MoveId(CatalogVersion(50));
 const PLACEMENT_EPOCH: PlacementEpoch =
     PlacementEpoch { moves: 2, from: Offset(600), shift: EpochShift(-7) };
-const FOUNDING: Founding = Founding {
+pub(crate) const FOUNDING: Founding = Founding {
     cluster: ClusterId(0xfeed_face_cafe_f00d),
     brokers: 5,
     shards: 1,
@@ -220,6 +220,7 @@ fn catalog() -> Catalog {
         backlog: Arc::new(backlog),
         access: Arc::default(),
         client_quotas: Arc::default(),
+        group_settings: Arc::default(),
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
@@ -481,6 +482,18 @@ fn client_quotas_keep_their_encoding() {
     let mut catalog = Catalog::found(FOUNDING);
     catalog.apply(command).unwrap();
     check_sample("catalog/catalog-with-quotas", &catalog);
+}
+
+#[test]
+fn a_groups_setting_keeps_its_encoding() {
+    let (name, user) = ("billing".into(), "ann".into());
+    let command = Command::AlterGroup { name, allows_rewind: Some(true), user };
+    check_sample("catalog/commands/alter-group", &command);
+    let mut catalog =
+        Catalog { cluster_version: ClusterVersion::SEVENTH, ..Catalog::found(FOUNDING) };
+    catalog.alter_group("billing", Some(true), "ann").unwrap();
+    catalog.alter_group(crate::EVERY_GROUP, Some(false), "").unwrap();
+    check_sample("catalog/catalog-with-group-settings", &catalog);
 }
 
 #[test]

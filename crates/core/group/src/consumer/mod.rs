@@ -297,7 +297,7 @@ impl ConsumerGroup {
         }
     }
 
-    pub fn describe(&self) -> ConsumerDescription {
+    pub fn describe(&self, counters: crate::GroupCounters) -> ConsumerDescription {
         let members = self.members.iter().map(|(id, member)| DescribedConsumer {
             member: id.clone(),
             consumer: member.saved.clone(),
@@ -308,6 +308,7 @@ impl ConsumerGroup {
             epoch: self.progress.epoch,
             assignor: self.targets.map(|it| it.assignor).unwrap_or_default(),
             members: members.collect(),
+            counters,
         }
     }
 

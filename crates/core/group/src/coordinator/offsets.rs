@@ -11,7 +11,7 @@ use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, Commit, Committed, Deletion, GroupChange, GroupRefusal, GroupReply, Groups,
-    KnownTopics, inspection, limits,
+    KnownTopics, LowerCommits, inspection, limits,
 };
 
 impl Coordinator {
@@ -67,7 +67,21 @@ impl Coordinator {
         }
         let Screened { results, offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced, &given_up);
-        let Commit { group, user, caller, transactor, .. } = commit;
+        let Commit { group, user, caller, transactor, rewinds_from, .. } = commit;
+        if let Some(as_of) = rewinds_from {
+            results.iter().cloned().collect::<Result<(), _>>()?;
+            if caller.is_some() || instance.is_some() || !self.version.can_rewind() {
+                return Err(GroupRefusal::Backward);
+            }
+            let awaited = Awaited::Lowering { ticket, screened: results };
+            self.outbox.propose(GroupChange::Rewind { group, as_of, offsets }, awaited);
+            return Ok(None);
+        }
+        // The starts that stand in for fenced positions must not replace a commit that is in flight.
+        let lower = match has_recreated_topics {
+            true => LowerCommits::Refused,
+            false => self.lower_commits(&group, topics),
+        };
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
         if let Some(member) = member.filter(|_| has_recreated_topics) {
             self.with_live(now, &group, |live, out| {
@@ -84,6 +98,12 @@ impl Coordinator {
             has_recreated_topics && matches!(self.live.get(&group), Some(LiveGroup::Classic(_)));
         let awaited = if is_expelled && !self.call_roll_at_once(now, groups, &group) {
             Awaited::Expulsion { group: group.clone(), ticket, screened: results }
+        } else if lower == LowerCommits::Taken
+            && caller.is_none()
+            && instance.is_none()
+            && groups.is_above_any(&group, &offsets)
+        {
+            Awaited::Lowering { ticket, screened: results }
         } else {
             Awaited::Items { ticket, screened: results }
         };
@@ -91,14 +111,24 @@ impl Coordinator {
         let set_aside = Vec::from_iter(deleted.into_iter().map(set_aside));
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
         let change = match transactor.map(|it| it.instance) {
-            Some(instance) => GroupChange::CommitInTransaction { group, charge, instance, offsets },
-            None => GroupChange::Commit { group, charge, from_member, offsets },
+            Some(instance) => {
+                GroupChange::CommitInTransaction { group, charge, instance, lower, offsets }
+            }
+            None => GroupChange::Commit { group, charge, from_member, lower, offsets },
         };
         self.outbox.propose(change, awaited);
         for change in set_aside {
             self.outbox.propose(change, Awaited::Nobody);
         }
         Ok(None)
+    }
+
+    fn lower_commits(&self, group: &str, topics: &dyn KnownTopics) -> LowerCommits {
+        match self.version.can_rewind() {
+            false => LowerCommits::Refused,
+            true if topics.allows_rewind(group) => LowerCommits::Taken,
+            true => LowerCommits::RefusedAndCounted,
+        }
     }
 
     /// With no member left, a transaction may work for one that lapsed long ago, or under another coordinator.

@@ -13,8 +13,8 @@ use super::Coordinator;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::{
-    Committed, GroupChange, GroupRefusal, GroupRequest, Groups, KnownTopics, MemberEpoch,
-    PartitionSet, limits,
+    Committed, GroupChange, GroupRefusal, GroupRequest, Groups, KnownTopics, LowerCommits,
+    MemberEpoch, PartitionSet, limits,
 };
 
 impl Coordinator {
@@ -89,6 +89,8 @@ impl Coordinator {
                 group: group.to_owned(),
                 charge: self.outbox.charge(owner.to_owned()),
                 from_member: false,
+                // Even in a group that allows rewinds, a start must not replace a commit that is in flight.
+                lower: LowerCommits::Refused,
                 offsets: part.iter().map(|&it| (it, start(it))).collect(),
             };
             self.outbox.propose(commit, Awaited::Nobody);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use weir_proto::group as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, encode, live, required};
-use weir_types::{ProducerEpoch, format_as_inner};
+use weir_types::{ProducerEpoch, format_as_enum, format_as_inner};
 
 use crate::group_metadata::{Agreement, Profile};
 use crate::stored_group::Group;
@@ -24,6 +24,7 @@ use crate::topic_id_fence::TopicIdFence;
 use crate::*;
 
 format_as_inner!(ChangeCount(u64), DeletionId(u64), GroupGeneration(i32));
+format_as_enum!(LowerCommits, proto::LowerCommits, [Refused, RefusedAndCounted, Taken]);
 
 impl Format for Groups {
     type Proto = proto::Groups;
@@ -55,6 +56,7 @@ impl Format for Groups {
                 delays_in_assigning,
                 past_lost_output,
                 holds_trims_for,
+                ignored_commits,
                 weight: _,
             } = &**group;
             let by_place = |times: &Absences| {
@@ -79,6 +81,7 @@ impl Format for Groups {
                     .take(past_lost_output.len())
                     .collect(),
                 holds_trims_micros: holds_trims_for.to_proto(),
+                ignored_commits: *ignored_commits,
             }
         });
         proto::Groups {
@@ -123,6 +126,7 @@ impl Format for Groups {
                 delays_in_assigning: Absences::default(),
                 past_lost_output: Default::default(),
                 holds_trims_for: live(stored.holds_trims_micros)?,
+                ignored_commits: stored.ignored_commits,
                 weight: 0,
             };
             let times = [&stored.absences, &stored.delays, &stored.delays_in_assigning];
@@ -156,28 +160,31 @@ impl Format for GroupChange {
 
     fn to_proto(&self) -> Self::Proto {
         use proto::group_change::*;
+        let pack =
+            |all: &[_]| Some(offsets::to_proto(all.len(), all.iter().map(|(id, it)| (id, it))));
         let kind = match self {
-            Self::Commit { group, charge, from_member, offsets } => {
+            Self::Rewind { group, as_of, offsets } => Kind::Rewind(Rewind {
+                group: group.clone(),
+                as_of: as_of.to_proto(),
+                offsets: pack(offsets),
+            }),
+            Self::Commit { group, charge, from_member, lower, offsets } => {
                 Kind::Commit(proto::group_change::Commit {
                     group: group.clone(),
                     charge: Some(charge.to_proto()),
                     from_member: *from_member,
-                    offsets: Some(offsets::to_proto(
-                        offsets.len(),
-                        offsets.iter().map(|(id, it)| (id, it)),
-                    )),
+                    lower: lower.to_proto(),
+                    offsets: pack(offsets),
                 })
             }
-            Self::CommitInTransaction { group, charge, instance, offsets } => {
+            Self::CommitInTransaction { group, charge, instance, lower, offsets } => {
                 Kind::CommitInTransaction(CommitInTransaction {
                     group: group.clone(),
                     charge: Some(charge.to_proto()),
                     producer_id: instance.producer.0,
                     producer_epoch: instance.epoch.into(),
-                    offsets: Some(offsets::to_proto(
-                        offsets.len(),
-                        offsets.iter().map(|(id, it)| (id, it)),
-                    )),
+                    lower: lower.to_proto(),
+                    offsets: pack(offsets),
                 })
             }
             Self::GroupMetadata { group, charge, group_metadata } => {
@@ -263,10 +270,16 @@ impl Format for GroupChange {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         use proto::group_change::Kind;
         Ok(match proto.kind.ok_or(Malformed)? {
+            Kind::Rewind(it) => Self::Rewind {
+                group: it.group,
+                as_of: live(it.as_of)?,
+                offsets: offsets::from_proto(it.offsets)?,
+            },
             Kind::Commit(it) => Self::Commit {
                 group: it.group,
                 charge: required(it.charge)?,
                 from_member: it.from_member,
+                lower: live(it.lower)?,
                 offsets: offsets::from_proto(it.offsets)?,
             },
             Kind::CommitInTransaction(it) => Self::CommitInTransaction {
@@ -276,6 +289,7 @@ impl Format for GroupChange {
                     producer: live(it.producer_id)?,
                     epoch: live(it.producer_epoch)?,
                 },
+                lower: live(it.lower)?,
                 offsets: offsets::from_proto(it.offsets)?,
             },
             Kind::SetMetadata(it) => Self::GroupMetadata {

@@ -35,7 +35,13 @@ fn changes() -> Vec<(&'static str, GroupChange)> {
         ("tick", GroupChange::Tick(Duration::from_secs(600))),
         (
             "commit",
-            GroupChange::Commit { group: group(), charge: charge(), from_member: true, offsets },
+            GroupChange::Commit {
+                group: group(),
+                charge: charge(),
+                from_member: true,
+                lower: LowerCommits::Refused,
+                offsets,
+            },
         ),
         (
             "group-metadata",
@@ -304,5 +310,35 @@ fn what_a_disaster_leaves_in_a_group_is_read_as_it_was_written() {
     let mut groups = groups();
     groups.doubt_members("billing");
     check_sample("group/groups-after-a-disaster", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
+fn rewinds_and_ignored_commits_are_read_as_they_were_written() {
+    let group = || String::from("billing");
+    let at = |offset| {
+        vec![(partition(2, 0), Committed { offset: Offset(offset), ..Committed::default() })]
+    };
+    let commit = |lower, offset| GroupChange::Commit {
+        group: group(),
+        charge: Charge::default(),
+        from_member: true,
+        lower,
+        offsets: at(offset),
+    };
+    let mut groups = Groups::default();
+    for (name, change) in [
+        ("group/commit-that-may-rewind", commit(LowerCommits::Taken, 9)),
+        ("group/commit-that-is-counted", commit(LowerCommits::RefusedAndCounted, 5)),
+        (
+            "group/rewind",
+            GroupChange::Rewind { group: group(), as_of: ChangeCount(2), offsets: at(3) },
+        ),
+    ] {
+        check_sample(name, &change);
+        groups.apply(&change);
+        assert_eq!(decode(&encode(&change)), Ok(change));
+    }
+    check_sample("group/groups-with-ignored-commits", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
 }

@@ -14,6 +14,7 @@ mod offsets;
 mod patterns;
 mod rebalances;
 mod recreated_topics;
+mod rewinds;
 mod room;
 mod splits;
 mod stage;

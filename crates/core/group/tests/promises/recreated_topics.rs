@@ -114,6 +114,7 @@ fn a_commit_in_doubt_does_not_move_the_new_topics_offset_backward() {
         group: GROUP.into(),
         charge: Charge::default(),
         from_member: true,
+        lower: Default::default(),
         offsets,
     });
     stage.ask(commit(Some(&member), &[(recreated, 900)]));
@@ -441,7 +442,13 @@ fn a_refused_commit_does_not_undo_one_in_another_partition_that_is_still_on_its_
     stage.send(late);
     // The coordinator has seen no offset there, and the log has this one first.
     let (group, charge, offsets) = (GROUP.into(), Charge::default(), vec![(other, at(7))]);
-    stage.groups.apply(&GroupChange::Commit { group, charge, from_member: true, offsets });
+    stage.groups.apply(&GroupChange::Commit {
+        group,
+        charge,
+        from_member: true,
+        lower: Default::default(),
+        offsets,
+    });
     assert!(stage.log.len() >= 2, "the rest is not started");
     while !stage.log.is_empty() {
         stage.decide(true);
@@ -461,4 +468,26 @@ fn a_lapsed_member_with_no_successor_is_refused_once_by_any_coordinator_however_
     let late = in_transaction(commit(None, &[(recreated, 900)]));
     assert_eq!((stage.ask(late.clone()), stage.committed(recreated)), (refusal.clone(), Some(0)));
     assert_ne!(stage.ask(late), refusal);
+}
+
+#[test]
+fn no_start_replaces_a_commit_in_flight_even_in_a_group_that_allows_rewinds() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(weir_types::ClusterVersion::NEWEST);
+    stage.topics.allows_rewind = true;
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.topics.resize(recreated.topic, 2);
+    let both = [recreated, weir_types::PartitionId::new(recreated.topic, 1)];
+    stage.is_slow = true;
+    stage.send(commit(Some(&member), &[(recreated, 900)]));
+    assert!(!stage.log.is_empty(), "the starts are on their way");
+    let (group, charge, offsets) =
+        (GROUP.into(), Charge::default(), both.map(|it| (it, at(12))).into());
+    let lower = LowerCommits::Taken;
+    stage.groups.apply(&GroupChange::Commit { group, charge, from_member: true, lower, offsets });
+    while !stage.log.is_empty() {
+        stage.decide(true);
+    }
+    assert_eq!(both.map(|it| stage.committed(it)), [Some(12); 2]);
 }

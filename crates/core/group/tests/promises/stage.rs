@@ -23,6 +23,7 @@ pub struct Created {
     version: CatalogVersion,
     /// The id that each topic used up as it was brought back.
     undeleted: BTreeMap<TopicId, TopicId>,
+    pub allows_rewind: bool,
     /// Deleted, and not yet purged.
     pub kept: Option<TopicId>,
     pub start: Offset,
@@ -89,6 +90,10 @@ impl KnownTopics for Created {
 
     fn log_start(&self, _: PartitionId) -> Offset {
         self.start
+    }
+
+    fn allows_rewind(&self, _: &str) -> bool {
+        self.allows_rewind
     }
 
     fn next_id(&self) -> TopicId {

@@ -118,7 +118,12 @@ fn very_many_small_deletions_push_out_no_other_users_large_ones_from_version_6_o
     let are_all_kept = |is_at_version_6| {
         let mut groups = stage.groups.clone();
         for _ in 0..limits::KEPT_DELETIONS {
-            groups.publish("small", "bob", &[(ROUTES, Committed::log_start())]);
+            groups.publish(
+                "small",
+                "bob",
+                LowerCommits::Refused,
+                &[(ROUTES, Committed::log_start())],
+            );
             groups.set_topics_aside_in(is_at_version_6, "small", |_| true);
         }
         groups.undelete_topic(SCANS.topic);

@@ -343,6 +343,86 @@ async fn offsets_are_pending_until_their_transaction_commits_and_never_move_back
     }
 }
 
+async fn allow_rewinds(broker: &mut Broker, is_allowed: bool) {
+    let (name, allows_rewind, user) = (GROUP.into(), Some(is_allowed), String::new());
+    broker.ask(Request::Catalog(Command::AlterGroup { name, allows_rewind, user })).await;
+}
+
+async fn rewind(broker: &mut Broker, offset: u64) -> GroupReply {
+    let described = ask_group(broker, GroupRequest::Describe { group: GROUP.into() }).await;
+    let GroupReply::Described(group) = described else { panic!("{described:?}") };
+    let rewinds_from = Some(group.counters.last_change);
+    let offsets = vec![(SCANS, Committed { offset: Offset(offset), ..Committed::default() })];
+    let commit = Commit { group: GROUP.into(), rewinds_from, offsets, ..Commit::default() };
+    ask_group(broker, GroupRequest::Commit(commit)).await
+}
+
+/// `SCANS` has five records.
+async fn with_the_group_at(offset: u64) -> Broker {
+    let mut broker = two_shards().await;
+    for _ in 0..5 {
+        broker.produce().await.unwrap();
+    }
+    commit_offset(&mut broker, None, offset).await;
+    broker
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewind_is_refused_while_a_transaction_could_undo_it() {
+    let broker = &mut with_the_group_at(3).await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    producer.commit_offset(broker, 4).await;
+    assert_eq!(rewind(broker, 1).await, GroupReply::Refused(GroupRefusal::InTransaction));
+    assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    assert_eq!(rewind(broker, 1).await, GroupReply::Lowered(vec![Ok(())]));
+    assert_eq!(group_offset(broker).await, (Some(1), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_group_that_allows_rewinds_the_later_commit_wins_in_a_transaction_or_not() {
+    let broker = &mut with_the_group_at(4).await;
+    allow_rewinds(broker, true).await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    for (pending, plain, decision, then) in [
+        ([3, 2], None, Abort, 4),
+        ([5, 2], None, Committing, 2),
+        ([3, 4], Some(1), Committing, 1),
+        ([2, 3], Some(5), Committing, 5),
+    ] {
+        for offset in pending {
+            assert_eq!(
+                producer.commit_offset(broker, offset).await,
+                GroupReply::Each(vec![Ok(())])
+            );
+        }
+        if let Some(offset) = plain {
+            commit_offset(broker, None, offset).await;
+        }
+        assert_eq!(producer.end(broker, decision).await, Ok(()));
+        assert_eq!(group_offset(broker).await, (Some(then), false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_transaction_undoes_no_commit_from_after_rewinds_were_forbidden() {
+    for is_plain in [true, false] {
+        let broker = &mut with_the_group_at(3).await;
+        allow_rewinds(broker, true).await;
+        let mut early = Producer::start(broker, "biller", EpochForEach).await;
+        assert_eq!(early.commit_offset(broker, 1).await, GroupReply::Each(vec![Ok(())]));
+        allow_rewinds(broker, false).await;
+        if is_plain {
+            commit_offset(broker, None, 5).await;
+        } else {
+            let mut late = Producer::start(broker, "auditor", EpochForEach).await;
+            late.commit_offset(broker, 5).await;
+            assert_eq!(late.end(broker, Committing).await, Ok(()));
+        }
+        assert_eq!(early.end(broker, Committing).await, Ok(()));
+        assert_eq!(group_offset(broker).await, (Some(5), false));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_partition_takes_its_open_transaction_to_another_shard() {
     let broker = &mut two_shards().await;

@@ -142,7 +142,7 @@ impl TransactionLead {
     pub fn write(
         &mut self,
         now: Moment,
-        shard: &Shard,
+        (shard, catalog): (&Shard, &Catalog),
         from: Transactor,
         write: Write,
     ) -> Result<Option<Write>, Write> {
@@ -155,7 +155,7 @@ impl TransactionLead {
             Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
         };
         // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
-        if matches!(&write, Write::Offsets(_, commit) if commit.dooms || goes_backward(commit, shard))
+        if matches!(&write, Write::Offsets(_, commit) if commit.dooms || goes_backward(commit, shard, catalog))
         {
             self.gate.arrive_doomed(now, shard, (from, participants), (user, write));
             return Ok(None);
@@ -638,9 +638,9 @@ impl Log<'_> {
     }
 }
 
-fn goes_backward(commit: &Commit, shard: &Shard) -> bool {
-    let stored = |partition| shard.groups().committed(&commit.group, partition).map(|it| it.offset);
-    commit.offsets.iter().any(|(partition, new)| Some(new.offset) < stored(*partition))
+fn goes_backward(commit: &Commit, shard: &Shard, catalog: &Catalog) -> bool {
+    !catalog.allows_rewind(&commit.group)
+        && shard.groups().is_above_any(&commit.group, &commit.offsets)
 }
 
 /// A partition's marker is a batch, which has no room for the proof.

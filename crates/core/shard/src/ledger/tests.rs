@@ -2,6 +2,7 @@ mod amendments;
 mod limits;
 mod moves;
 mod offsets;
+mod rewinds;
 mod stand_ins;
 mod table;
 mod version_4;
@@ -34,6 +35,7 @@ fn a_late_assignment_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_n
         group: "g".into(),
         charge: Default::default(),
         from_member: true,
+        lower: Default::default(),
         offsets,
     });
 
@@ -53,6 +55,7 @@ fn offsets_come_back_with_their_topic_whether_the_ledger_or_its_leader_set_them_
             group: group(),
             charge: Default::default(),
             from_member: true,
+            lower: Default::default(),
             offsets,
         });
         if is_left_to_the_leader {

@@ -4,7 +4,7 @@
 //! offsets again from the very entry that brings a topic back.
 
 use weir_catalog::ShardAssignment;
-use weir_group::{GroupChange, GroupOutcome};
+use weir_group::{GroupChange, GroupOutcome, GroupRefusal, LowerCommits};
 use weir_types::TopicId;
 
 use super::Ledger;
@@ -16,24 +16,46 @@ impl Ledger {
     }
 
     pub fn change_groups(&mut self, change: &GroupChange) -> GroupOutcome {
-        match change {
+        // P7 covers this commit, also against transactions from when the group allowed rewinds.
+        if let GroupChange::Commit { group, lower: LowerCommits::RefusedAndCounted, .. }
+        | GroupChange::CommitInTransaction {
+            group,
+            lower: LowerCommits::RefusedAndCounted,
+            ..
+        } = change
+        {
+            self.transactions.parts.forbid_rewinds(group);
+        }
+        let outcome = match change {
             // It has come back since the leader looked.
             GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
-            GroupChange::CommitInTransaction { group, charge, instance, offsets } => {
+            GroupChange::CommitInTransaction { group, charge, instance, lower, offsets } => {
                 self.transactions.hold_offsets(
                     (group, *instance),
                     charge,
+                    *lower,
                     offsets,
                     &self.groups,
                     self.is_at_version_6,
                 )
+            }
+            // Its marker would undo the rewind.
+            GroupChange::Rewind { group, .. } if self.transactions.parts.has_group(group) => {
+                GroupOutcome::Refused(GroupRefusal::InTransaction)
             }
             &GroupChange::Split { shard, shards } => {
                 self.groups.split_keeping(shard, shards, self.transactions.names());
                 GroupOutcome::Done
             }
             _ => self.groups.apply_by(self.transactions.parts.rules(self.is_at_version_6), change),
+        };
+        if let GroupChange::Commit { group, lower: LowerCommits::Taken, offsets, .. } = change
+            && let GroupOutcome::Each(results) = &outcome
+        {
+            let taken = offsets.iter().zip(results).filter(|(_, result)| result.is_ok());
+            self.transactions.parts.supersede(group, taken.map(|((id, _), _)| *id));
         }
+        outcome
     }
 
     pub(super) fn adopt_topics(&mut self, assignment: ShardAssignment) {

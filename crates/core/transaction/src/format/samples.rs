@@ -105,6 +105,7 @@ fn changes_and_state_encode_as_their_samples_do() {
             state.hold_offsets(
                 ("billing", key.instance),
                 &Charge::default(),
+                Default::default(),
                 &offsets,
                 &groups,
                 false,
@@ -153,7 +154,14 @@ fn what_disasters_need_encodes_as_its_samples_do() {
         state.apply(change, (Timestamp(5000), 1 << 20), &mut groups, &Everywhere);
         if let Change::Begin(key, _) = change {
             let (charge, offsets) = (Charge::default(), [(SCANS, Committed::default())]);
-            state.hold_offsets(("billing", key.instance), &charge, &offsets, &groups, false);
+            state.hold_offsets(
+                ("billing", key.instance),
+                &charge,
+                Default::default(),
+                &offsets,
+                &groups,
+                false,
+            );
         }
     }
     let entry = Changes { now: Timestamp(5000), limit: 1 << 20, losses: 0, changes: all };

@@ -174,12 +174,13 @@ impl Format for Part {
     type Proto = proto::Part;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { key, first, offsets, user } = self;
+        let Self { key, first, offsets, user, may_rewind } = self;
         proto::Part {
             key: Some(key.to_proto()),
             first_offset: first.to_proto(),
             offsets: (!offsets.is_empty()).then(|| pack_offsets(offsets.len(), offsets)),
             user: user.to_string(),
+            may_rewind: *may_rewind,
         }
     }
 
@@ -190,6 +191,7 @@ impl Format for Part {
             first: live(proto.first_offset)?,
             offsets: offsets.into_iter().collect(),
             user: proto.user.into(),
+            may_rewind: proto.may_rewind,
         })
     }
 }

@@ -46,7 +46,14 @@ fn a_commit_in_a_deleted_topic_looks_at_each_of_its_groups_only_a_few_times() {
         state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &shard);
         let offsets = [KEPT, DELETED].map(|it| (it, Committed::default()));
         for name in &names {
-            state.hold_offsets((name, instance), &charge, &offsets, &groups, is_at_version_6);
+            state.hold_offsets(
+                (name, instance),
+                &charge,
+                Default::default(),
+                &offsets,
+                &groups,
+                is_at_version_6,
+            );
         }
         let marker = Marker { key, decision: Decision::Commit, participants, proof: None };
         state.apply(&Change::Mark(marker), at, &mut groups, &shard);
@@ -69,7 +76,14 @@ fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
         let participants = vec![Participant::Group("copiers".into())];
         state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &here);
         let offsets = [(KEPT, Committed { offset: Offset(10), ..Committed::default() })];
-        state.hold_offsets(("copiers", instance), &Charge::default(), &offsets, &groups, false);
+        state.hold_offsets(
+            ("copiers", instance),
+            &Charge::default(),
+            Default::default(),
+            &offsets,
+            &groups,
+            false,
+        );
         let (shard, incarnation, kept) = (ShardId(1), Incarnation(0), LogIndex(kept));
         for change in [
             Change::Mark(Marker { key, decision: Decision::Commit, participants, proof: None }),
@@ -118,6 +132,7 @@ fn a_later_producers_commit_does_not_leave_the_group_past_an_earlier_ones_lost_o
             state.hold_offsets(
                 ("copiers", key(nth).instance),
                 &Charge::default(),
+                Default::default(),
                 &offsets,
                 &groups,
                 true,

@@ -1,4 +1,4 @@
-//! Describing and altering settings. A topic's can be altered; a broker's are in its own file.
+//! Describing and altering settings. A topic's and a group's can be altered; a broker's are in its own file.
 
 use std::collections::BTreeSet;
 
@@ -16,14 +16,15 @@ use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{
-    Command, Rejection, Setting, SettingKind, Topic, TopicSettings, check_topic_name, list_items,
+    Command, EVERY_GROUP, Rejection, Setting, SettingKind, Topic, TopicSettings, check_topic_name,
+    list_items,
 };
 use weir_node::View;
 use weir_types::ClusterVersion;
 
 use super::broker_settings::{self, BrokerSetting};
 use super::submit::submit;
-use super::{Failure, USUAL_WAIT, authorize, code_and_message, each};
+use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, group_settings};
 use crate::Backend;
 use crate::call::{Call, ITEM_BYTES, distinct, text};
 use crate::codes::{self, Code};
@@ -37,8 +38,10 @@ const GROUP: i8 = 32;
 
 /// Where a value comes from.
 const SET_ON_TOPIC: i8 = 1;
+const SET_ON_ALL_BROKERS: i8 = 3;
 const BROKERS_FILE: i8 = 4;
 const DEFAULT: i8 = 5;
+const SET_ON_GROUP: i8 = 8;
 
 /// What IncrementalAlterConfigs can do to a setting.
 const SET: i8 = 0;
@@ -82,10 +85,18 @@ fn describe_one<B: Backend>(
     match resource.resource_type {
         TOPIC => {
             let settings = existing(&view, name)?.settings.describe(view.catalog.cluster_version());
-            Ok(settings.map(|setting| of_topic(setting, documented)).collect())
+            Ok(settings.map(|setting| alterable(setting, SET_ON_TOPIC, documented)).collect())
         }
-        // The defaults that are set across all brokers while they run, of which Weir has none.
-        BROKER if name.is_empty() => Ok(Vec::new()),
+        GROUP if !name.is_empty() => {
+            let setting = group_settings::describe(&view.catalog, name);
+            Ok(Vec::from_iter(setting.map(|it| alterable(it, SET_ON_GROUP, documented))))
+        }
+        // What has been set across all brokers while they run.
+        BROKER if name.is_empty() => {
+            let set =
+                group_settings::describe(&view.catalog, EVERY_GROUP).filter(|it| !it.is_default);
+            Ok(Vec::from_iter(set.map(|it| alterable(it, SET_ON_ALL_BROKERS, documented))))
+        }
         BROKER if name == config.me.to_string() => {
             let configured = broker_settings::configured(&view, config).into_iter();
             let fixed = broker_settings::fixed(&view, config).into_iter();
@@ -119,30 +130,34 @@ pub async fn list_resources<B: Backend>(
         return response.with_error_code(Code::UnsupportedVersion.code());
     }
     let view = call.view();
-    call.account.reserve(view.catalog.topics().map(|it| ITEM_BYTES + it.name.len()).sum()).await;
+    let names =
+        view.catalog.topics().map(|it| &*it.name).chain(view.catalog.groups_with_settings());
+    call.account.reserve(names.map(|name| ITEM_BYTES + name.len()).sum()).await;
+    let groups = view.catalog.groups_with_settings().map(|name| (GROUP, name.to_owned()));
     let topics = view.catalog.topics().map(|topic| (TOPIC, topic.name.clone()));
     let brokers = view.brokers.keys().map(|id| (BROKER, id.to_string()));
     let is_asked = |kind: &i8| call.version() > 0 && (kinds.is_empty() || kinds.contains(kind));
-    let (wants_topics, wants_brokers) = (is_asked(&TOPIC), is_asked(&BROKER));
+    let [wants_topics, wants_brokers, wants_groups] = [&TOPIC, &BROKER, &GROUP].map(is_asked);
     let asked = topics.filter(|_| wants_topics).chain(brokers.filter(|_| wants_brokers));
+    let asked = asked.chain(groups.filter(|_| wants_groups));
     let resources = asked.map(|(kind, name)| {
         ConfigResource::default().with_resource_type(kind).with_resource_name(text(name))
     });
     response.with_config_resources(resources.collect())
 }
 
-fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult {
+fn alterable(setting: Setting, set_on: i8, documented: bool) -> DescribeConfigsResourceResult {
     let synonym = |value: &str, source| {
         DescribeConfigsSynonym::default()
             .with_name(setting.name.into())
             .with_value(Some(text(value)))
             .with_source(source)
     };
-    let given = (!setting.is_default).then(|| synonym(setting.value, SET_ON_TOPIC));
+    let given = (!setting.is_default).then(|| synonym(setting.value, set_on));
     DescribeConfigsResourceResult::default()
         .with_name(setting.name.into())
         .with_value(Some(text(setting.value)))
-        .with_config_source(source(&setting))
+        .with_config_source(if setting.is_default { DEFAULT } else { set_on })
         .with_config_type(config_type(setting.kind))
         .with_synonyms(given.into_iter().chain([synonym(setting.default, DEFAULT)]).collect())
         .with_documentation(documented.then(|| text(documentation(setting))))
@@ -277,6 +292,10 @@ impl Alteration {
         name: &str,
         changes: impl Iterator<Item = Result<(String, Option<String>), Failure>> + Clone,
     ) -> Result<(), Failure> {
+        if matches!((kind, name.is_empty()), (GROUP, false) | (BROKER, true)) {
+            let how = (self.replace, self.validate_only, self.deadline);
+            return group_settings::alter(call, name, changes, how).await;
+        }
         // An APPEND is worked out from the present list, which may be another at each attempt.
         let decide = || self.command(call, kind, name, changes.clone());
         submit(call, self.deadline, decide).await.map(drop)
@@ -291,7 +310,7 @@ impl Alteration {
     ) -> Result<Command, Failure> {
         authorize(call, Operation::AlterConfigs, guarded_by(kind, name))?;
         if kind != TOPIC {
-            let message = "only topics can be altered; a broker takes its settings when it starts";
+            let message = "only topics and named groups can be altered; a broker takes its settings when it starts";
             return Err(Failure::new(Code::InvalidRequest, message));
         }
         check_name(name)?;

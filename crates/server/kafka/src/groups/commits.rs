@@ -17,16 +17,16 @@ use kafka_protocol::messages::{
     ApiKey, OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_access::Operation;
-use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
+use weir_group::{ChangeCount, Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_node::View;
 use weir_types::{Offset, PartitionId, TopicId};
 
 use super::membership::{caller, same_client};
 use super::offset_fetch::current_view;
-use super::{TOPIC_IDS_FROM, ask_each, code_for_member};
-use crate::admin::{deadline, repeated_deletions};
+use super::{REWIND_TAG, TOPIC_IDS_FROM, ask_each, code_for_member};
+use crate::admin::{archiving, deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::names::{TopicKey, is_former_id};
@@ -49,7 +49,10 @@ struct Part {
 pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     // Before it is decoded, when it takes ten times as much memory.
     let turn = turn_to_commit(call).await;
-    call.encode(&commit_each(call, call.decode().await?, turn).await, call.version())
+    let began = Instant::now();
+    let response = commit_each(call, call.decode().await?, turn).await;
+    archiving::wait(call, began).await;
+    call.encode(&response, call.version())
 }
 
 async fn turn_to_commit<B: Backend>(call: &Call<'_, B>) -> OwnedSemaphorePermit {
@@ -66,8 +69,16 @@ async fn commit_each<B: Backend>(
     let caller = (generation >= 0)
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
     let (is_member, user) = (caller.is_some(), call.client.login().to_owned());
-    let mut head =
-        Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
+    let rewind = request.unknown_tagged_fields.get(&REWIND_TAG);
+    let rewinds_from =
+        rewind.and_then(|it| Some(ChangeCount(u64::from_be_bytes(it[..].try_into().ok()?))));
+    let mut head = Commit {
+        group: request.group_id.to_string(),
+        user,
+        caller,
+        rewinds_from,
+        ..Commit::default()
+    };
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
     call.client.member.presence.speak();
@@ -87,6 +98,15 @@ async fn commit_each<B: Backend>(
     }
     if is_member && call.client.profile.get().keeps_positions_through_any_rebalance() {
         head.stale = stale_positions(call, &request.topics, &parts);
+    }
+    // A rewind is one step, so none of it goes ahead unless all of it can.
+    if rewind.is_some() {
+        let is_invalid = is_member || rewinds_from.is_none() || parts.len() > 1;
+        let invalid = is_invalid.then_some(Code::InvalidRequest.code());
+        if let Some(code) = invalid.or(codes.iter().copied().find(|&code| code != 0)) {
+            codes.fill(code);
+            parts.clear();
+        }
     }
     let note_rewind = |partition, code| {
         if let Some((user, (client, presence))) = &client {

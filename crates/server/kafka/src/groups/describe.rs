@@ -3,6 +3,8 @@
 //! Older tools know only DescribeGroups. Kafka tells them that a consumer group is dead. Here they get
 //! its members, as if it were a classic one.
 
+use std::collections::BTreeMap;
+
 use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::consumer_group_describe_response as consumer;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
@@ -15,13 +17,13 @@ use kafka_protocol::protocol::Encodable;
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
 use weir_group::{
-    ConsumerDescription, DescribedConsumer, DescribedMember, Description, GroupReply, GroupRequest,
-    GroupState, MemberEpoch, PartitionSet,
+    ConsumerDescription, DescribedConsumer, DescribedMember, Description, GroupCounters,
+    GroupReply, GroupRequest, GroupState, KnownTopics, MemberEpoch, PartitionSet,
 };
 use weir_node::View;
 
 use super::consumer::by_topic;
-use super::{ResponseSize, ask, each_group, make_room};
+use super::{REWIND_TAG, ResponseSize, ask, each_group, make_room};
 use crate::Backend;
 use crate::admin::acls::authorized;
 use crate::call::{Call, distinct, mismatched, text};
@@ -55,7 +57,8 @@ pub async fn classic_groups<B: Backend>(
         let asked = request.include_authorized_operations;
         let operations = authorized(call, asked, Resource::Group(&group));
         let is_not_found = description.state == GroupState::Dead && call.version() >= 6;
-        let mut described = classic_group(description);
+        let fields = own_fields(call, &request.unknown_tagged_fields, &group, description.counters);
+        let mut described = classic_group(description).with_unknown_tagged_fields(fields);
         if is_not_found {
             described.error_code = Code::GroupIdNotFound.code();
             described.error_message = Some("there is no such group".into());
@@ -76,7 +79,11 @@ pub async fn consumer_groups<B: Backend>(
             Ok(Described::Consumer(description)) => {
                 let asked = request.include_authorized_operations;
                 let operations = authorized(call, asked, Resource::Group(&group));
-                consumer_group(&call.view(), &description).with_authorized_operations(operations)
+                let fields =
+                    own_fields(call, &request.unknown_tagged_fields, &group, description.counters);
+                consumer_group(&call.view(), &description)
+                    .with_authorized_operations(operations)
+                    .with_unknown_tagged_fields(fields)
             }
             Ok(Described::Classic(_)) => failed(Code::GroupIdNotFound)
                 .with_error_message(Some("there is no such group, or it is a classic one".into())),
@@ -85,6 +92,21 @@ pub async fn consumer_groups<B: Backend>(
         described.with_group_id(group)
     });
     ConsumerGroupDescribeResponse::default().with_groups(each_group(groups).await)
+}
+
+/// A client sends a rewind only once it has had these, so no older broker takes one for a commit.
+fn own_fields<B: Backend>(
+    call: &Call<B>,
+    asked: &BTreeMap<i32, Bytes>,
+    group: &str,
+    GroupCounters { last_change, ignored_commits }: GroupCounters,
+) -> BTreeMap<i32, Bytes> {
+    let catalog = &call.view().catalog;
+    if !asked.contains_key(&REWIND_TAG) || !catalog.cluster_version().can_rewind() {
+        return BTreeMap::new();
+    }
+    let numbers = [last_change.0, ignored_commits, catalog.allows_rewind(group).into()];
+    [(REWIND_TAG, numbers.into_iter().flat_map(u64::to_be_bytes).collect())].into()
 }
 
 async fn describe<B: Backend>(
@@ -201,7 +223,13 @@ fn as_if_classic(view: &View, group: &ConsumerDescription) -> Description {
         state => state,
     };
     let (protocol_type, protocol) = ("consumer".into(), group.assignor.name().into());
-    Description { state, protocol_type, protocol, members: members.collect() }
+    Description {
+        state,
+        protocol_type,
+        protocol,
+        members: members.collect(),
+        counters: group.counters,
+    }
 }
 
 /// As a classic consumer would put it in a join or a sync.

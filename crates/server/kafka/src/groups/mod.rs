@@ -29,6 +29,10 @@ use crate::quirks::forgotten_ids;
 
 /// From this version, OffsetCommit and OffsetFetch name topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;
+/// Weir's own field. In a request to describe groups, it asks for each one's last change, its ignored
+/// commits and whether it allows rewinds, as three 64-bit numbers. In an OffsetCommit it gives that last
+/// change back, and makes the commit a rewind.
+const REWIND_TAG: i32 = 121;
 /// How many of the groups that one request names are put to their coordinators at a time.
 const GROUPS_AT_ONCE: usize = 64;
 /// A few bytes of request can name a group that takes megabytes to describe.
@@ -77,6 +81,10 @@ pub(crate) async fn ask<B: Backend>(
         GroupRequest::Undelete { .. } | GroupRequest::Purge { .. } => {
             delete(call, request, None).await
         }
+        // No catalog judges it again, as for a deletion.
+        GroupRequest::Commit(ref it) if it.rewinds_from.is_some() && has_old_rules(call) => {
+            Err(Code::CoordinatorNotAvailable)
+        }
         _ => call.ask_group(request).await.map_err(codes::coordinator),
     };
     match reply? {
@@ -96,8 +104,7 @@ async fn delete<B: Backend>(
     once: Option<Deletion>,
 ) -> Result<GroupReply, Code> {
     // No catalog judges it again, so it must not be allowed by rules that are known to be old.
-    let has_old_rules = call.view().access_rules() != weir_node::AccessRules::Current;
-    if !call.is_prompt() || (has_old_rules && call.client.pass.is_some()) {
+    if !call.is_prompt() || has_old_rules(call) {
         return Err(Code::CoordinatorNotAvailable);
     }
     let name = request.group().expect("a deletion names its group").to_owned();
@@ -122,9 +129,18 @@ async fn delete<B: Backend>(
     Ok(reply)
 }
 
+fn has_old_rules<B: Backend>(call: &Call<B>) -> bool {
+    call.client.pass.is_some() && call.view().access_rules() != weir_node::AccessRules::Current
+}
+
 fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), Code> {
     use GroupRequest::*;
     let operation = match request {
+        // A rewind does what a deletion and a commit would, so it takes the rights to both.
+        Commit(it) if it.rewinds_from.is_some() => {
+            call.may(Operation::Read, Resource::Group(&it.group))?;
+            Operation::Delete
+        }
         Join(_) | Sync(_) | Heartbeat(_) | ConsumerHeartbeat(_) | Leave(_) | Commit(_) => {
             Operation::Read
         }
@@ -149,8 +165,13 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
 
 /// For a request that lists items: the code of each, or of the whole.
 async fn ask_each<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Vec<i16>, Code> {
-    match ask(call, request).await? {
-        GroupReply::Each(results) => {
+    let shard = request.group().and_then(|it| call.view().catalog.shard_of_group(it));
+    let reply = ask(call, request).await?;
+    if matches!(reply, GroupReply::Lowered(_)) {
+        call.client.admin.has_deleted_in.borrow_mut().extend(shard);
+    }
+    match reply {
+        GroupReply::Each(results) | GroupReply::Lowered(results) => {
             let code = |result: &Result<(), _>| codes::of(result.as_ref().map_err(codes::group));
             Ok(results.iter().map(code).collect())
         }

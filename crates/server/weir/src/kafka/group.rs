@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anstream::println;
-use anyhow::{Context, Result, bail};
+use anstream::{eprintln, println};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use weir_client::{Client, Group, GroupListing, Member, Offsets, Partition, Position, Topic};
@@ -36,12 +36,28 @@ enum Command {
     /// Show a group's members, and its lag in each partition
     #[command(after_help = "Example:\n  weir group describe billing")]
     Describe { name: String },
-    /// Make a stopped group skip records. Its offsets never move backward
+    /// Make a stopped group skip records
     #[command(
         after_help = "Example:\n  weir group advance billing --topic scans --to 2h --dry-run"
     )]
-    Advance(Advance),
-    /// Delete a stopped group, or its offsets in one topic. That is how to start over
+    Advance(Seek),
+    /// Make a stopped group read records again. All of its partitions go back in one step
+    #[command(after_help = "Example:\n  weir group rewind billing --topic scans --to 2h --dry-run")]
+    Rewind(Seek),
+    /// Let a group's commits lower its offsets, as on Kafka. The setting stays with the name
+    #[command(
+        after_help = "Examples:\n  weir group alter billing --allow-rewind\n  weir group alter --default --allow-rewind"
+    )]
+    Alter {
+        #[arg(required_unless_present = "default")]
+        name: Option<String>,
+        /// Alter the cluster's default, which counts for every group without a setting of its own
+        #[arg(long, conflicts_with = "name")]
+        default: bool,
+        #[command(flatten)]
+        rewinds: Rewinds,
+    },
+    /// Delete a stopped group, or its offsets in one topic
     #[command(after_help = "Example:\n  weir group delete billing --topic scans")]
     Delete {
         name: String,
@@ -65,9 +81,29 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Advance {
+#[group(required = true, multiple = false)]
+struct Rewinds {
+    /// Take commits below the group's offsets: seeks back, and resets by Kafka's tools
+    #[arg(long)]
+    allow_rewind: bool,
+    /// Let no commit lower an offset
+    #[arg(long)]
+    no_allow_rewind: bool,
+    /// Remove the setting
+    #[arg(long)]
+    reset: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Forward,
+    Back,
+}
+
+#[derive(clap::Args)]
+struct Seek {
     name: String,
-    /// `end`, an offset, -N to leave the last N, a time such as 2027-01-31T08:00:00Z, or an age such as 2h
+    /// `start`, `end`, an offset, -N to leave the last N, a time such as 2027-01-31T08:00:00Z, or an age such as 2h
     #[arg(long, value_name = "WHERE", value_parser = position, allow_negative_numbers = true)]
     to: Position,
     /// [default: all for which the group has offsets]
@@ -99,7 +135,21 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
         Command::List { deleted: false } => list(&client, json).await,
         Command::List { deleted: true } => undelete::list_groups(&client, json).await,
         Command::Describe { name } => describe(&client, &name, json).await,
-        Command::Advance(args) => advance(&client, args, json).await,
+        Command::Advance(args) => seek(&client, args, Direction::Forward, json).await,
+        Command::Rewind(args) => seek(&client, args, Direction::Back, json).await,
+        Command::Alter { name, default: _, rewinds } => {
+            let is_allowed = (!rewinds.reset).then_some(rewinds.allow_rewind);
+            client.decide(async || client.allow_rewind(name.as_deref(), is_allowed).await).await?;
+            let done = match is_allowed {
+                Some(true) => "set to take lower commits",
+                Some(false) => "set to ignore lower commits",
+                None => "reset",
+            };
+            match name {
+                Some(name) => report(json, "Group", &name, done),
+                None => report(json, "The cluster's", "default", done),
+            }
+        }
         Command::Delete { name, topic: None, confirmation } => {
             confirmation.ask(&format!("Delete {name} and its offsets?"))?;
             client.delete_group(&name).await?;
@@ -167,6 +217,17 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     let members = counted(group.members.len(), "member");
     let at_least = if progress.iter().any(|it| it.lag.is_none()) { "at least " } else { "" };
     println!("Group {name} is {state}, with {members} and a lag of {at_least}{lag}.");
+    match group.rewinding {
+        Some(it) if it.allows_rewind => {
+            println!("It allows rewinds, so a commit may lower its offsets.")
+        }
+        Some(it) if it.ignored_lower_commits > 0 => println!(
+            "It has ignored {} below its offsets, so a replay would not survive a restart.\n\
+             To go back for good, use `weir group rewind`, or `weir group alter --allow-rewind`.",
+            counted(it.ignored_lower_commits as usize, "commit")
+        ),
+        _ => {}
+    }
     if !group.members.is_empty() {
         let assignor = printable(&group.assignor);
         println!("It uses the {protocol} protocol, and the assignor {assignor}.\n");
@@ -191,12 +252,15 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     Ok(())
 }
 
-async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
-    let Advance { name, to, topic, partition, dry_run, confirmation } = args;
+async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> Result<()> {
+    let Seek { name, to, topic, partition, dry_run, confirmation } = args;
     let topics = client.topics().await?;
     let before = client.committed(&name).await?;
-    let partitions = match topic {
-        Some(topic) => client.topic(&topic).await?.select(&partition)?,
+    if direction == Direction::Back && before.is_empty() {
+        bail!("{name} has no offsets to rewind; see `weir group list`");
+    }
+    let mut partitions = match &topic {
+        Some(topic) => client.topic(topic).await?.select(&partition)?,
         None if before.is_empty() => {
             bail!("{name} has no offsets; check its name, or give --topic")
         }
@@ -205,22 +269,46 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
             read.map(|topic| topic.select(&[])).collect::<Result<Vec<_>>>()?.concat()
         }
     };
+    if direction == Direction::Back {
+        // Given an offset where it has none, the group could skip records.
+        partitions.retain(|it| before.contains_key(it));
+        ensure!(!partitions.is_empty(), "{name} has no offsets there; see `weir group describe`");
+    }
     let wanted = client.offsets_within_ends(&partitions, to).await?;
-    let is_behind = |(it, to): &(Partition, i64)| before.get(it) < Some(to);
-    let after = Offsets::from_iter(wanted.clone().into_iter().filter(is_behind));
-    if after.is_empty() && wanted.iter().any(|(it, to)| before.get(it) > Some(to)) {
-        bail!(
-            "{name} is past that, and never goes back; to start over, `weir group delete {name}`"
-        );
+    let moves = |(it, to): &(Partition, i64)| match direction {
+        Direction::Forward => before.get(it).is_none_or(|from| from < to),
+        Direction::Back => before.get(it).is_some_and(|from| from > to),
+    };
+    let after = Offsets::from_iter(wanted.clone().into_iter().filter(moves));
+    if after.is_empty() && wanted.iter().any(|(it, to)| before.get(it) != Some(to)) {
+        match direction {
+            Direction::Forward => {
+                bail!("{name} is past that, and this never goes back; use `weir group rewind`")
+            }
+            Direction::Back => bail!("{name} has not come that far; use `weir group advance`"),
+        }
+    }
+    if direction == Direction::Back
+        && let Err(why) = client.check_rewind(&name, &after).await
+    {
+        // People look before they stop their consumers.
+        ensure!(dry_run, why);
+        eprintln!("Just now the rewind would be refused: {why:#}");
     }
     if !dry_run && !after.is_empty() {
         let count = counted(after.len(), "partition");
-        confirmation.ask(&format!("Advance {name} in {count}? It cannot be moved back."))?;
+        confirmation.ask(&match direction {
+            Direction::Forward => format!("Advance {name} in {count}? It will skip records."),
+            Direction::Back => format!("Rewind {name} in {count}? It will read records again."),
+        })?;
         // Offsets of a topic that has been replaced meanwhile would skip the new one's records.
         for topic in topics.iter().filter(|topic| after.keys().any(|it| it.topic == topic.name)) {
             client.check_is_same(topic).await?;
         }
-        client.commit(&name, &topics, &after).await?;
+        match direction {
+            Direction::Forward => client.commit(&name, &topics, &after).await?,
+            Direction::Back => client.rewind(&name, &topics, &before, &after).await?,
+        }
     }
     if json {
         let entry = |(it, to): (&Partition, _)| json!({"topic": it.topic, "partition": it.index, "from": before.get(it), "to": to});
@@ -231,9 +319,10 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
         [it.topic.clone(), it.index.to_string(), or_dash(before.get(it)), to.to_string()]
     });
     print_table(["TOPIC", "PARTITION", "FROM", "TO"], rows);
+    let moved = if direction == Direction::Back { "rewound" } else { "advanced" };
     let verb = if dry_run { "would be" } else { "was" };
     println!(
-        "Group {name} {verb} advanced in {} of {}.",
+        "Group {name} {verb} {moved} in {} of {}.",
         after.len(),
         counted(wanted.len(), "partition")
     );

@@ -22,7 +22,13 @@ const GROUP: &str = "sorters";
 fn commit() -> GroupChange {
     let offsets = vec![(PartitionId::new(TopicId(0), 0), Committed::default())];
     let charge = Charge::default();
-    GroupChange::Commit { group: GROUP.into(), charge, from_member: false, offsets }
+    GroupChange::Commit {
+        group: GROUP.into(),
+        charge,
+        from_member: false,
+        lower: Default::default(),
+        offsets,
+    }
 }
 
 fn split(shards: u16) -> GroupChange {

@@ -51,7 +51,13 @@ pub fn start(_: u64) -> Box<dyn Target> {
             group: group(),
             charge: Default::default(),
             from_member: true,
+            lower: Default::default(),
             offsets,
+        }),
+        change(GroupChange::Rewind {
+            group: group(),
+            as_of: weir_group::ChangeCount(1),
+            offsets: vec![(SCANS, Default::default())],
         }),
         change(GroupChange::GroupMetadata {
             group: group(),
@@ -134,6 +140,7 @@ fn transaction() -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
         group: "g".into(),
         charge: Default::default(),
         instance,
+        lower: Default::default(),
         offsets,
     };
     let sequence = Sequence { producer: instance.producer, epoch: 0, first: 0 };

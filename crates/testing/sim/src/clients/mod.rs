@@ -11,6 +11,7 @@ pub mod kafka;
 pub mod member;
 pub mod operator;
 pub mod producer;
+mod rewind;
 mod stock_producer;
 pub mod undelete;
 mod uplink;
@@ -43,6 +44,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     }
     if world.plan.undeletes {
         spawn_local(undelete::run(world.clone()));
+    }
+    if world.plan.rewinds {
+        spawn_local(rewind::run(world.clone()));
     }
     if world.plan.reads_from_followers {
         spawn_local(consumer::run_at_any_replica(world.clone()));

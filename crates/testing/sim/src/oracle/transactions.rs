@@ -16,6 +16,9 @@ use weir_types::{
 use super::records::stretch;
 use super::{Era, Padding, STAMPED};
 
+/// Its offset may fall, and it takes input twice. But it too may skip none whose output is lost.
+pub const REPLAYING_GROUP: &str = "replays";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransactionId(pub usize);
 
@@ -132,7 +135,7 @@ impl Transactions {
     }
 
     pub fn offset_acknowledged(&mut self, id: TransactionId, group: &'static str) {
-        self.pending.insert(group, id);
+        self.pending.extend((group != REPLAYING_GROUP).then_some((group, id)));
     }
 
     /// What a fetch of the group's stable offset that is sent now must not fall short of.
@@ -316,6 +319,7 @@ impl Transactions {
         );
         if let (Decision::Commit, Some(Consumption { group, from, to, .. })) =
             (outcome, transaction.consumes)
+            && group != REPLAYING_GROUP
         {
             let first = *self.consumers.entry((group, from)).or_insert(id);
             assert_eq!(first, id, "repeated: two transactions took {group} on from {from}");

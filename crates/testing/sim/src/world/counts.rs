@@ -20,6 +20,9 @@ pub struct Counts {
     pub undeleted_topics: u64,
     /// Offsets that were found again after their topic or their group was brought back.
     pub undeleted_offsets: u64,
+    pub rewinds: u64,
+    pub rewinds_in_transactions: u64,
+    pub lower_commits_taken: u64,
     pub disasters: u64,
     pub upgrades: u64,
     pub backups: u64,
@@ -116,6 +119,9 @@ impl AddAssign for Counts {
         self.recreated_topics += more.recreated_topics;
         self.undeleted_topics += more.undeleted_topics;
         self.undeleted_offsets += more.undeleted_offsets;
+        self.rewinds += more.rewinds;
+        self.rewinds_in_transactions += more.rewinds_in_transactions;
+        self.lower_commits_taken += more.lower_commits_taken;
         self.disasters += more.disasters;
         self.backups += more.backups;
         self.extents_moved_by_erasure += more.extents_moved_by_erasure;

@@ -39,6 +39,7 @@ fn commit(ledger: &mut Ledger, group: &str, offsets: Vec<(PartitionId, Committed
         group,
         charge,
         from_member: false,
+        lower: Default::default(),
         offsets,
     }))
 }
@@ -56,6 +57,7 @@ fn send(ledger: &mut Ledger, group: &str, offset: u64) -> bool {
         group,
         charge,
         instance,
+        lower: Default::default(),
         offsets,
     }))
 }

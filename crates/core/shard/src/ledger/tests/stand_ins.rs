@@ -291,6 +291,7 @@ fn a_stand_in_has_the_offsets_in_a_topic_that_was_brought_back_after_its_donor()
         group: "g".into(),
         charge: Default::default(),
         from_member: true,
+        lower: Default::default(),
         offsets: vec![(SCANS, Committed::default())],
     });
     donor.adopt(ShardAssignment { deleted_topics: vec![SCANS.topic], ..assignment(2, &[]) });

@@ -14,6 +14,7 @@ use self::producer::{Application, Instance};
 use self::reader::Reader;
 use crate::clients::admin::{TRANSACTIONAL_TOPIC, create, dated_command};
 use crate::clients::{any_broker, next_turn};
+use crate::oracle::REPLAYING_GROUP;
 use crate::world::World;
 
 const APPLICATIONS: [Application; 3] = [
@@ -21,6 +22,14 @@ const APPLICATIONS: [Application; 3] = [
     Application { name: "payouts", protocol: TransactionProtocol::EpochForEach },
     Application { name: "invoices", protocol: TransactionProtocol::EpochForEach },
 ];
+
+/// Its group allows rewinds, and some of its transactions read old input again.
+const REPLAYER: Application =
+    Application { name: REPLAYING_GROUP, protocol: TransactionProtocol::EpochForEach };
+
+fn replayer(world: &World) -> Option<&'static Application> {
+    world.plan.rewinds.then_some(&REPLAYER)
+}
 
 /// Ends once no producer will begin another transaction.
 pub fn start(world: &Rc<World>) -> JoinHandle<()> {
@@ -32,7 +41,7 @@ pub fn start(world: &Rc<World>) -> JoinHandle<()> {
         spawn_local(reader::run(world.clone()));
     }
     // The first two have a second process each, which fences the first and is fenced in turn.
-    let processes = APPLICATIONS.iter().chain(&APPLICATIONS[..2]);
+    let processes = APPLICATIONS.iter().chain(&APPLICATIONS[..2]).chain(replayer(world));
     let running = join_all(processes.map(|&it| producer::run(world.clone(), it)));
     spawn_local(async { drop(running.await) })
 }
@@ -57,7 +66,7 @@ pub async fn audit(world: &Rc<World>) {
     if world.oracle.borrow().records.skews.may_be_believed_when_behind() {
         world.cluster().machines.iter().for_each(|machine| machine.wall_skew_ms.set(0));
     }
-    for application in APPLICATIONS {
+    for &application in APPLICATIONS.iter().chain(replayer(world)) {
         let commit = async || Instance::start(world, application).await?.commit_one().await;
         world.eventually("a transaction is committed", commit).await;
     }
@@ -71,6 +80,11 @@ async fn keep_the_topic(world: Rc<World>) {
             change(&world, Command::DeleteTopic { name: TRANSACTIONAL_TOPIC.into() }).await;
         }
     }
+}
+
+async fn allow_rewinds(world: &Rc<World>) -> Option<()> {
+    let (name, allows_rewind, user) = (REPLAYING_GROUP.into(), Some(true), String::new());
+    change(world, Command::AlterGroup { name, allows_rewind, user }).await
 }
 
 async fn change(world: &Rc<World>, command: Command) -> Option<()> {

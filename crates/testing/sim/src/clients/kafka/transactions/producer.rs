@@ -27,10 +27,10 @@ use weir_types::{
 };
 
 use super::super::{Client, Connection, Leader};
-use super::partitions;
+use super::{allow_rewinds, partitions};
 use crate::clients::admin::TRANSACTIONAL_TOPIC;
 use crate::clients::next_turn;
-use crate::oracle::{Consumption, Padding, TransactionId, WriteId};
+use crate::oracle::{Consumption, Padding, REPLAYING_GROUP, TransactionId, WriteId};
 use crate::world::World;
 
 /// The kinds of key that have a coordinator.
@@ -54,6 +54,8 @@ pub struct Instance {
     sequences: BTreeMap<PartitionId, i32>,
     /// With the transaction that took it there.
     position: Option<(Offset, TransactionId)>,
+    /// The positions that it has committed, to which the replayer seeks back.
+    history: Vec<(Offset, TransactionId)>,
     /// By the kind of key.
     coordinators: [Option<Connection>; 2],
     /// A request of its transaction has had no answer, or none that says what became of it.
@@ -62,6 +64,9 @@ pub struct Instance {
 
 pub async fn run(world: Rc<World>, application: Application) {
     while next_turn(&world).await {
+        if application.name == REPLAYING_GROUP {
+            allow_rewinds(&world).await;
+        }
         if let Some(mut instance) = Instance::start(&world, application).await {
             while next_turn(&world).await && instance.transact().await.is_some() {}
             world.rest(0..=3000).await;
@@ -107,6 +112,7 @@ impl Instance {
             identity: ProducerEpoch::default(),
             sequences: BTreeMap::new(),
             position: None,
+            history: Vec::new(),
             coordinators: [None, None],
             is_in_doubt: false,
         })
@@ -127,6 +133,9 @@ impl Instance {
     async fn transact(&mut self) -> Option<()> {
         let (world, id, from) = (self.client.world.clone(), self.begin(), self.position);
         let mut is_whole = true;
+        if self.is_replayer() && !self.history.is_empty() && world.dice.chance(0.3) {
+            self.position = Some(world.dice.pick(&self.history));
+        }
         for _ in 0..world.dice.within(1..=2) {
             let mut some = world.dice.shuffled(self.partitions.clone());
             some.truncate(world.dice.within(1..=some.len()));
@@ -140,6 +149,11 @@ impl Instance {
         if is_whole && world.dice.chance(0.75) {
             self.is_in_doubt = false;
             self.end(id, Decision::Commit).await?;
+            if let Some(to) = self.position.filter(|it| it.1 == id && self.is_replayer()) {
+                let is_lower = self.history.last().is_some_and(|last| to.0 < last.0);
+                world.counts.borrow_mut().rewinds_in_transactions += u64::from(is_lower);
+                self.history.push(to);
+            }
         } else {
             self.position = from;
             self.end(id, Decision::Abort).await?;
@@ -161,6 +175,10 @@ impl Instance {
     async fn dawdle(&self) {
         let world = &self.client.world;
         world.rest(0..=if world.dice.chance(0.03) { 4000 } else { 5 }).await;
+    }
+
+    fn is_replayer(&self) -> bool {
+        self.application.name == REPLAYING_GROUP
     }
 
     fn is_classic(&self) -> bool {
@@ -216,6 +234,11 @@ impl Instance {
         let by = usize::try_from(found.committed_leader_epoch).ok().map(TransactionId);
         let found = u64::try_from(found.committed_offset).ok().map(Offset).zip(by);
         world.oracle.borrow_mut().transactions.fetched_offset(expected, found);
+        let last = self.history.last();
+        assert!(
+            found.map(|it| it.1) >= last.map(|it| it.1),
+            "lost offset: the replayer committed {last:?}, and it is {found:?}"
+        );
         self.position = found;
         Some(())
     }
@@ -263,6 +286,7 @@ impl Instance {
         if to <= from {
             return Some(());
         }
+        let to = if self.is_replayer() { to.min(from + world.dice.within(1..=20)) } else { to };
         if self.is_classic() {
             let request = AddOffsetsToTxnRequest::default()
                 .with_transactional_id(self.name())
