@@ -30,6 +30,9 @@ def wait_for_the_error(program, stderr, words):
 
 @each_client(able_to="replay")
 def test_a_member_that_seeks_back_and_commits_reads_it_all_again(topic, client):
+    if client is KAFKAJS and "KAFKA_BOOTSTRAP" not in os.environ:
+        # It commits all through its replay, and by default that ends it.
+        group_command(topic, "alter", "--allow-rewind")
     stored = topic.produce(LIBRDKAFKA)
     replaying = topic.start(client, "replay", count=len(stored))
     check_read_once(stored, replaying)
@@ -38,10 +41,11 @@ def test_a_member_that_seeks_back_and_commits_reads_it_all_again(topic, client):
 
 
 @pytest.mark.weir_only
-def test_kafkajs_gets_an_error_where_a_seek_back_would_skip_records(topic, tmp_path):
-    topic.produce(LIBRDKAFKA)
+@pytest.mark.parametrize("mode", ["retry", "replay"])
+def test_kafkajs_gets_an_error_where_a_seek_back_would_skip_records(topic, tmp_path, mode):
+    stored = topic.produce(LIBRDKAFKA)
     with open(tmp_path / "stderr", "w") as stderr:
-        retrying = topic.start(KAFKAJS, "retry", stderr)
+        retrying = topic.start(KAFKAJS, mode, stderr, count=len(stored))
     wait_for_the_error(retrying, tmp_path / "stderr", "POLICY_VIOLATION")
 
 
@@ -225,18 +229,16 @@ class OneCut(Relay):
 
 
 @pytest.mark.weir_only
-def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports):
-    seek_back(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap, ports)
+@pytest.mark.parametrize("flags", [[], ["--set=tuning.newest_version=6"]], ids=["newest", "version 6"])
+def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports, flags):
+    seek_back(start_cluster(*flags, brokers=1, settings=SMALL_LOG).bootstrap, ports)
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
-    reason="only the coordinator's memory has the seek",
-)
-def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports):
+@pytest.mark.parametrize("setting", ["--no-allow-rewind", "--allow-rewind"])
+def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports, setting):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+    weir("group", "alter", "--default", setting, f"--bootstrap={cluster.bootstrap}")
 
     def restart(topic):
         cluster.brokers[0].kill()
@@ -406,11 +408,6 @@ def test_a_reset_that_is_refused_rejects_its_promise(start_cluster):
     assert ran.stdout.split() == ["rejected"], "it was never settled"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the monitor was refused"),
-    reason="it is taken for that member's next connection",
-)
 def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(start_cluster):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
     member = """
@@ -418,7 +415,7 @@ def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(star
       const consumer = kafka.consumer({ groupId });
       await consumer.connect();
       await consumer.subscribe({ topic });
-      const eachMessage = () => consumer.commitOffsets([{ topic, partition: 0, offset: "3" }]).then(() => say("killed"));
+      const eachMessage = () => consumer.commitOffsets([{ topic, partition: 0, offset: "3" }]).catch(() => {}).then(() => say("killed"));
       consumer.run({ autoCommit: false, eachMessage });
       consumer.seek({ topic, partition: 0, offset: "2" });
     });

@@ -65,6 +65,7 @@ mod transactions;
 mod undelete;
 mod unsent;
 mod unsupported;
+mod version_6;
 
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -86,10 +87,10 @@ pub use listener::Listener;
 pub use login::log_in;
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
-pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
+pub use version_6::kafkajs_reconnects::RecentRewinds;
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

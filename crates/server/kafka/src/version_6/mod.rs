@@ -1,0 +1,4 @@
+//! Guards that only a cluster at version 6 needs. The next release can delete them.
+
+pub mod kafkajs_reconnects;
+pub mod kafkajs_seeks;
