@@ -15,7 +15,7 @@
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | client quotas | `client_quotas` | `quota_commands` |
-//! | groups' settings | `group_settings` | `group_settings` |
+//! | groups' settings | `group_settings` | `group_commands` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived`, `era` | `disaster`, `revival` |
@@ -42,6 +42,7 @@ mod disaster;
 mod doubted_moves;
 mod era;
 mod format;
+mod group_commands;
 mod group_settings;
 mod group_splits;
 mod history_commands;
