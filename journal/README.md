@@ -748,7 +748,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A shard without recent transactions marked no member after a revival](a-quiet-shard-marked-no-member.md).
 - [A restore that was tried on a backup hid all that was copied there later](a-restore-that-was-tried-on-a-backup.md).
 - [`--from-era` gave up later eras without a word, and a dry run hid a second history](eras-that-were-given-up-in-silence.md).
-- [Open: the last seal does not always tell a rehearsal from the real history](a-rehearsal-and-its-last-seal.md).
+- [The last seal does not always tell a rehearsal from the real history](a-rehearsal-and-its-last-seal.md).
+- [A restore guesses nothing](a-restore-guesses-nothing.md).
+- [An empty shard spoiled a restore's advice](an-empty-shard-in-a-restores-advice.md).
 - [Open: a growth stalls if two new brokers were started before it](two-brokers-that-started-before-a-growth.md).
 - [A restore went by its own backup window, and not by the cluster's](a-restore-with-a-shorter-window.md).
 - [A retry that names no member took its group past lost output](a-retry-that-names-no-member.md).

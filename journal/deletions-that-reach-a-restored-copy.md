@@ -14,3 +14,5 @@ To prevent that, a restore would have to copy the whole bucket.
 **Cost.** A GET and a PUT for each shard.
 
 **Test.** `test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs`.
+
+**Since then** [a restore needs the word that replication has stopped](a-restore-guesses-nothing.md), and that test has become `test_a_copy_that_still_changes_is_not_restored`.

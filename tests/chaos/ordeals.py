@@ -108,7 +108,8 @@ def restore_from_a_copy(tempest: Tempest) -> bool:
     if not tempest.settle() or (tempest.happens(0.4) and not revive(tempest)):
         return False
     stage.settings["bucket.name"] = copy.name
-    if not restore(tempest, f"--era={era}", "--skip-missing", sealed_until=sealed_until):
+    flags = f"--era={era}", f"--from-era={stage.last_status['era']}", "--sole-writer", "--skip-missing", "--abort-undecided"
+    if not restore(tempest, *flags, sealed_until=sealed_until):
         return False
     copy_slowly(original, copy, seconds=1, is_in_order=False)
     shutil.rmtree(original)

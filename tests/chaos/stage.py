@@ -106,7 +106,7 @@ class Stage(contextlib.AbstractContextManager):
         brokers = self.brokers[:count]
         if not self.bucket.child:
             self.start_bucket()
-        flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}", *([f"--era={era}"] if era else [])]
+        flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}", *([f"--era={era}", "--sole-writer"] if era else [])]
         if how == "restore" and not era:
             flags += self.word_for_the_original(brokers[0].binary)
         done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []), binary=brokers[0].binary)

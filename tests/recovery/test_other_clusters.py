@@ -110,7 +110,7 @@ def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cl
 @pytest.mark.parametrize("faults", [{}, SLOWEST_BUCKET], ids=["quick bucket", "slow bucket"])
 def test_an_empty_broker_does_not_join_a_rehearsal_of_the_same_era(tmp_path, faults):
     with Site(tmp_path) as site:
-        topic = restore_beside_a_rehearsal(site, "--era=1")
+        topic = restore_beside_a_rehearsal(site, "--era=1", "--sole-writer")
         restored, empty, leftover = site.brokers
         site.bucket.set_faults(**faults)
         leftover.restart()
@@ -158,7 +158,7 @@ def restore_beside_a_rehearsal(site, *flags):
     site.wait_sealed()
     site.lose_every_disk()
     with copy_of_the_bucket(site) as copy:
-        site.run("restore", "--accept-data-loss", "--era=1", f"--set=bucket.endpoint={copy.url}", on=2)
+        site.run("restore", "--accept-data-loss", "--era=1", "--sole-writer", f"--set=bucket.endpoint={copy.url}", on=2)
     site.run("restore", "--accept-data-loss", *flags)
     return topic
 

@@ -14,7 +14,7 @@ import pytest
 from confluent_kafka import Producer
 
 import raw_kafka
-from cluster import ROOT, WEIR, Cluster, pause_all, wait_until, weir
+from cluster import ROOT, WEIR, Cluster, http, pause_all, wait_until, weir
 from kits.any_request import ask, commit
 from kits.bucket_objects import keys, s3
 from kits.founding_by_hand import Site
@@ -276,7 +276,7 @@ def test_a_single_broker_restarts_while_a_rehearsal_on_a_copy_calls_it(tmp_path,
         real.bucket.resume()
         with Site(tmp_path / "rehearsal", brokers=1) as rehearsal:
             rehearsal.brokers[0].command.append(f'--set=join=["127.0.0.1:{real.port + 25}"]')
-            rehearsal.run("restore", "--era=1", "--brokers=1", "--accept-data-loss")
+            rehearsal.run("restore", "--era=1", "--sole-writer", "--brokers=1", "--accept-data-loss")
             rehearsal.start()
             real.bucket.set_faults(latency_ms={"p50": 500, "p99": 500}, down=bucket == "down")
             broker.kill()
@@ -416,6 +416,31 @@ def test_a_restore_finds_a_running_cluster_that_is_cut_off_from_its_bucket(start
         relay.mend()
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 800
+
+
+def test_shards_without_a_seal_leave_producers_a_time_from_which_to_send_again(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings={"seal.interval": "200ms", "balance.partitions": "false"})
+    began_ms = time.time() * 1000
+    Topic(cluster, partitions=1).write(10)
+    cluster.wait_sealed()
+    weir("add-shards", "--total=3", f"--admin={cluster.brokers[0].admin}")
+
+    def dry_run():
+        return json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+
+    wait_until(lambda: len(dry_run()["shards"]) == 3, "the new shards to be archived")
+    report = dry_run()
+    assert None in [shard["complete_until_ms"] for shard in report["shards"]]
+    assert report["send_again"]["all_of"] == [] and began_ms < report["send_again"]["from_ms"] <= report["shards"][0]["complete_until_ms"]
+    said = restore(cluster, tmp_path / "new", "--dry-run")
+    assert "Send them again from 2" in said and "any record" not in said.lower()
+
+    # These may have been acknowledged before that time, and never sealed.
+    Topic(cluster, "quiet", partitions=3)
+    wait_until(lambda: dry_run()["topics"] == 2, "the topic to be archived")
+    shards, report = json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/quiet/shards?current")), dry_run()
+    untimed = [f"quiet/{index}" for index, shard in enumerate(shards) if report["shards"][shard]["complete_until_ms"] is None]
+    assert untimed and sorted(report["send_again"]["all_of"]) == untimed
 
 
 def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cluster, tmp_path):

@@ -7,6 +7,7 @@ import json
 import shutil
 import struct
 import subprocess
+import threading
 import time
 
 import pytest
@@ -14,15 +15,17 @@ from confluent_kafka import KafkaError, KafkaException
 
 import raw_kafka as kafka
 from cluster import WEIR, wait_until, weir
+from kits import bucket_objects
 from kits.founding_by_hand import Site
 from kits.old_disks import kill_at_once
+from kits.restores import from_a_copy, offered_command
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
 # Nothing is deleted, so the copy also has every earlier checkpoint.
 SETTINGS = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "1h"}
 RESTORE = ["restore", "--accept-data-loss"]
-FROM_A_COPY = ["--skip-missing", "--era=1"]
+FROM_A_COPY = ["--skip-missing", *from_a_copy()]
 
 
 def the_last_segment_but_one(bucket):
@@ -388,10 +391,10 @@ def test_a_restore_from_a_copy_needs_a_new_era_and_suggests_none(start_cluster):
     broker.wipe()
 
     command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
-    for flag, why in ("--skip-missing", "your own records"), ("--era=1", "already had era 1"), ("--era=16", "1 to 15"):
-        refused = subprocess.run([WEIR, *command, flag], capture_output=True, text=True)
+    for flags, why in (["--skip-missing"], "your own records"), (from_a_copy(1), "already had era 1"), (from_a_copy(16), "1 to 15"):
+        refused = subprocess.run([WEIR, *command, *flags], capture_output=True, text=True)
         assert refused.returncode != 0 and why in refused.stderr and "era 2" not in refused.stderr
-    assert "Record it outside the bucket" in weir(*command, "--era=15")
+    assert "Record it outside the bucket" in weir(*command, *from_a_copy(15), "--from-era=1")
     broker.restart()
     cluster.wait_in_sync()
     weir("resume", f"--admin={broker.admin}")
@@ -415,10 +418,10 @@ def test_the_status_warns_of_an_era_that_is_used_up_and_the_next_era_keeps_every
         cluster.wait_in_sync()
         return " ".join(cluster.status()["troubles"])
 
-    assert "era 1 has room for only 0 more" in troubles_after(["--era=1"], *[["--original"]] * 15)
+    assert "era 1 has room for only 0 more" in troubles_after(from_a_copy(1), *[["--original"]] * 15)
     refused = subprocess.run([WEIR, *command, "--dry-run"], capture_output=True, text=True)
     assert refused.returncode != 0 and "era 1 has no more" in refused.stderr
-    assert "has room" not in troubles_after(["--era=2"])
+    assert "has room" not in troubles_after([*from_a_copy(2), "--from-era=1"])
     assert topic.read() == {0: {0: 0}}
 
 
@@ -438,7 +441,7 @@ def test_a_copy_under_another_prefix_is_not_restored_without_an_era(start_cluste
     assert "Would restore" in weir(*command, "--dry-run")
     refused = subprocess.run([WEIR, *command, "--original", "--set=bucket.prefix=copy"], capture_output=True, text=True)
     assert refused.returncode != 0 and "this is a copy; give --era" in refused.stderr
-    assert "begins era 1" in weir(*command, "--set=bucket.prefix=copy", "--era=1")
+    assert "begins era 1" in weir(*command, "--set=bucket.prefix=copy", *from_a_copy())
 
 
 def test_no_bucket_is_taken_for_the_original_without_the_operators_word(start_cluster):
@@ -462,18 +465,57 @@ def test_a_dry_run_with_an_era_notices_a_running_cluster(start_cluster):
     assert "It is or lately was running" in said
 
 
-COPIES_NO_RECORDS = pytest.mark.xfail(strict=False, reason="a restore does not copy the objects of records")
+@pytest.mark.parametrize("faults", [{}, {"latency_ms": {"p50": 2000, "p99": 2000}}], ids=["quick bucket", "slow bucket"])
+def test_a_copy_is_restored_only_at_the_word_that_replication_has_stopped(start_cluster, faults):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic = Topic(cluster, partitions=1)
+    write_and_seal_one(cluster, topic)
+    lose_the_broker_and(cluster, set)
+    refusal = weir("restore", "--era=1", "--brokers=1", f"--config={cluster.dir}/broker-0.toml", succeeds=False)
+    assert "stop the replication" in refusal and cluster.bucket.stats()["puts"] == 0
+    cluster.bucket.set_faults(**faults)
+    restored = subprocess.run([WEIR, *offered_command(refusal)], capture_output=True, text=True, timeout=600)
+    assert "Restored cluster" in restored.stdout, restored.stderr
+    cluster.bucket.set_faults()
+    cluster.brokers[0].restart()
+    assert topic.read() == topic.acknowledged
 
 
-@pytest.mark.parametrize("kind", ["checkpoint", pytest.param("data-0", marks=COPIES_NO_RECORDS)])
-def test_deletions_that_reach_the_copy_after_its_restore_take_nothing_that_it_needs(start_cluster, kind):
+@pytest.mark.parametrize(("change", "folder"), [("delete", "objects/0"), ("put", "objects/f"), ("put", "archive/slots")])
+def test_a_copy_that_still_changes_is_not_restored(start_cluster, change, folder):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    write_and_seal_one(cluster, Topic(cluster, partitions=1))
+    command, has_ended = lose_the_broker_and(cluster, set), threading.Event()
+    client, name = bucket_objects.s3(cluster)
+    client.put_object(Bucket=name, Key=f"{folder}/replicated-0", Body=b"late")
+    before = bucket_objects.keys(cluster)
+
+    def replicate():
+        for number in itertools.takewhile(lambda _: not has_ended.wait(0.2), itertools.count()):
+            client.put_object(Bucket=name, Key=f"{folder}/replicated-{number + 1}", Body=b"late")
+            if change == "delete":
+                client.delete_object(Bucket=name, Key=f"{folder}/replicated-{number}")
+
+    replication = threading.Thread(target=replicate)
+    replication.start()
+    try:
+        refusal = weir(*command, succeeds=False)
+    finally:
+        has_ended.set()
+        replication.join()
+    assert f"{folder}/replicated-" in refusal and "stop the replication" in refusal
+    assert [it for it in bucket_objects.keys(cluster) - before if "replicated" not in it] == []
+    weir(*offered_command(refusal))
+
+
+def test_a_checkpoints_deletion_that_reaches_the_copy_after_its_restore_takes_nothing_that_it_needs(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     write_and_seal_one(cluster, Topic(cluster, partitions=1))
     broker.kill()
     broker.wipe()
-    # The lost cluster deletes these once it has sealed again, or has given up their records.
-    replaced = cluster.bucket.files(f"*.{kind}")
+    # The lost cluster deletes these once it has sealed again.
+    replaced = cluster.bucket.files("*.checkpoint")
     weir(*RESTORE, *FROM_A_COPY, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
     cluster.bucket.kill()
     for path in replaced:
@@ -530,7 +572,7 @@ def test_a_restore_that_was_tried_on_a_backup_hides_nothing_that_is_copied_there
     backup = shutil.copytree(bucket.dir, tmp_path / "rehearsal/bucket")
     bucket.restart()
     with Site(tmp_path / "rehearsal", brokers=1) as rehearsal:
-        rehearsal.run(*RESTORE, "--era=1", "--brokers=1")
+        rehearsal.run(*RESTORE, *from_a_copy(), "--brokers=1")
         if tried == "resumed":
             rehearsal.start()
             weir("resume", rehearsal.admin())
@@ -547,30 +589,29 @@ def test_a_restore_that_was_tried_on_a_backup_hides_nothing_that_is_copied_there
     bucket.restart()
 
     for flags in [[], ["--dry-run"], ["--skip-missing"]]:
-        assert "Add --from-era" in weir(*RESTORE, config, "--era=2", *flags, succeeds=False)
-    assert "already had era 1" in weir(*RESTORE, config, "--era=1", "--from-era=0", succeeds=False)
-    assert "no history of era 2" in weir(*RESTORE, config, "--era=3", "--from-era=2", succeeds=False)
+        assert "Add --from-era" in weir(*RESTORE, config, *from_a_copy(2), *flags, succeeds=False)
+    assert "already had era 1" in weir(*RESTORE, config, *from_a_copy(1), "--from-era=0", succeeds=False)
+    assert "no history of era 2" in weir(*RESTORE, config, *from_a_copy(3), "--from-era=2", succeeds=False)
     reports = [weir(*RESTORE, config, "--era=2", f"--from-era={era}", "--dry-run", "--json") for era in (0, 1)]
     real, rehearsed = (json.loads(it)["shards"][0]["complete_until_ms"] for it in reports)
     assert real > rehearsed
 
-    weir(*RESTORE, config, "--era=2", "--from-era=0")
+    weir(*RESTORE, config, *from_a_copy(2), "--from-era=0")
     start_and_resume()
     topic.write(40)
     cluster.wait_sealed()
     assert topic.read() == topic.acknowledged
     weir("verify", config)
 
-    # That cluster has outlived both, so the next restore needs no choice.
     lose_every_disk()
-    weir(*RESTORE, config, "--era=3")
+    weir(*RESTORE, config, *from_a_copy(3), "--from-era=2")
     start_and_resume()
     topic.write(40)
     assert topic.read() == topic.acknowledged
 
 
-def restore_without(cluster, find_late, is_interrupted=False):
-    """For a single broker. Returns the time, in seconds, up to which its shard is said to be complete."""
+def lose_the_broker_and(cluster, find_late):
+    """For a single broker. Returns the command that restores what is left."""
     (broker,) = cluster.brokers
     for process in [broker, cluster.bucket]:
         process.kill()
@@ -578,7 +619,13 @@ def restore_without(cluster, find_late, is_interrupted=False):
     for path in find_late():
         path.unlink()
     cluster.bucket.restart()
-    command = [*RESTORE, *FROM_A_COPY, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    return [*RESTORE, *FROM_A_COPY, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+
+
+def restore_without(cluster, find_late, is_interrupted=False):
+    """For a single broker. Returns the time, in seconds, up to which its shard is said to be complete."""
+    (broker,) = cluster.brokers
+    command = lose_the_broker_and(cluster, find_late)
     if is_interrupted:
         # The new era's archive is the last thing that it writes to the bucket.
         weir(*command)

@@ -10,12 +10,12 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 from confluent_kafka.admin import AdminClient
 from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata
 from kafka import errors as kafka_python
-from test_restore_from_a_copy import FROM_A_COPY, RESTORE, restore_without
+from test_restore_from_a_copy import FROM_A_COPY, RESTORE, lose_the_broker_and, restore_without
 
 from cluster import SMALL_LOG, http, pause_all, wait_until, weir
 from kits import record_requests as wire
 from kits.any_request import ask, committed
-from kits.restores import lose_every_disk_and_restore
+from kits.restores import lose_every_disk_and_restore, offered_command
 from kits.single_links import settle
 from survivors import replace_disks, revive
 
@@ -540,11 +540,9 @@ def test_a_restore_from_a_copy_that_lacks_a_partitions_last_marker_shows_no_abor
     assert read(cluster) == ["elsewhere"]
 
 
-UNNAMED = pytest.mark.xfail(strict=False, reason="only a checkpoint from before the gap says which transaction a record belongs to")
-
-
-@pytest.mark.parametrize("has_old_checkpoints", [True, pytest.param(False, marks=UNNAMED)])
-def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster, has_old_checkpoints):
+@pytest.mark.parametrize("old_checkpoints", ["there", "put back", "lost"])
+def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abort(start_cluster, old_checkpoints):
+    """Without those checkpoints nothing decides it, and it is hidden only at the operator's word."""
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "payments")
     other, bank = begin(cluster, "other", "aborted"), begin(cluster, "bank", "debit")
@@ -555,11 +553,73 @@ def test_a_restore_from_a_copy_keeps_a_transaction_that_spans_anothers_lost_abor
     bank.produce("payments", "credit", partition=0)
     bank.commit_transaction(120)
     wait_until(lambda: cluster.verify()["records"] == 7, "the last seal")
-    if not has_old_checkpoints:
-        lost |= set(sorted(cluster.bucket.dir.rglob("*.checkpoint"), key=lambda it: it.name)[:-1])
-    restore_without(cluster, lambda: lost)
+    old = sorted(cluster.bucket.dir.rglob("*.checkpoint"), key=lambda it: it.name)[:-1]
+    late = {path: path.read_bytes() for path in old if old_checkpoints != "there"}
+    command = lose_the_broker_and(cluster, lambda: {*lost, *late})
+    if late:
+        refusal = weir(*command, succeeds=False)
+        assert '"bank", at offsets 1 to 1 of partition 0 of payments' in refusal and '"other"' not in refusal
+        assert cluster.bucket.stats()["puts"] == 0
+    if old_checkpoints == "lost":
+        command = offered_command(refusal)
+    else:
+        cluster.bucket.kill()
+        for path, content in late.items():
+            path.write_bytes(content)
+        cluster.bucket.restart()
+    undecided = [it["transactional_id"] for it in restore_and_resume(cluster, command)["undecided"]]
+    assert (undecided, read(cluster)) == ((["bank"], ["credit"]) if old_checkpoints == "lost" else ([], ["credit", "debit"]))
+
+
+def restore_and_resume(cluster, command):
+    report = json.loads(weir(*command))
+    cluster.brokers[0].restart()
+    cluster.wait_in_sync()
     weir("resume", f"--admin={cluster.brokers[0].admin}")
-    assert read(cluster) == ["credit", "debit"]
+    return report
+
+
+def test_a_restore_from_a_copy_shows_no_aborted_record_though_its_gap_has_no_room_for_every_marker(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    patient = {"transaction.timeout.ms": 900_000}
+
+    def write_and_seal(value, records):
+        weir("produce", "payments", f"--bootstrap={cluster.bootstrap}", input=value)
+        wait_until(lambda: cluster.verify()["records"] == records, "its seal")
+
+    first, spanning, last = (begin(cluster, id, id, **patient) for id in ["first", "spanning", "last"])
+    wait_until(lambda: cluster.verify()["records"] == 3, "their seal")
+    write_and_seal("in-the-way", 4)
+    before = set(cluster.bucket.files())
+    first.abort_transaction(120)
+    last.abort_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == 6, "the markers' seal")
+    lost = set(cluster.bucket.files()) - before
+    spanning.commit_transaction(120)
+    write_and_seal("later", 8)
+    command = lose_the_broker_and(cluster, lambda: {*lost, *cluster.bucket.files("*.checkpoint")})
+
+    refusal = weir(*command, succeeds=False)
+    assert "all records at offsets 3 to 3 of partition 0 of payments are given up" in refusal
+    report = restore_and_resume(cluster, offered_command(refusal))
+    assert 1 in [it["first_offset"] for it in report["undecided"]]
+    assert report["skipped"] == [{"topic": "payments", "partition": 0, "first_offset": 3, "last_offset": 5}]
+    assert read(cluster) == ["later"]
+    assert read(cluster, "--uncommitted") == ["first", "last", "later", "spanning"]
+    assert cluster.verify()["problems"] == []
+
+
+def test_a_restore_from_a_copy_asks_before_it_aborts_a_transaction_whose_commit_may_be_in_its_last_object(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "payments")
+    producer = begin(cluster, "billing", "paid")
+    wait_until(lambda: cluster.verify()["records"] == 1, "the record's seal")
+    before = set(cluster.bucket.files("*.data-*") + cluster.bucket.files("*.checkpoint"))
+    producer.commit_transaction(120)
+    wait_until(lambda: cluster.verify()["records"] == 2, "the marker's seal")
+    command = lose_the_broker_and(cluster, lambda: set(cluster.bucket.files("*.data-*") + cluster.bucket.files("*.checkpoint")) - before)
+    assert '"billing", at offsets 0 to 0 of partition 0 of payments' in weir(*command, succeeds=False)
 
 
 def test_a_restore_from_a_copy_names_the_transaction_that_it_aborts_and_every_lost_offset(start_cluster):

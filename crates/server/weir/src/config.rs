@@ -6,7 +6,7 @@ use anstream::eprintln;
 use anyhow::Result;
 use weir_broker::{Overrides, Settings};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ConfigArgs {
     /// The broker's TOML file. WEIR_* variables, such as WEIR_LOG_CAPACITY, override it
     #[arg(long, value_name = "FILE")]

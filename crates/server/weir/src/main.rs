@@ -2,9 +2,9 @@
 //!
 //! | subcommands | where they live |
 //! |---|---|
-//! | `dev`, `grow`, `read-out`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
+//! | `dev`, `grow`, `read-out`, `restore`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
 //! | `topic`, `group`, `transaction`, `user`, `acl`, `produce`, `consume` | `kafka` |
-//! | `found`, `restore` | `begin` |
+//! | `found` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
 //! | `resume`, `vouch` | `recover` |
 //! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
@@ -29,6 +29,7 @@ mod recover;
 mod repeats;
 mod reshape;
 mod restart_gate;
+mod restore;
 mod revive;
 mod standard_error;
 mod status;
@@ -131,9 +132,9 @@ enum Command {
     Verify(verify::Args),
     /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
     #[command(
-        after_help = "Example:\n  weir restore --config broker.toml --original --brokers 9\n  weir restore --config copy.toml --era 1 --skip-missing --dry-run"
+        after_help = "Example:\n  weir restore --config broker.toml --original --brokers 9\n  weir restore --config copy.toml --era 1 --sole-writer --accept-data-loss --brokers 9"
     )]
-    Restore(begin::RestoreArgs),
+    Restore(restore::Args),
     /// Print the records on a stopped broker's disk as lines of JSON, when too few disks are left to serve them
     #[command(
         after_help = "Example:\n  weir read-out scans --config broker.toml --partition 7 --from 1200"
@@ -216,7 +217,7 @@ fn run(command: Command) -> Result<()> {
         Command::Bench(args) => weir_bench::run(*args),
         Command::NullBroker(args) => weir_bench::null_broker::run(args),
         Command::Verify(args) => verify::run(args),
-        Command::Restore(args) => block_on(begin::restore(args)),
+        Command::Restore(args) => block_on(restore::run(args)),
         Command::Resume(args) => block_on(recover::resume(args)),
         Command::Revive(args) => block_on(revive::run(args)),
         Command::Vouch(args) => block_on(recover::vouch(args)),

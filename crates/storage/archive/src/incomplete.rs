@@ -19,12 +19,13 @@ use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
 use crate::late_revisions::replace_missing_revisions;
-use crate::lost_markers::LostMarkers;
+use crate::lost_markers::{LostMarkers, NarrowGap, Undecided};
 use crate::maintenance::time_of_horizon;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, copy_checkpoints, find_donors, is_absence, write_stand_ins};
 use crate::store::Archive;
+use crate::verify::Skipped;
 
 const PARALLEL_READS: usize = 32;
 /// Two snapshots' worth. An era that is older and has none has lost them, and to go back to before it
@@ -39,6 +40,8 @@ pub struct Arrived {
     pub segments_given_up: u64,
     /// The recent data objects that are not there, though some of their records were not released.
     pub missing: BTreeSet<ObjectKey>,
+    /// Records that are there, but whose offsets the markers of [undecided](Self::undecided) transactions need.
+    pub given_up: Vec<Skipped>,
     lost_markers: LostMarkers,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
@@ -99,7 +102,7 @@ impl Arrived {
         Self::find_in(Archive::find(bucket).await?, window).await
     }
 
-    /// Likewise for one branch of a [`Fork`](crate::Fork). `None` if the copy has no catalog of that era.
+    /// Likewise for one era of a [`Fork`](crate::Fork). `None` if the copy has no catalog of that era.
     pub async fn find_of_era(
         bucket: &dyn Bucket,
         window: Duration,
@@ -140,6 +143,11 @@ impl Arrived {
     /// The transactional ids whose markers are missing, and whose transactions no checkpoint shows as committed.
     pub fn ids_without_markers(&self) -> &BTreeSet<String> {
         &self.lost_markers.ids
+    }
+
+    /// The restore aborts these, so the operator must have agreed to that.
+    pub fn undecided(&self) -> &[Undecided] {
+        &self.lost_markers.undecided
     }
 
     /// Fails if the copy shows that `era` is not new. It cannot show that it is.
@@ -371,26 +379,50 @@ impl Stretch {
         catalog.release_as(latest);
         let oldest = self.earlier.as_ref().unwrap_or(&self.oldest);
         replace_missing_revisions(bucket, recent, oldest, latest, &mut catalog).await?;
-        let late = recent.take_out_missing(bucket, &mut catalog).await?;
-        let donors =
-            find_donors(bucket, [&self.since, start], recent.seals(), &catalog, &late.unfit)
-                .await?;
-        let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
-        let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
-        let older = [&self.since, start].map(Catalog::history).into_iter();
-        let older = older.flat_map(|it| it.shards().filter_map(|shard| it.checkpoint(shard)));
-        let checkpoints = older.chain(recent.seals().iter().map(|it| it.checkpoint)).collect();
-        let lost_markers =
-            LostMarkers::find(bucket, &catalog, &late.extents, checkpoints, &stand_ins).await?;
-        Ok(Arrived {
-            catalog,
-            end,
-            segments_given_up,
-            missing: late.keys,
-            lost_markers,
-            stand_ins,
-            donors_times,
-        })
+        // A gap that lacks room for its markers takes in the records before it, until it has.
+        let (mut given_up, mut without_room) = (BTreeSet::new(), Vec::new());
+        loop {
+            let mut catalog = catalog.clone();
+            let late = recent.take_out_missing(bucket, &mut catalog, &given_up).await?;
+            let snapshots = [&self.since, start];
+            let donors =
+                find_donors(bucket, snapshots, recent.seals(), &catalog, &late.unfit).await?;
+            let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
+            let stand_ins =
+                donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
+            let older = snapshots.map(Catalog::history).into_iter();
+            let older = older.flat_map(|it| it.shards().filter_map(|shard| it.checkpoint(shard)));
+            let checkpoints = older.chain(recent.seals().iter().map(|it| it.checkpoint)).collect();
+            let mut lost_markers =
+                LostMarkers::find(bucket, &catalog, &late.extents, checkpoints, &stand_ins).await?;
+            if lost_markers.narrow_gaps.is_empty() {
+                lost_markers.undecided.extend(without_room);
+                lost_markers.undecided.sort();
+                lost_markers.undecided.dedup_by(|it, earlier| it.is_same_as(earlier));
+                let missing = late.keys;
+                let given_up = late.extents.iter().filter(|it| !missing.contains(&it.object));
+                let given_up = given_up
+                    .map(|it| Skipped::of(&catalog, it.partition, it.base..it.end))
+                    .collect();
+                return Ok(Arrived {
+                    catalog,
+                    end,
+                    segments_given_up,
+                    missing,
+                    given_up,
+                    lost_markers,
+                    stand_ins,
+                    donors_times,
+                });
+            }
+            without_room.append(&mut lost_markers.undecided);
+            for NarrowGap { before, missing } in lost_markers.narrow_gaps {
+                // An extent that is not recent cannot be taken out.
+                if !given_up.insert((before.partition, before.base)) {
+                    return Err(ArchiveError::Missing { key: missing.to_string() });
+                }
+            }
+        }
     }
 
     /// How many segments are known to have been written from `first` on, but for claims that end an era.

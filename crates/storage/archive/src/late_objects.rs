@@ -15,7 +15,7 @@ use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
     BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
 };
-use weir_types::{LogIndex, ShardId, Timestamp};
+use weir_types::{LogIndex, Offset, PartitionId, ShardId, Timestamp};
 
 use crate::stand_ins::archive_error;
 
@@ -102,11 +102,13 @@ impl<'a> Recent<'a> {
         (revision.generation, revision.step) > then
     }
 
+    /// It also takes out the recent extents that begin where `given_up` says.
     /// Fails if an index object is missing, and so is a segment that says what was under it.
     pub async fn take_out_missing(
         &self,
         bucket: &dyn Bucket,
         catalog: &mut Catalog,
+        given_up: &BTreeSet<(PartitionId, Offset)>,
     ) -> Result<LateObjects, ArchiveError> {
         let (mut late, mut kept, mut lost) = (LateObjects::default(), BTreeMap::new(), Vec::new());
         for shard in Vec::from_iter(catalog.history().shards()) {
@@ -115,22 +117,27 @@ impl<'a> Recent<'a> {
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
             let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
-            if let Some(first) = missing.iter().map(|key| key.range).min_by_key(|it| it.from) {
+            let is_lost = |it: &Extent| {
+                missing.contains(&it.object) || given_up.contains(&(it.partition, it.base))
+            };
+            let extents = Vec::from_iter(extents.into_iter().filter(is_lost));
+            let first_lost = extents.iter().map(|it| it.object.range).min_by_key(|it| it.from);
+            if let Some(first) = first_lost {
                 let (checkpoint, until) = self.before(first);
                 late.unfit.insert(shard, checkpoint);
                 catalog.set_time_back(shard, until);
             }
             // What is whole stays folded, since hours of ranges would make a large catalog.
-            if let Some(first) = missing.iter().map(|key| key.range.from).chain(lost_index).min() {
+            if let Some(first) = first_lost.map(|it| it.from).into_iter().chain(lost_index).min() {
                 let whole = catalog.history().roots(shard).iter();
                 let mut whole =
                     Vec::from_iter(whole.take_while(|it| it.name.range.to <= first).cloned());
                 let end = whole.last().map(|it| it.name.range.to);
                 let rest = roots.iter().filter(|it| Some(it.name.range.to) > end);
-                whole.extend(rest.filter_map(|root| without(root, &missing)));
+                whole.extend(rest.filter_map(|root| without(root, is_lost)));
                 kept.insert(shard, whole);
             }
-            lost.extend(extents.into_iter().filter(|it| missing.contains(&it.object)));
+            lost.extend(extents);
             late.keys.extend(missing);
         }
         // A partition that has moved since took its producers along.
@@ -201,8 +208,8 @@ fn roots(catalog: &Catalog) -> impl Iterator<Item = &Root> {
 }
 
 /// `None` if nothing is left of it.
-fn without(root: &Root, missing: &BTreeSet<ObjectKey>) -> Option<Root> {
-    let extents = root.table.extents().filter(|it| !missing.contains(&it.object)).collect();
+fn without(root: &Root, is_lost: impl Fn(&Extent) -> bool) -> Option<Root> {
+    let extents = root.table.extents().filter(|it| !is_lost(it)).collect();
     let table = Table::new(root.table.objects().to_vec(), extents).expect("it is part of a table");
     (!table.objects().is_empty()).then(|| Root { name: root.name, table: Arc::new(table) })
 }

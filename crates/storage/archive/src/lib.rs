@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance`, `growth` |
-//! | the way back | `restore`, `incomplete`, `fork`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `lost_markers`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -22,6 +22,7 @@ mod late_objects;
 mod late_revisions;
 mod lost_markers;
 mod maintenance;
+mod other_writers;
 mod ownership;
 mod recall;
 mod replay;
@@ -41,7 +42,9 @@ pub use growth::grow;
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};
+pub use lost_markers::Undecided;
 pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
+pub use other_writers::CopyWatch;
 pub use ownership::{
     Owner, check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,
 };

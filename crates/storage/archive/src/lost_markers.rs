@@ -4,22 +4,31 @@
 //! pass for committed. The checkpoints around the loss say which transactions were open there, and which of
 //! those were committed or went on. The index still says how far back the lost lists reached.
 //!
-//! The others are aborted. At a gap, made-up markers take its first offsets. At a partition's end they get
-//! their parts back, which are decided like any others.
+//! A transaction that begins just there was aborted. Any other is [`Undecided`], and is aborted only at the
+//! operator's word. At a gap, made-up markers take its first offsets. At a partition's end the transactions
+//! get their parts back, which are decided like any others.
+//!
+//! Invariant: no record that may have been aborted passes for committed, and none that may have been
+//! committed is hidden without being named.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use weir_bucket::{
     Backward, Bucket, Uncached, download_checkpoint, find_aborts, read_aborts, read_extent, upload,
 };
 use weir_catalog::{ArchiveError, Catalog};
-use weir_index::{Attempt, Chunk, Extent, FinishedRun, Layout, ObjectRef, RangeName, ReadFailure};
+use weir_index::{
+    Attempt, Chunk, Extent, FinishedRun, Layout, ObjectKey, ObjectRef, RangeName, ReadFailure,
+};
 use weir_shard::Shard;
 use weir_transaction::{Part, Participant, Transactions};
 use weir_types::{
-    Aborted, Batch, Decision, LeaderEpoch, MarkerTag, Offset, PartitionId, ShardId, batches, stamp,
+    Aborted, Batch, Decision, LeaderEpoch, MarkerTag, Offset, PartitionId, ProducerId, ShardId,
+    batches, stamp,
 };
 
 use crate::recall::unless_lost;
@@ -37,6 +46,27 @@ pub(crate) struct LostMarkers {
     pub parts: Vec<(PartitionId, Part)>,
     /// Of all those transactions, as far as they are known.
     pub ids: BTreeSet<String>,
+    pub undecided: Vec<Undecided>,
+    /// If there is any, the rest is incomplete.
+    pub narrow_gaps: Vec<NarrowGap>,
+}
+
+/// A transaction whose end in a partition may be in a missing object, and which no checkpoint decides.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Undecided {
+    pub topic: String,
+    pub partition: u32,
+    /// Other producers' records may lie among its own.
+    pub first_offset: u64,
+    pub producer_id: ProducerId,
+    pub last_offset: u64,
+    pub transactional_id: Option<String>,
+}
+
+/// One with fewer offsets than there are transactions to abort in it.
+pub(crate) struct NarrowGap {
+    pub before: Extent,
+    pub missing: ObjectKey,
 }
 
 /// What one checkpoint says.
@@ -44,6 +74,14 @@ struct Witness {
     ends: BTreeMap<PartitionId, Offset>,
     transactions: Transactions,
     is_a_donor: bool,
+}
+
+/// What the copy still shows.
+struct Evidence<'a> {
+    bucket: &'a dyn Bucket,
+    catalog: &'a Catalog,
+    witnesses: Vec<Witness>,
+    lost_of: BTreeMap<PartitionId, Vec<&'a Extent>>,
 }
 
 /// The transactions that may be open at some offset of a partition.
@@ -75,62 +113,83 @@ impl LostMarkers {
         }
         let mut lost_of = BTreeMap::<_, Vec<_>>::new();
         lost.iter().for_each(|it| lost_of.entry(it.partition).or_default().push(it));
-        let is_committed =
-            |part: &Part| witnesses.iter().any(|it| it.transactions.knows_commit(&part.key));
-
+        let evidence = Evidence { bucket, catalog, witnesses, lost_of };
         for (partition, gap) in catalog.skipped_records() {
-            let within = lost_of.get(&partition).into_iter().flatten();
-            let within = Vec::from_iter(within.filter(|it| gap.contains(&it.base)).copied());
-            let Some(from) = reach_of(&within) else { continue };
-            let is_over = |part: &Part| {
-                part.first < Some(from) || is_committed(part) || found.has_aborted(partition, part)
-            };
-            let Open { mut parts, last } =
-                open_at(bucket, catalog, &witnesses, partition, from..gap.start, is_over).await?;
-            parts.retain(|part| {
-                !witnesses.iter().any(|it| it.has_open_across(partition, &gap, part))
-            });
-            let later =
-                later_aborts(bucket, catalog, partition, &gap).await.map_err(archive_error)?;
-            // A client takes an abort to be over at the first marker that it meets.
-            parts.retain(|part| !later.iter().any(|it| it.producer == part.key.instance.producer));
-            let first = within.iter().min_by_key(|it| it.base).expect("one has a list");
-            if let Some(last) = last.filter(|_| !parts.is_empty()) {
-                found.name(&witnesses, &parts);
-                // A gap may be too narrow for all. Where a lost list began, one was certainly aborted.
-                let is_certain =
-                    |part: &Part| within.iter().any(|it| reach_of(&[it]) == part.first);
-                parts.sort_by_key(|it| (!is_certain(it), it.first));
-                let run = markers(catalog, partition, gap, parts, last);
-                found.aborts.push((first.object.range, run));
-            }
+            found.look_at_gap(&evidence, partition, gap).await?;
         }
-
-        let donated = witnesses.iter().filter(|it| it.is_a_donor).flat_map(|it| &it.ends);
-        for (&partition, &reached) in Vec::from_iter(donated) {
-            let end = catalog.history().sealed_end(partition);
-            if catalog.start(partition).is_none() || reached <= catalog.past_holes(partition, end) {
-                continue;
-            }
-            let beyond = lost_of.get(&partition).into_iter().flatten();
-            let beyond = Vec::from_iter(beyond.filter(|it| it.base >= end).copied());
-            // Unless segments are missing too, the index says where the aborts up to the donor began.
-            let is_indexed = beyond.iter().any(|it| it.end >= reached);
-            let from = reach_of(&beyond).map_or(end, |it| it.min(end));
-            if is_indexed && from == end {
-                continue;
-            }
-            let is_over = |part: &Part| {
-                (is_indexed && part.first < Some(from))
-                    || is_committed(part)
-                    || found.has_aborted(partition, part)
-            };
-            let Open { parts, .. } =
-                open_at(bucket, catalog, &witnesses, partition, from..end, is_over).await?;
-            found.name(&witnesses, &parts);
-            found.parts.extend(parts.into_iter().map(|it| (partition, it)));
+        let mut reached = BTreeMap::from_iter(lost.iter().map(|it| (it.partition, Offset(0))));
+        let donors = evidence.witnesses.iter().filter(|it| it.is_a_donor);
+        for (&partition, &end) in donors.flat_map(|it| &it.ends) {
+            reached.entry(partition).and_modify(|it| *it = end.max(*it)).or_insert(end);
+        }
+        for (partition, reached) in reached {
+            found.look_at_end(&evidence, partition, reached).await?;
         }
         Ok(found)
+    }
+
+    async fn look_at_gap(
+        &mut self,
+        evidence: &Evidence<'_>,
+        partition: PartitionId,
+        gap: Range<Offset>,
+    ) -> Result<(), ArchiveError> {
+        let Evidence { bucket, catalog, ref witnesses, .. } = *evidence;
+        let within = evidence.lost(partition, gap.clone());
+        let Some(from) = reach_of(&within) else { return Ok(()) };
+        let is_over = |part: &Part| {
+            part.first < Some(from)
+                || evidence.has_commit(part)
+                || self.has_aborted(partition, part)
+        };
+        let Open { mut parts, last } =
+            open_at(bucket, catalog, witnesses, partition, from..gap.start, is_over).await?;
+        parts.retain(|part| !witnesses.iter().any(|it| it.has_open_across(partition, &gap, part)));
+        let later = later_aborts(bucket, catalog, partition, &gap).await.map_err(archive_error)?;
+        // A client takes an abort to be over at the first marker that it meets.
+        parts.retain(|part| !later.iter().any(|it| it.producer == part.key.instance.producer));
+        let Some(last) = last.filter(|_| !parts.is_empty()) else { return Ok(()) };
+        self.name(evidence, partition, &gap, &parts);
+        let missing = within.iter().min_by_key(|it| it.base).expect("one has a list").object;
+        if parts.len() as u64 > gap.end.0 - gap.start.0 {
+            self.narrow_gaps.push(NarrowGap { before: last.1, missing });
+        } else {
+            self.aborts.push((missing.range, markers(catalog, partition, gap, parts, last)));
+        }
+        Ok(())
+    }
+
+    /// The partition's donor, if it has one, has `reached` so far.
+    async fn look_at_end(
+        &mut self,
+        evidence: &Evidence<'_>,
+        partition: PartitionId,
+        reached: Offset,
+    ) -> Result<(), ArchiveError> {
+        let Evidence { bucket, catalog, ref witnesses, .. } = *evidence;
+        let end = catalog.history().sealed_end(partition);
+        let beyond = evidence.lost(partition, end..Offset(u64::MAX));
+        let is_donor_later = reached > catalog.past_holes(partition, end);
+        if catalog.start(partition).is_none() || (!is_donor_later && beyond.is_empty()) {
+            return Ok(());
+        }
+        // Unless segments are missing too, the index says where the aborts up to the donor began.
+        let is_indexed = is_donor_later && beyond.iter().any(|it| it.end >= reached);
+        let from = reach_of(&beyond).map_or(end, |it| it.min(end));
+        if is_indexed && from == end {
+            return Ok(());
+        }
+        let is_over = |part: &Part| {
+            (is_indexed && part.first < Some(from))
+                || evidence.has_commit(part)
+                || self.has_aborted(partition, part)
+        };
+        let Open { parts, .. } =
+            open_at(bucket, catalog, witnesses, partition, from..end, is_over).await?;
+        let lost = end..beyond.iter().map(|it| it.end).fold(reached, Offset::max);
+        self.name(evidence, partition, &lost, &parts);
+        self.parts.extend(parts.into_iter().map(|it| (partition, it)));
+        Ok(())
     }
 
     /// The uploads take the attempts after `attempt`.
@@ -154,11 +213,69 @@ impl LostMarkers {
         runs.flat_map(|(_, run)| &run.aborted).any(|it| Some(it.first) == part.first)
     }
 
-    fn name(&mut self, witnesses: &[Witness], parts: &[Part]) {
-        for Part { key, .. } in parts {
-            let id = witnesses.iter().find_map(|it| it.transactions.id_of(key.instance.producer));
+    /// These `parts` were open where the `lost` offsets begin.
+    fn name(
+        &mut self,
+        evidence: &Evidence<'_>,
+        partition: PartitionId,
+        lost: &Range<Offset>,
+        parts: &[Part],
+    ) {
+        let Evidence { catalog, witnesses, .. } = evidence;
+        let lists = evidence.lost(partition, lost.clone());
+        for part in parts {
+            let producer_id = part.key.instance.producer;
+            let id = witnesses.iter().find_map(|it| it.transactions.id_of(producer_id));
             self.ids.extend(id.map(String::from));
+            let was_aborted = lists.iter().any(|it| reach_of(&[it]) == part.first);
+            let never_ended = witnesses.iter().any(|it| it.has_open_across(partition, lost, part));
+            if !was_aborted && !never_ended {
+                self.undecided.push(Undecided {
+                    topic: catalog
+                        .stored_topic(partition.topic)
+                        .expect("it has records")
+                        .name
+                        .to_string(),
+                    partition: partition.index,
+                    first_offset: part.first.expect("an open part has a record").0,
+                    last_offset: lost.start.0.saturating_sub(1),
+                    producer_id,
+                    transactional_id: id.map(String::from),
+                });
+            }
         }
+    }
+}
+
+impl Evidence<'_> {
+    fn lost(&self, partition: PartitionId, offsets: Range<Offset>) -> Vec<&Extent> {
+        let all = self.lost_of.get(&partition).into_iter().flatten();
+        all.filter(|it| offsets.contains(&it.base)).copied().collect()
+    }
+
+    fn has_commit(&self, part: &Part) -> bool {
+        self.witnesses.iter().any(|it| it.transactions.knows_commit(&part.key))
+    }
+}
+
+impl Undecided {
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        (&self.topic, self.partition, self.first_offset)
+            == (&other.topic, other.partition, other.first_offset)
+    }
+}
+
+impl fmt::Display for Undecided {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { topic, partition, first_offset, last_offset, producer_id, .. } = self;
+        match &self.transactional_id {
+            Some(id) => write!(out, "{id:?}"),
+            None => write!(out, "producer {producer_id}"),
+        }?;
+        write!(
+            out,
+            ", at offsets {first_offset} to {last_offset} of partition {partition} of {topic}"
+        )
     }
 }
 
@@ -303,7 +420,7 @@ async fn extents(
     Ok(found)
 }
 
-/// For as many of the first `parts` as the gap has offsets.
+/// They take the gap's first offsets.
 fn markers(
     catalog: &Catalog,
     partition: PartitionId,
@@ -311,6 +428,7 @@ fn markers(
     parts: Vec<Part>,
     (leader_epoch, Extent { max_timestamp, arrival, .. }): (LeaderEpoch, Extent),
 ) -> FinishedRun {
+    assert!(parts.len() as u64 <= gap.end.0 - gap.start.0, "each marker needs an offset");
     let (mut chunks, mut aborted) = (Vec::new(), Vec::new());
     let parts = parts.into_iter().filter_map(|it| Some((it.first?, it.key.instance)));
     for (base, (first, of)) in (gap.start.0..gap.end.0).map(Offset).zip(parts) {

@@ -4,6 +4,7 @@
 //! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures::{StreamExt, stream};
@@ -14,7 +15,7 @@ use weir_bucket::{
 };
 use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Era};
 use weir_index::{ObjectKey, ReadFailure};
-use weir_types::{ClusterId, Generation};
+use weir_types::{ClusterId, Generation, Offset, PartitionId};
 
 use crate::replay::{PARALLEL_READS, read_catalog};
 use crate::store::Archive;
@@ -59,13 +60,16 @@ pub struct Skipped {
 
 impl Skipped {
     pub fn all(catalog: &Catalog) -> Vec<Self> {
-        let skipped = catalog.skipped_records().map(|(id, offsets)| Self {
+        catalog.skipped_records().map(|(id, offsets)| Self::of(catalog, id, offsets)).collect()
+    }
+
+    pub(crate) fn of(catalog: &Catalog, id: PartitionId, offsets: Range<Offset>) -> Self {
+        Self {
             topic: catalog.stored_topic(id.topic).expect("it has that partition").name.to_string(),
             partition: id.index,
             first_offset: offsets.start.0,
             last_offset: offsets.end.0 - 1,
-        });
-        skipped.collect()
+        }
     }
 }
 

@@ -72,6 +72,11 @@ pub enum ArchiveError {
     )]
     GrewMeanwhile,
     #[error(
+        "{key} came or went while this restore read the bucket, so nothing was restored; stop the \
+         replication to it, and any broker that uses it"
+    )]
+    CopyChanged { key: String },
+    #[error(
         "a restore from a copy claimed slot {segment} of the archive, and the bucket lacks the \
          snapshot that it wrote next; put that back, or run `weir restore --era N` again"
     )]

@@ -22,7 +22,7 @@ pub use self::layout::Layout;
 use self::children::Children;
 use self::cluster_file::{BrokerEntry, BucketEntry};
 use crate::admin_client::Admin;
-use crate::begin;
+use crate::restore;
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Ten seconds.
@@ -152,8 +152,8 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
             let if_running =
                 if is_own || args.accept_data_loss { IfRunning::EndIt } else { IfRunning::Refuse };
             let catalog =
-                begin::restore_with_progress(&settings[0], layout.brokers, if_running).await?;
-            begin::print_shards(&catalog);
+                restore::restore_with_progress(&settings[0], layout.brokers, if_running).await?;
+            restore::print_shards(&catalog);
         }
         (None, false) => {
             let shards = args.shards.unwrap_or(layout.brokers);
