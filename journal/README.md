@@ -579,6 +579,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 - [One wrong clock deleted all history](one-wrong-clock.md).
+- [Date by the clock, and expire late](date-by-the-clock-and-expire-late.md). One rule in place of the patches for wrong clocks.
 - [A clock that was behind had good records blamed for being ahead](records-that-seemed-to-be-from-the-future.md).
 - [A deposed leader called its voters' disks old](a-deposed-leader-that-called-its-disk-old.md).
 - [Brokers that a shard had left were taken for its lost majority](a-majority-that-had-only-moved.md).

@@ -23,6 +23,12 @@ class Clocks:
         draft.write_text(str(seconds))
         draft.rename(self.folder / f"shift-{broker.pid}")
 
+    def shift_restarted(self, seconds):
+        """Steps the clocks of those that `restart_shifted` has started."""
+        draft = self.folder / "draft"
+        draft.write_text(str(seconds))
+        draft.rename(self.folder / "shift")
+
     def restart_shifted(self, brokers, seconds):
         """Stops all of these before it starts any, so that no process sees its clock jump."""
         file = self.folder / "shift"
@@ -162,19 +168,91 @@ def test_a_lone_broker_whose_clock_was_set_right_in_a_stop_dates_records_by_it(c
     wait_until(is_dated_right, "a record that is dated by the right time")
 
 
-def test_a_bucket_that_shares_a_clock_which_was_set_back_gets_no_record_dated_by_it(clocks, start_cluster):
-    cluster = start_cluster(brokers=1, settings=QUICK)
-    stamped = Topic(cluster, config={"message.timestamp.type": "LogAppendTime"})
-    wait_until(lambda: any(it.stat().st_size for it in cluster.dir.rglob("time")), "the time to be noted")
-    clocks.restart_shifted([*cluster.brokers, cluster.bucket], -DAY)
-    stamped.write(10)
+@pytest.mark.parametrize(("brokers", "behind", "is_shared"), [(1, 600, False), (3, 600, False), (1, DAY, True)])
+def test_clocks_that_were_wrongly_set_back_in_a_stop_make_nothing_expire_early(clocks, start_cluster, brokers, behind, is_shared):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=QUICK)
+    stamped = Topic(cluster, config={"retention.ms": "300000", "message.timestamp.type": "LogAppendTime"})
+    witness = Topic(cluster, "witness", 1, config={"retention.ms": "300000"})
+    wait_until(lambda: sum(it.stat().st_size > 0 for it in cluster.dir.rglob("time")) == brokers, "the time to be noted")
+    wrong = [*cluster.brokers, *([cluster.bucket] if is_shared else [])]
+    clocks.restart_shifted(wrong, -behind)
+    probe = Topic(cluster, "probe", 1, config={"message.timestamp.type": "LogAppendTime"})
+    wait_until(lambda: leads_of_dates(probe)[0] < 120 - behind, "a record that is dated by the clock")
+    stamped.write(100)
+    assert "so records and deleted topics are kept that much longer" in weir("status", f"--dir={cluster.dir}")
     cluster.wait_sealed()
-    time.sleep(3)  # Its check of the bucket has been answered too.
 
-    producer, dates = stamped.producer(), []
-    producer.produce(stamped.name, b"", on_delivery=lambda error, it: error or dates.append(it.timestamp()[1] / 1000))
-    producer.flush(120)
-    assert dates[0] > time.time() - 3600, "it would expire a day early"
+    # The brokers have not doubted the stop for long, so retention goes by about the right time again.
+    clocks.restart_shifted(wrong, 0)
+    assert not send_batch(witness, [int((time.time() - behind - 3600) * 1000)])
+    wait_until(lambda: witness.bounds(0) == (1, 1), "retention to take an old record")
+    assert_nothing_is_lost(cluster, stamped)
+
+
+def leads_of_dates(topic, producer=None):
+    """Writes a record to each partition. Returns how many seconds ahead of the true time each was dated."""
+    producer, reports = producer or topic.producer(), []
+    for partition in topic.partitions:
+        producer.produce(topic.name, b"", partition=partition, on_delivery=lambda *it: reports.append((*it, time.time())))
+    assert producer.flush(120) == 0 and not any(error for error, _, _ in reports)
+    return [message.timestamp()[1] / 1000 - now for _, message, now in reports]
+
+
+def assert_dated_right_until(topic, is_over):
+    producer = topic.producer()
+
+    def write():
+        # A retry's date is as old as its first attempt.
+        began, leads = time.time(), leads_of_dates(topic, producer)
+        assert began - time.time() - 120 < min(leads) and max(leads) < 120, leads
+        return is_over()
+
+    wait_until(write, "the end of the writing")
+
+
+def after(seconds):
+    end = time.monotonic() + seconds
+    return lambda: time.monotonic() > end
+
+
+def test_one_clock_that_started_behind_and_jumped_dates_nothing_back_once_it_is_set_right(clocks, start_cluster):
+    cluster = start_cluster(shards=3, settings=QUICK)
+    stamped = Topic(cluster, partitions=3, config={"message.timestamp.type": "LogAppendTime"})
+    clocks.restart_shifted(cluster.brokers[:1], -600)
+    cluster.wait_for_trouble("10 min behind")
+    cluster.wait_in_sync()
+    clocks.shift_restarted(7200)
+    cluster.wait_for_trouble("120 min ahead")
+    wait_until(lambda: not cluster.status()["brokers"][0]["reaches_bucket"], "the bucket to refuse that clock")
+    clocks.shift_restarted(0)
+    assert_dated_right_until(stamped, after(8))
+    assert cluster.status()["clock_step_back_ms"] < 60_000
+
+
+@pytest.mark.parametrize("shift", [600, -600, 3 * DAY, -3 * DAY])
+def test_one_wrong_clock_dates_nothing_and_stops_no_producer_in_a_rolling_restart(clocks, start_cluster, shift):
+    cluster = start_cluster(shards=3, settings=QUICK)
+    stamped = Topic(cluster, partitions=3, config={"message.timestamp.type": "LogAppendTime"})
+    ordinary = Topic(cluster, "ordinary", 3)
+    wait_until(lambda: sum(it.stat().st_size > 0 for it in cluster.dir.rglob("time")) == 3, "the time to be noted")
+    wrong, other, _ = cluster.brokers
+    with ordinary.writing(per_second=200):
+        clocks.restart_shifted([wrong], shift)
+        assert_dated_right_until(stamped, after(6))
+        cluster.wait_in_sync()
+        other.kill()
+        assert_dated_right_until(stamped, after(6))
+        ordinary.wait_for_progress()
+        future = int((time.time() + 3600 + 300) * 1000)
+        assert send_batch(ordinary, [future]) == {KafkaError.INVALID_TIMESTAMP}
+
+        # Now only the memory of the one broker that has run all along says which clock is right.
+        wrong.kill()
+        wrong.restart()
+        assert_dated_right_until(stamped, after(3))
+        ordinary.wait_for_progress()
+        other.restart()
+    assert cluster.status()["clock_step_back_ms"] < 60_000
 
 
 @pytest.fixture
@@ -200,7 +278,6 @@ def test_a_rightly_dated_record_is_taken_after_a_shared_clock_was_set_right_in_a
     assert codes == [None, KafkaError.INVALID_TIMESTAMP]
 
 
-@pytest.mark.xfail(strict=False, reason="a clock that was set back by over 30 minutes in a stop is doubted for an hour")
 def test_records_are_dated_by_a_shared_clock_that_was_set_right_in_a_stop(set_right_with_its_bucket):
     stamped = Topic(set_right_with_its_bucket, config={"message.timestamp.type": "LogAppendTime"})
     stamped.write(10)

@@ -150,6 +150,7 @@ impl Catalog {
                 self.undelete_topic(deletion, &name, version)
             }
             Command::PurgeTopic(deletion) => self.purge_topic(deletion, version),
+            Command::NoteClockStepBack(step) => Ok(self.note_clock_step_back(step)),
             Command::DateDeletions { through, at } => Ok(self.date_deletions(through, at)),
             Command::DeletionsAnswered(deletions) => match self.unanswered.answered(&deletions) {
                 true => Ok(Accepted::DONE),

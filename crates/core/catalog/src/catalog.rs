@@ -75,6 +75,7 @@ pub struct Catalog {
     pub(crate) recent_access_changes: Arc<RecentChanges>,
     pub(crate) revocations: Revocations,
     pub(crate) unanswered: weir_group::Unanswered,
+    pub(crate) clock_step_back: std::time::Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,6 +151,7 @@ impl Catalog {
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),
             unanswered: Default::default(),
+            clock_step_back: Default::default(),
         }
     }
 

@@ -192,6 +192,8 @@ pub enum Command {
         through: CatalogVersion,
         at: Timestamp,
     },
+    /// The leader's: most clocks have stepped back this far from the highest time that they had reached.
+    NoteClockStepBack(std::time::Duration),
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<weir_group::Deletion>),
     /// Only the previous release proposes it. See `version_4`.

@@ -36,6 +36,7 @@ mod broker;
 mod broker_commands;
 mod catalog;
 mod client_quotas;
+mod clock_steps;
 mod command;
 mod deleted_names;
 mod disaster;

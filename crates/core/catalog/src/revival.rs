@@ -325,6 +325,7 @@ fn is_repeated(command: &Command) -> bool {
         | Drain(_)
         | Undrain(_)
         | Upgrade { .. }
+        | NoteClockStepBack(_)
         | Resume
         | AddShards { .. } => true,
         // Their results are carried over.

@@ -31,7 +31,7 @@ pub mod voters;
 
 pub use advice::{Advice, Remedy};
 pub use interface::bucket_check::{BucketReport, BucketStanding, TrialReport};
-pub use interface::cluster_time::ClusterTime;
+pub use interface::cluster_time::{ClusterTime, RunningTime};
 pub use interface::config::{NodeConfig, PlanRules};
 pub use interface::event::Event;
 pub use interface::fetch_pace::FetchPace;

@@ -185,6 +185,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether the catalog notes how far the clocks have stepped back, and heartbeats carry the agreed time.
+    pub fn notes_clock_steps(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

@@ -152,6 +152,12 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     if status.era > 0 {
         println!("The cluster is in era {}. Keep a record of that outside the bucket.", status.era);
     }
+    if status.clock_step_back_ms > 0 {
+        let step = status.clock_step_back_ms.div_ceil(1000);
+        println!(
+            "The clocks were once set back by {step} s, so records and deleted topics are kept that much longer."
+        );
+    }
     for change in &status.changes {
         println!("> {change}");
     }

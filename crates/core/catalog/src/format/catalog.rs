@@ -61,6 +61,7 @@ impl Format for Catalog {
             recent_access_changes,
             revocations,
             unanswered,
+            clock_step_back,
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
@@ -104,6 +105,7 @@ impl Format for Catalog {
             recent_access_changes: unless_empty(recent_access_changes.to_proto()),
             revocations: revocations.to_proto(),
             unanswered: unanswered.to_proto(),
+            clock_step_back_micros: clock_step_back.to_proto(),
             log_ends: log_ends.to_proto(),
         }
     }
@@ -151,6 +153,7 @@ impl Format for Catalog {
             recent_access_changes: live(proto.recent_access_changes.unwrap_or_default())?,
             revocations: live(proto.revocations)?,
             unanswered: live(proto.unanswered)?,
+            clock_step_back: live(proto.clock_step_back_micros)?,
         })
     }
 }

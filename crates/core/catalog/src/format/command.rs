@@ -91,6 +91,7 @@ impl Format for Command {
                 name: name.clone(),
             }),
             Self::PurgeTopic(deletion) => Kind::PurgeTopic(deletion.to_proto()),
+            Self::NoteClockStepBack(step) => Kind::NoteClockStepBackMicros(step.to_proto()),
             Self::DateDeletions { through, at } => Kind::DateDeletions(DateDeletions {
                 through_version: through.to_proto(),
                 at_ms: at.to_proto(),
@@ -268,6 +269,7 @@ impl Format for Command {
                 Self::UndeleteTopic { deletion: required(it.deletion)?, name: it.name }
             }
             Kind::PurgeTopic(it) => Self::PurgeTopic(live(it)?),
+            Kind::NoteClockStepBackMicros(it) => Self::NoteClockStepBack(live(it)?),
             Kind::DateDeletions(it) => {
                 Self::DateDeletions { through: live(it.through_version)?, at: live(it.at_ms)? }
             }

@@ -225,6 +225,7 @@ fn catalog() -> Catalog {
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
         unanswered: Default::default(),
+        clock_step_back: Default::default(),
     }
 }
 
@@ -370,6 +371,14 @@ fn what_is_kept_of_users_changes_keeps_its_encoding() {
 fn deletion() -> weir_group::Deletion {
     let at = weir_types::Timestamp(1_700_000_000_000);
     weir_group::Deleter { user: "van", client_id: "adminclient-1", at }.of_topic("scans")
+}
+
+#[test]
+fn a_step_back_of_the_clocks_keeps_its_encoding() {
+    let (mut catalog, step) = (Catalog::found(FOUNDING), std::time::Duration::from_secs(600));
+    catalog.note_clock_step_back(step);
+    check_sample("catalog/clock-step-back", &catalog);
+    check_sample("catalog/note-clock-step-back", &Command::NoteClockStepBack(step));
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::bucket_check::TrialReport;
-use crate::interface::message::{BrokerHeartbeat, ClockReading};
+use crate::interface::message::{BrokerHeartbeat, ClockOpinion, ClockReading};
 use crate::moves::ProducerReport;
 use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, Leader, LogReport};
 
@@ -75,12 +75,41 @@ impl Format for ClockReading {
     type Proto = proto::ClockReading;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { wall, without_jump } = self;
-        proto::ClockReading { time_ms: wall.to_proto(), without_jump_ms: without_jump.to_proto() }
+        let Self { wall, without_jump, opinion } = self;
+        proto::ClockReading {
+            time_ms: wall.to_proto(),
+            without_jump_ms: without_jump.to_proto(),
+            opinion: opinion.to_proto(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { wall: live(proto.time_ms)?, without_jump: live(proto.without_jump_ms)? })
+        Ok(Self {
+            wall: live(proto.time_ms)?,
+            without_jump: live(proto.without_jump_ms)?,
+            opinion: live(proto.opinion)?,
+        })
+    }
+}
+
+impl Format for ClockOpinion {
+    type Proto = proto::ClockOpinion;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { vote, agreed, reached } = self;
+        proto::ClockOpinion {
+            vote_ms: vote.to_proto(),
+            agreed_ms: agreed.to_proto(),
+            reached_ms: reached.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            vote: live(proto.vote_ms)?,
+            agreed: live(proto.agreed_ms)?,
+            reached: live(proto.reached_ms)?,
+        })
     }
 }
 

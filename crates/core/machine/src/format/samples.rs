@@ -18,7 +18,6 @@ use crate::interface::bucket_check::Question;
 use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::message::Body;
 use crate::interface::message::BrokerHeartbeat;
-use crate::interface::message::ClockReading;
 use crate::interface::message::EndsRequest;
 use crate::interface::message::EndsResponse;
 use crate::interface::message::Forwarded;
@@ -26,6 +25,7 @@ use crate::interface::message::Proposal;
 use crate::interface::message::ProposalId;
 use crate::interface::message::Relayed;
 use crate::interface::message::RequestId;
+use crate::interface::message::{ClockOpinion, ClockReading};
 use crate::{BrokerReport, BucketStanding, Holding, Leader, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
@@ -109,7 +109,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
     let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
     let heard_leaders = [(LogId::Catalog, Leader { broker: BrokerId(2), term: Term(6) })].into();
     let (wall, without_jump) = (Timestamp(1_800_000_009_000), Timestamp(1_800_000_000_000));
-    let clock = Some(ClockReading { wall, without_jump });
+    let clock = Some(ClockReading { wall, without_jump, opinion: None });
     let open_incarnations = [(ShardId(1), Incarnation(4))].into();
     BrokerHeartbeat {
         broker,
@@ -247,4 +247,12 @@ fn forwarded_requests_for_offsets_keep_their_encoding() {
         "unstable-offsets-response",
         Body::Offsets(id, CatalogVersion(90), OffsetsAnswer::Unstable(vec![PARTITION])),
     );
+}
+
+#[test]
+fn an_opinion_of_the_time_keeps_its_encoding() {
+    let [wall, vote, agreed, reached] = [9, 8, 7, 6].map(|it| Timestamp(1_800_000_000_000 + it));
+    let opinion = ClockOpinion { vote: Some(vote), agreed: Some(agreed), reached: Some(reached) };
+    let reading = ClockReading { wall, without_jump: reached, opinion: Some(opinion) };
+    check_sample("node/clock-opinion", &reading);
 }

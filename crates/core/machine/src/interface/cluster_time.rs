@@ -1,28 +1,57 @@
-//! The time of day, as the brokers' clocks have it together.
+//! The time of day, as the brokers' clocks have it together. `node/clocks` works it out.
 
 use std::time::Duration;
 
 use weir_types::{Moment, Timestamp};
 
-/// Where clocks differ, records are dated by the later time and expire by the earlier one. So a
-/// wrong clock can only keep a record for longer.
+/// A time of day that the monotonic clock carries on, so that no jump of the wall clock moves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RunningTime {
+    at_start: Timestamp,
+}
+
+impl RunningTime {
+    pub fn new(now: Moment, time: Timestamp) -> Self {
+        Self { at_start: time - (now - Moment::START) }
+    }
+
+    pub fn at(self, now: Moment) -> Timestamp {
+        self.at_start + (now - Moment::START)
+    }
+
+    /// Zero if it is behind.
+    pub fn ahead_of(self, other: Self) -> Duration {
+        Duration::from_millis(self.at_start.0.saturating_sub(other.at_start.0).max(0) as u64)
+    }
+
+    pub fn is_near(self, other: Self) -> bool {
+        self.ahead_of(other).max(other.ahead_of(self)) < ClusterTime::FAR_APART
+    }
+
+    #[must_use]
+    pub fn back_by(self, step: Duration) -> Self {
+        Self { at_start: self.at_start - step }
+    }
+}
+
+/// Invariant (P1): no date that is given lies before the time that retention goes by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClusterTime {
-    /// A time that most clocks have reached.
-    pub reached: Option<Timestamp>,
-    /// This broker's own time, without any jump or stop that is in doubt. Its next process goes on from it.
+    /// The time of day, or the best guess if it `is_unknown`.
+    pub clock: Option<RunningTime>,
+    /// No record gets an earlier date. It is ahead of `clock` only until the catalog has noted a step back.
+    pub earliest_date: Option<RunningTime>,
+    /// The time by which retention measures age. `None` while too few clocks are heard.
+    pub expiry: Option<Timestamp>,
+    /// The date for a deletion, as of this view.
+    pub latest: Option<Timestamp>,
+    /// The highest time that this broker has seen the cluster reach. Its next process goes on from it.
     pub reached_here: Option<Timestamp>,
-    /// What the middle clock showed, and when. Of two middle clocks it is the later.
-    pub median: Option<(Moment, Timestamp)>,
-    /// How far that is ahead of what most clocks show now, if they are far apart. Either may be the true time.
-    pub may_be_ahead_by: Duration,
-    /// The time that overrules a clock which is far ahead of it, if most clocks or the bucket vouch for one.
-    pub sound: Option<(Moment, Timestamp)>,
     /// Another broker's clock agrees, or the bucket answers, which it would not to one that is far off.
     pub has_a_witness: bool,
-    /// There are other brokers, but this one hears none of their clocks, as just after it has started.
-    pub is_uncompared: bool,
-    /// The bucket refuses the only time that this broker knows, so it can date no record.
+    /// No other clock overrules its own, so a step forward counts at once, as after a suspension.
+    pub follows_own_clock: bool,
+    /// Nothing vouches for any clock, so this broker can date no record.
     pub is_unknown: bool,
 }
 
@@ -30,14 +59,13 @@ impl ClusterTime {
     /// Of two clocks that differ by this much, one is wrong.
     pub const FAR_APART: Duration = Duration::from_secs(60);
 
-    /// The time by which retention measures age. `None` while too few clocks are heard.
     pub fn for_expiry(self) -> Option<Timestamp> {
-        self.reached
+        self.expiry
     }
 
-    /// A time that no one clock holds back, and no jump that is still in doubt.
+    /// A time that no one clock holds back. `None` whenever nothing may expire.
     pub fn at_the_latest(self) -> Option<Timestamp> {
-        self.reached.and(self.median).map(|(_, median)| median)
+        self.expiry.and(self.latest)
     }
 
     /// For dating deletions and purging them: no time at all, if it rests on one clock alone.
@@ -47,15 +75,21 @@ impl ClusterTime {
 
     /// The time to give a record, where this broker's own clock shows `wall`.
     pub fn for_records(self, now: Moment, wall: Timestamp) -> Timestamp {
-        // The monotonic clock carries the median on, since the wall clock may have jumped since.
-        let latest = self.median.map_or(wall, |(at, median)| wall.max(median + (now - at)));
-        let sound = self.sound.map(|(at, sound)| sound + (now - at));
-        sound.filter(|&it| it + Self::FAR_APART <= latest).unwrap_or(latest)
+        let own = RunningTime::new(now, wall);
+        // What is heard of other clocks is late by its journey, so a sound clock of its own is more exact.
+        let is_sound = |clock| self.follows_own_clock || own.is_near(clock);
+        let clock = self.clock.map_or(own, |it| if is_sound(it) { it.max(own) } else { it });
+        self.earliest_date.map_or(clock, |it| it.max(clock)).at(now)
     }
 
-    /// How far ahead a `date` from [`Self::for_records`] may be. It may be behind the median already.
-    pub fn doubt_of(self, date: Timestamp) -> Duration {
-        let behind = self.median.map_or(0, |(_, median)| median.0.saturating_sub(date.0).max(0));
-        self.may_be_ahead_by.saturating_sub(Duration::from_millis(behind as u64))
+    /// The date for what cannot wait until the time is known, such as a transaction's marker.
+    pub fn for_entries(self, now: Moment) -> Option<Timestamp> {
+        let known = self.clock.filter(|_| !self.is_unknown);
+        known.max(self.earliest_date).or(self.clock).map(|it| it.at(now))
+    }
+
+    /// How far ahead of the time of day [`Self::for_records`] is held.
+    pub fn held_ahead_by(self) -> Duration {
+        self.earliest_date.zip(self.clock).map_or(Duration::ZERO, |(it, clock)| it.ahead_of(clock))
     }
 }

@@ -105,6 +105,19 @@ pub struct ClockReading {
     pub wall: Timestamp,
     /// What its clock would show, but for a jump that it still doubts.
     pub without_jump: Timestamp,
+    /// Since cluster version 7.
+    pub opinion: Option<ClockOpinion>,
+}
+
+/// What a broker makes of its clock and of the others'.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockOpinion {
+    /// `None` if the bucket refuses the only time that its clock has shown.
+    pub vote: Option<Timestamp>,
+    /// The last time on which most clocks agreed, carried on to now.
+    pub agreed: Option<Timestamp>,
+    /// The highest time that it has seen the cluster reach.
+    pub reached: Option<Timestamp>,
 }
 
 /// Asks a shard's leader where these partitions start and end.

@@ -164,10 +164,9 @@ impl BucketCheck {
 
     /// What the bucket makes of this broker's time of day.
     pub fn as_witness(&self, now: Moment) -> Witness {
-        match self.signs_of_life.failure {
-            Some(BucketError::WrongClock(_)) => Witness::Refuses,
-            _ if self.is_in_reach(now) => Witness::Accepts,
-            _ => Witness::Silent,
+        match self.signs_of_life.verdict {
+            Witness::Accepts(_) if !self.is_in_reach(now) => Witness::Silent,
+            verdict => verdict,
         }
     }
 

@@ -10,6 +10,7 @@ use weir_types::{BrokerId, Moment};
 
 use super::RETRY_AFTER;
 use super::standing_aside::ALONE_FOR;
+use crate::clocks::Witness;
 
 /// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
 const IN_REACH_FOR: Duration = Duration::from_secs(10);
@@ -27,6 +28,9 @@ pub(super) struct SignsOfLife {
     in_reach_until: Moment,
     /// Why the last look failed.
     pub failure: Option<BucketError>,
+    asked_at: Moment,
+    /// The bucket's last word on this broker's clock.
+    pub verdict: Witness,
 }
 
 impl SignsOfLife {
@@ -45,13 +49,18 @@ impl SignsOfLife {
         start: impl FnOnce(CheckJob),
     ) {
         if now >= self.answer_at {
-            self.answer_at = Moment::NEVER;
+            (self.asked_at, self.answer_at) = (now, Moment::NEVER);
             let (cluster, generation) = (catalog.cluster(), catalog.generation());
             start(CheckJob::AnswerRollCall { cluster, generation, me, marker, within: LOOK_TAKES });
         }
     }
 
     pub fn answered(&mut self, now: Moment, outcome: Result<(), BucketError>) {
+        self.verdict = match outcome {
+            Ok(()) => Witness::Accepts(self.asked_at),
+            Err(BucketError::WrongClock(_)) => Witness::Refuses(self.asked_at),
+            Err(_) => self.verdict,
+        };
         self.failure = outcome.err();
         self.answer_at = now + LOOK_AGAIN_AFTER;
         if self.failure.is_none() {

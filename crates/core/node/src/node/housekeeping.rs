@@ -14,6 +14,7 @@ use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::BucketStanding;
+use crate::clocks::Terms;
 use crate::gathering::Situation;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
@@ -35,7 +36,7 @@ impl Node {
     pub(super) fn housekeeping(&mut self, now: Moment) {
         self.housekeeping_at = next_housekeeping(now);
         self.peer_table.lose_the_silent(now);
-        self.clocks.compare(now, |broker| self.peer_table.brokers.contains_key(&broker));
+        self.compare_clocks(now);
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
         self.notice_being_left_behind(now);
         self.hear_witnesses(now);
@@ -108,17 +109,31 @@ impl Node {
         }
     }
 
-    /// A deletion is dated by the later clocks and ages by the earlier ones, so no one clock purges early.
+    pub(super) fn compare_clocks(&mut self, now: Moment) {
+        let catalog = &self.copy.catalog;
+        let terms = Terms {
+            is_alone: catalog.brokers().len() == 1,
+            step_back: catalog
+                .cluster_version()
+                .notes_clock_steps()
+                .then(|| catalog.clock_step_back()),
+        };
+        let had_agreed = self.clocks.has_agreed();
+        self.clocks.compare(now, terms, |broker| self.peer_table.brokers.contains_key(&broker));
+        self.peer_table.has_news |= self.clocks.has_agreed() != had_agreed;
+    }
+
+    /// Also notes a step back of the clocks, which delays purges as it does retention.
     fn purge_deleted_topics(&mut self, now: Moment) {
         if self.copy.leading.is_none() || now < self.chores.purge_at {
             return;
         }
         self.chores.purge_at = now + PURGE_EVERY;
-        let (catalog, time) =
-            (&self.copy.catalog, self.clocks.agreed(self.can_compare_clocks()).witnessed());
+        let (catalog, time) = (&self.copy.catalog, self.clocks.time().witnessed());
         let expired = time.for_expiry().map(|it| it - self.config.undelete_window);
         let dates = time.at_the_latest().and_then(|it| catalog.deletions_to_date(it));
-        for command in dates.into_iter().chain(catalog.topics_to_purge(expired)) {
+        let step_back = self.clocks.step_back_to_note().map(Command::NoteClockStepBack);
+        for command in step_back.into_iter().chain(dates).chain(catalog.topics_to_purge(expired)) {
             self.copy.proposals.propose(now, command, Purpose::Unwatched);
         }
     }

@@ -323,6 +323,9 @@ impl Node {
                 let lacked_topics = self.lacks_our_topics(from);
                 self.clocks.hear(now, from, heartbeat.clock);
                 self.peer_table.hear(now, from, *heartbeat);
+                if !self.clocks.has_agreed() {
+                    self.compare_clocks(now);
+                }
                 self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }

@@ -61,13 +61,9 @@ impl Node {
             lingering: self.peer_table.lingering.clone(),
             hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
-            time: self.clocks.agreed(self.can_compare_clocks()),
+            time: self.clocks.time(),
             own: self.own_state.clone(),
         }
-    }
-
-    pub(super) fn can_compare_clocks(&self) -> bool {
-        self.copy.catalog.brokers().len() > 1
     }
 
     pub(super) fn note_break(&mut self, now: Moment, peer: BrokerId) {

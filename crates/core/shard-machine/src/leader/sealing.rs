@@ -196,7 +196,7 @@ impl Sealing {
 
 fn time_of_day(turn: &Turn) -> Option<Timestamp> {
     let time = turn.view.time;
-    time.sound.or(time.median).filter(|_| !time.is_unknown).map(|(at, it)| it + (turn.now - at))
+    time.for_entries(turn.now).filter(|_| !time.is_unknown)
 }
 
 fn dated(mut cut: ShardCommand, turn: &Turn) -> ShardCommand {

@@ -333,12 +333,7 @@ impl TransactionLead {
         raft: &mut Replica,
     ) -> Proposed {
         let (now, markers) = (turn.now, std::mem::take(&mut self.markers));
-        let time = turn
-            .view
-            .time
-            .median
-            .filter(|_| takes > Takes::Nothing)
-            .map(|(at, wall)| wall + (now - at));
+        let time = turn.view.time.for_entries(now).filter(|_| takes > Takes::Nothing);
         let (mut log, mut changes) = (
             Log { time, takes, losses: turn.catalog.announced_losses(), raft, last: None },
             std::mem::take(&mut self.changes),

@@ -34,6 +34,9 @@ pub struct Status {
     pub cluster_version: ClusterVersion,
     /// False after a restore, until it is resumed. Also at a broker that has no catalog.
     pub writable: bool,
+    /// The furthest that most clocks have stepped back. Retention and purges are late by that much.
+    #[serde(default)]
+    pub clock_step_back_ms: u64,
     pub catalog: LogStatus,
     /// How often the catalog has been revived.
     pub catalog_incarnation: Incarnation,
@@ -159,6 +162,7 @@ impl Status {
             era: catalog.era().0,
             cluster_version: catalog.cluster_version(),
             writable: catalog.cluster() != ClusterId(0) && catalog.is_writable(),
+            clock_step_back_ms: catalog.clock_step_back().as_millis() as u64,
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
             catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),

@@ -315,10 +315,10 @@ impl Checking {
             in_transaction: transactional.is_some(),
             knows_time: !view.time.is_unknown,
             dates_the_undated: view.catalog.cluster_version() < ClusterVersion::SIXTH,
-            most_before: of_topic.most_before.saturating_add(view.time.doubt_of(wall)),
+            most_before: of_topic.most_before.saturating_add(view.time.held_ahead_by()),
             ..of_topic
         };
-        *is_wall_in_doubt |= view.time.is_uncompared || view.time.is_unknown;
+        *is_wall_in_doubt |= view.time.is_unknown;
         let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
         let reuse =
