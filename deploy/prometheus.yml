@@ -4,6 +4,10 @@ global:
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: weir
+    # A secured cluster names topics and groups only to a user who may describe the cluster.
+    # scheme: https
+    # tls_config: {ca_file: /etc/prometheus/weir-ca.pem}
+    # basic_auth: {username: viewer, password_file: /etc/prometheus/weir-password}
     static_configs:
       - targets:
           - weir-0.example.internal:9142

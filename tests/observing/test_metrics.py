@@ -245,10 +245,13 @@ VARIABLES = {"$__rate_interval": "2m", "$instance": ".*", "$topic": ".*"}
 
 @contextlib.contextmanager
 def prometheus(cluster, directory, port):
-    """With the configuration in deploy/, but for its targets and its pace."""
+    """With the configuration in deploy/, but for its targets and its pace, and with the login that it describes."""
     targets = "".join(f"          - {broker.admin.removeprefix('http://')}\n" for broker in cluster.brokers)
     config = re.sub(r"( +- weir-\d.*\n)+", targets, (ROOT / "deploy/prometheus.yml").read_text())
     config = config.replace("15s", "1s").replace("alerts.yml", str(ROOT / "deploy/alerts.yml"))
+    config = re.sub(r"# (scheme|tls_config|basic_auth):", r"\1:", config).replace("viewer", "admin")
+    config = config.replace("/etc/prometheus/weir-ca.pem", str(cluster.certificate))
+    config = config.replace("/etc/prometheus/weir-password", str(cluster.secrets / "admin-password"))
     (directory / "prometheus.yml").write_text(config)
     command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=samples"]
     with open(directory / "prometheus.log", "w") as log:

@@ -18,7 +18,7 @@ from kits.hostile_user import SETTINGS, ask
 from kits.old_disks import LOGS_ALONE, holds_within
 from kits.operating import comes_true, operate
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
-from secured import Secured
+from secured import MECHANISMS, Secured, connect
 from traffic import Topic
 
 FETCH = 1
@@ -214,7 +214,7 @@ def test_a_deleted_user_cannot_delete_a_topic_through_a_broker_that_was_drained_
 
 # --- A user is deleted while it has a connection to a shard's leader that does not hear the catalog's.
 
-DESCRIBE_ACLS, CREATE_ACLS, ALTER_CREDENTIALS = 29, 30, 51
+CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
@@ -274,37 +274,94 @@ def test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker(deleted)
     assert deleted.broker.status()
 
 
-STILL_LISTS_TOPICS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="clients end if they are denied Metadata")
+# --- Brokers that hear nothing of a revocation from the others.
+
+EVERY_TOPIC = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))
 
 
-@pytest.mark.parametrize("of", ["rules", pytest.param("topics", marks=STILL_LISTS_TOPICS)])
-def test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing(tmp_path, ports, of):
+def is_listening(broker):
+    with contextlib.suppress(ConnectionRefusedError), connect(broker.kafka):
+        return True
+    return False
+
+
+@pytest.mark.parametrize("faults", [{}, SLOWEST_BUCKET], ids=["quick bucket", "slow bucket"])
+def test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing(tmp_path, ports, faults):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
-        leaver, as_admin = cluster.add_user(("ALL", "TOPIC", topic), LOOK), cluster.login("admin", cluster.admin_password)
+        leaver, stayer = (cluster.add_user(("ALL", "TOPIC", topic), LOOK) for _ in range(2))
         alone, *rest = cluster.brokers
         network = stack.enter_context(relays_between(cluster, ports))
-
-        def answer(login, request):
-            with contextlib.suppress(OSError), cluster.logged_in(alone.kafka, login) as link:
-                return ask(link, request) or b""
-            return b""
-
-        every_topic = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))
-        every_acl = raw_kafka.frame(DESCRIBE_ACLS, 1, struct.pack(">bhbhhbb", 1, -1, 1, -1, -1, 1, 1))
-        is_told = lambda login: topic.encode() in answer(login, every_acl)
-        wait_until(lambda: is_told(leaver), "the user to be answered")
+        leaving = stack.enter_context(cluster.logged_in(alone.kafka, leaver))
+        is_told = lambda link: topic.encode() in (answer_to(link, EVERY_TOPIC) or b"")
+        assert is_told(leaving)
 
         stack.enter_context(network.cut(between(alone, rest)))
         wait_until(lambda: rest[0].status()["catalog"]["leader"] in [it.id for it in rest], "the others to go on")
-        with cluster.logged_in(rest[0].kafka, as_admin) as link:
+        cluster.bucket.set_faults(**faults)
+        with cluster.logged_in(rest[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
             delete(link, leaver)
 
-        wait_until(lambda: not is_told(leaver), "the broker to doubt its rules", 60)
-        assert is_told(as_admin) and logs_in(cluster, alone, leaver)
-        assert of == "rules" or topic.encode() not in answer(leaver, every_topic), "it is told of topics"
+        wait_until(lambda: not logs_in(cluster, alone, leaver), "the broker to read the archive", 60)
+        assert not answer_to(leaving, EVERY_TOPIC), "a deleted user's open connection is told of topics"
         with pytest.raises(OSError, match="401"):
             http(f"{alone.admin}/", headers=basic_login(leaver["user"], leaver["password"]))
+        assert is_listening(alone) and logs_in(cluster, alone, stayer)
+        with cluster.logged_in(alone.kafka, stayer) as again:
+            assert is_told(again), "a user who has lost nothing is turned away"
+
+
+def test_a_shard_whose_majority_is_cut_off_serves_only_those_who_keep_their_rights(tmp_path, ports):
+    with Secured(tmp_path, brokers=5, shards=5, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = Topic(cluster.start(), partitions=10)
+        deleted, renewed, stayer = (cluster.add_user(WRITE) for _ in range(3))
+        network = stack.enter_context(relays_between(cluster, ports))
+        status = cluster.status()
+        rest = [cluster.brokers[it] for it in status["catalog"]["replicas"]]
+        corner = [it for it in cluster.brokers if it not in rest]
+        topic.keep_to_shard(next(it for it in status["shards"] if all(broker.id in it["replicas"] for broker in corner)))
+        writes_there = lambda login: any(writes(cluster, it, login, topic.partitions) for it in corner)
+
+        stack.enter_context(network.cut([link for it in corner for link in between(it, rest)]))
+        wait_until(lambda: writes_there(deleted), "the shard to go on in its corner")
+        cluster.bootstrap = ",".join(it.kafka for it in rest)
+        client, user = cluster.client(), renewed["user"]
+        for mechanism in MECHANISMS:
+            new = admin.UserScramCredentialUpsertion(user, admin.ScramCredentialInfo(mechanism, 4096), b"a new one")
+            client.alter_user_scram_credentials([new])[user].result()
+        delete_user(cluster, deleted)
+
+        wait_until(lambda: not any(logs_in(cluster, it, deleted) for it in corner), "the corner to read the archive", 60)
+        assert not any(logs_in(cluster, it, renewed) for it in corner), "an old password is still taken"
+        for login in [stayer, renewed | {"password": "a new one"}]:
+            wait_until(lambda login=login: writes_there(login), "a user who has its rights to write")
+
+
+def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_it_reaches_one(tmp_path):
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
+        topic = cluster.start().create_topic(1)
+        van = cluster.add_user(("ALL", "TOPIC", topic))
+        cluster.wait_in_sync()
+        last, *others = cluster.brokers
+        with cluster.logged_in(last.kafka, van) as link:
+            cluster.bucket.set_faults(down=True)
+            for broker in others:
+                broker.kill()
+            wait_until(lambda: not is_listening(last), "the port to close")
+            wait_until(lambda: not answer_to(link, EVERY_TOPIC), "the connection to end")
+        has_closed = lambda: "closed its Kafka ports" in str(last.status()["troubles"])
+        wait_until(has_closed, "the status to say why")
+        assert "weir_ready" in http(f"{last.admin}/metrics", headers=basic_login(van["user"], van["password"]))
+
+        cluster.bucket.set_faults()
+        wait_until(lambda: logs_in(cluster, last, van) and not has_closed(), "the archive to open the port")
+
+        cluster.bucket.set_faults(down=True)
+        last.kill()
+        last.restart()
+        assert not holds_within(5, lambda: is_listening(last)), "a restart has made its rules look recent"
+        others[0].restart()
+        wait_until(lambda: logs_in(cluster, last, van), "the catalog's leader to open the port")
 
 
 def deny_reading(as_admin, users):

@@ -22,6 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from confluent_kafka import KafkaException, admin
 
+import raw_groups
 import raw_kafka as kafka
 from cluster import SMALL_LOG, WEIR, basic_login, claim_ports, http, wait_until
 from raw_kafka import frame, receive, sized, string
@@ -407,6 +408,24 @@ def test_all_but_health_and_metrics_needs_a_login(cluster):
     admin = cluster.brokers[0].admin
     assert [code(admin + path) for path in OPEN] == [200] * len(OPEN)
     assert [code(admin + path) for path in GUARDED] == [401] * len(GUARDED)
+
+
+def test_a_scrape_names_topics_and_groups_only_to_whoever_has_logged_in(cluster):
+    topic, group, login = cluster.create_topic(1), "a-group-of-the-scrape", basic_login("admin", cluster.admin_password)
+    scrape = lambda **headers: "".join(http(f"{it.admin}/metrics", headers=headers) for it in cluster.brokers)
+
+    def has_both():
+        for broker in cluster.brokers:
+            with cluster.logged_in(broker.kafka, cluster.login("admin", cluster.admin_password)) as link:
+                ask(link, kafka.produce_frame(topic, 0, kafka.batch(kafka.record(b"a scan"))))
+                ask(link, raw_groups.commit(group, topic, [(0, 0, "")]))
+        told = scrape(**login)
+        return f'topic="{topic}"' in told and f'group="{group}"' in told
+
+    wait_until(has_both, "the names")
+    told = scrape()
+    assert "weir_ack_seconds" in told and not [it for it in ['topic="', 'group="', 'user="'] if it in told]
+    assert code(f"{cluster.brokers[0].admin}/metrics", **basic_login("admin", "a guess")) == 401
 
 
 def test_a_password_lets_a_user_look_if_it_may_describe_the_cluster_and_never_change(cluster):

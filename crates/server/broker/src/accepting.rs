@@ -2,12 +2,15 @@
 //!
 //! Invariant (P9): the port does not listen until the broker has caught up. A client that is
 //! refused tries another broker at once, where one that was told "no such topic" might believe it.
+//! Nor does a secured broker's port listen while its users and ACLs may be old. Clients end if they
+//! are denied, but they are used to a broker that is down.
 //!
 //! Invariant: a client that has yet to log in never reaches a thread that acknowledges. Such clients
 //! use the files that the others leave, and some that are kept for them, so they put out only each other.
 
-use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::convert::Infallible;
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::try_join_all;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
@@ -28,7 +31,7 @@ use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::{ConnectionSlots, LastHeard};
 use crate::node_handle::NodeHandle;
-use crate::security::{ClientTls, watch_solitude};
+use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
 use crate::{descriptors, silent_peers};
@@ -100,23 +103,45 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
         tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
-        if let Some(security) = &acceptor.security {
-            tokio::spawn(watch_solitude(acceptor.node.clone(), security.clone()));
-        }
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 
-    async fn accept_on(
-        self: Arc<Self>,
-        Port { socket, section, listener, tls }: Port,
-    ) -> Result<()> {
+    async fn accept_on(self: Arc<Self>, port: Port) -> Result<()> {
+        let Port { mut socket, section, listener, tls } = port;
         if let Some(name) = &listener.name {
             self.wait_until_advertised(name).await;
         }
         let advice = || format!("cannot serve Kafka clients; check {section}.listen");
-        let socket = socket.listen(BACKLOG).with_context(advice)?;
-        weir_process::sockets::ask_for_timestamps(socket.as_raw_fd());
-        tracing::info!(address = %socket.local_addr()?, "serving Kafka clients");
+        loop {
+            self.until_may_serve_is(true).await;
+            let listening = socket.listen(BACKLOG).with_context(advice)?;
+            let address = listening.local_addr()?;
+            weir_process::sockets::ask_for_timestamps(listening.as_raw_fd());
+            tracing::info!(%address, "serving Kafka clients");
+            tokio::select! {
+                never = self.accept_from(&listening, &listener, &tls) => match never {},
+                () = self.until_may_serve_is(false) => {}
+            }
+            socket = stop_listening(listening).with_context(advice)?;
+            self.clients.hang_up();
+            tracing::warn!(%address, "serves no Kafka client, since its users and ACLs may be old");
+        }
+    }
+
+    async fn until_may_serve_is(&self, wanted: bool) {
+        match &self.security {
+            Some(security) => security.until_has_recent_rules_is(wanted).await,
+            None if wanted => {}
+            None => std::future::pending().await,
+        }
+    }
+
+    async fn accept_from(
+        self: &Arc<Self>,
+        socket: &TcpListener,
+        listener: &Listener,
+        tls: &Option<ClientTls>,
+    ) -> Infallible {
         let mut was_empty_at = Instant::now();
         loop {
             // Unconstrained, or the runtime's wish to yield would pass for an empty queue.
@@ -222,6 +247,10 @@ impl Acceptor {
         file: OwnedSemaphorePermit,
     ) {
         let slot = self.clients.take(id, arrival.user(), arrival.identity(), file).await;
+        // The port may have closed during its login, and hung up on those who had a slot by then.
+        if self.security.as_ref().is_some_and(|it| !it.has_recent_rules()) {
+            return report(from, counted, Closed::Behind);
+        }
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
@@ -267,6 +296,13 @@ impl Acceptor {
             }
         }
     }
+}
+
+/// The socket keeps its address, so that no other process can take it meanwhile.
+fn stop_listening(listener: TcpListener) -> std::io::Result<TcpSocket> {
+    let socket = std::net::TcpStream::from(OwnedFd::from(listener.into_std()?));
+    socket.shutdown(Shutdown::Read)?;
+    Ok(TcpSocket::from_std_stream(socket))
 }
 
 /// Where files are short the house is small, and its grace may be less than a slow link's round trip.

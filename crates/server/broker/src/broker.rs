@@ -29,7 +29,7 @@ use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::pools::Pools;
 use crate::security::{
-    ClientTls, Expiries, fetch_missed_rules, hold_readiness, keep_passwords_open,
+    ClientTls, Expiries, hold_readiness, keep_passwords_open, keep_rules_recent,
 };
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
@@ -336,7 +336,7 @@ impl<'a> Broker<'a> {
         if let Some(security) = self.security.clone() {
             let every = self.settings.tuning.chore_interval;
             let (node, bucket) = (self.node.clone(), self.bucket.clone());
-            background.spawn(fetch_missed_rules(node, bucket, security.clone()));
+            background.spawn(keep_rules_recent(node, bucket, security.clone()));
             background.spawn(keep_passwords_open(self.node.clone(), security, every));
         }
         background.spawn(troubles::log(self.node.clone()));

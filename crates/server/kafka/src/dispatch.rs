@@ -26,9 +26,6 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         api if api.has_old_format(call.version()) => {
             async { unsupported::old_format(&call.frame) }.boxed_local()
         }
-        api if tells_of_rules(api) && security::doubts_rights(call) => {
-            async { Err(Closed::CutOff) }.boxed_local()
-        }
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
@@ -108,17 +105,6 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeUserScramCredentials => run(call, users::describe),
         Api::AlterUserScramCredentials => run(call, users::alter),
     }
-}
-
-/// Metadata is not among these, since producers and consumers end or fail if they are denied it.
-fn tells_of_rules(api: Api) -> bool {
-    matches!(
-        api,
-        Api::DescribeAcls
-            | Api::DescribeUserScramCredentials
-            | Api::DescribeClientQuotas
-            | Api::DescribeConfigs
-    )
 }
 
 fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(

@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Decodable;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use weir_access::{Denied, Hello, Mechanism, Principal, Verifier};
+use weir_access::{Denied, Hello, Mechanism, Principal};
 use weir_node::View;
 
 use crate::api::Api;
@@ -160,7 +160,8 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
     ) -> Result<Result<(Principal, String), Denied>, Closed> {
         let Ok(hello) = Hello::parse(token) else { return Ok(Err(Denied)) };
         self.user.clone_from(&hello.user);
-        let (identity, verifier) = self.claim(&hello.user, &[mechanism]);
+        let (identity, verifier) =
+            self.security.claim(&(self.view)().catalog, &hello.user, mechanism);
         let challenged = hello.challenge(verifier, &format!("{:032x}", rand::random::<u128>()));
         self.send_token(challenged.message()).await?;
         Ok(challenged.finish(&self.receive_token().await?).map(|proof| (identity, proof)))
@@ -173,13 +174,8 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
             return Err(Denied);
         }
         user.clone_into(&mut self.user);
-        let (identity, verifiers) =
-            self.security.gate.claim_plain((self.view)().catalog.access(), user);
+        let (identity, verifiers) = self.security.claim_plain(&(self.view)().catalog, user);
         self.security.check(verifiers, password.into()).await.map(|()| identity)
-    }
-
-    fn claim(&self, user: &str, mechanisms: &[Mechanism]) -> (Principal, Verifier) {
-        self.security.gate.claim((self.view)().catalog.access(), user, mechanisms)
     }
 
     async fn receive_token(&mut self) -> Result<Bytes, Closed> {

@@ -1,4 +1,4 @@
-//! The users and ACLs of the archive, for a broker whose own catalog lacks a wide revocation.
+//! The users and ACLs of the archive, for a broker whose own catalog may lack a revocation.
 //!
 //! Invariant: they only take rights away. One that they grant may be meant for a newer topic of that name.
 
@@ -24,16 +24,22 @@ pub(crate) struct Rules {
 }
 
 impl NewerRules {
-    /// Passes over another cluster's or incarnation's, and those that say nothing new.
-    pub fn offer(&self, own: &Catalog, archived: &Catalog) {
+    /// Passes over those that say nothing new. Returns false for another cluster's or incarnation's.
+    pub fn offer(&self, own: &Catalog, archived: &Catalog) -> bool {
         let identity = |it: &Catalog| (it.cluster(), it.generation(), it.incarnation());
-        let version = archived.version();
-        if identity(archived) == identity(own) && version > self.known_through(own) {
+        let (version, is_ours) = (archived.version(), identity(archived) == identity(own));
+        if is_ours && version > self.known_through(own) {
             let (incarnation, access) = (own.incarnation(), archived.access().clone());
             let mut rules = self.rules.lock().expect("a panic ends the process");
             *rules = Some(Arc::new(Rules { incarnation, version, access }));
             self.version.store(version.0, Ordering::Release);
         }
+        is_ours
+    }
+
+    /// Passwords go by the newest rules. Clients end if they are told that a right one is wrong.
+    pub(crate) fn with_newest<T>(&self, own: &Catalog, look: impl FnOnce(&Access) -> T) -> T {
+        look(self.beyond(own).as_ref().map_or(own.access(), |it| &it.access))
     }
 
     /// Every revocation up to this version is in force here.

@@ -3,8 +3,6 @@
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
 use std::net::IpAddr;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,9 +10,9 @@ use kafka_protocol::messages::{
     SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
-use weir_access::{ADMIN, Denied, Gate, Operation, Resource, Verifier};
+use weir_access::{Denied, Gate, Mechanism, Operation, Principal, Resource, Verifier};
 use weir_catalog::Catalog;
 
 use crate::Backend;
@@ -36,8 +34,7 @@ pub struct Security {
     hashers: Handle,
     turns: Arc<Semaphore>,
     guesses: Mutex<Guesses>,
-    /// The broker has heard no other for some seconds.
-    is_alone: AtomicBool,
+    has_recent_rules: watch::Sender<bool>,
 }
 
 impl Security {
@@ -53,17 +50,35 @@ impl Security {
             hashers,
             turns: turns.into(),
             guesses: guesses.into(),
-            is_alone: false.into(),
+            has_recent_rules: watch::Sender::new(false),
         }
     }
 
-    pub fn set_alone(&self, is_alone: bool) {
-        self.is_alone.store(is_alone, Relaxed);
+    pub fn set_has_recent_rules(&self, has: bool) {
+        self.has_recent_rules.send_if_modified(|had| std::mem::replace(had, has) != has);
     }
 
-    /// Whether the user may have lost its rights without this broker's hearing of it.
-    pub fn doubts(&self, user: &str) -> bool {
-        self.is_alone.load(Relaxed) && user != ADMIN
+    /// Without them, any user may have lost its rights without this broker's hearing of it.
+    pub fn has_recent_rules(&self) -> bool {
+        *self.has_recent_rules.borrow()
+    }
+
+    pub async fn until_has_recent_rules_is(&self, wanted: bool) {
+        let mut has = self.has_recent_rules.subscribe();
+        has.wait_for(|&has| has == wanted).await.expect("the sender is in self");
+    }
+
+    pub(crate) fn claim(
+        &self,
+        catalog: &Catalog,
+        user: &str,
+        mechanism: Mechanism,
+    ) -> (Principal, Verifier) {
+        self.newer_rules.with_newest(catalog, |it| self.gate.claim(it, user, &[mechanism]))
+    }
+
+    pub(crate) fn claim_plain(&self, catalog: &Catalog, user: &str) -> (Principal, Vec<Verifier>) {
+        self.newer_rules.with_newest(catalog, |it| self.gate.claim_plain(it, user))
     }
 
     /// Waits until a client may learn that its password is right, or wrong.
@@ -82,7 +97,7 @@ impl Security {
         password: &str,
         from: IpAddr,
     ) -> bool {
-        let (identity, verifiers) = self.gate.claim_plain(catalog.access(), user);
+        let (identity, verifiers) = self.claim_plain(catalog, user);
         let is_right = self.check(verifiers, password.into()).await.is_ok();
         self.pace(from, user, is_right).await;
         is_right
@@ -122,11 +137,4 @@ pub async fn late_authenticate<B: Backend>(
     _: SaslAuthenticateRequest,
 ) -> SaslAuthenticateResponse {
     SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code())
-}
-
-pub(crate) fn doubts_rights<B: Backend>(call: &Call<B>) -> bool {
-    let secured = call.wire.config.security.as_ref().zip(call.client.pass.as_ref());
-    secured.is_some_and(|(security, pass)| {
-        call.view().is_cut_off(call.wire.config.me) && security.doubts(pass.user())
-    })
 }

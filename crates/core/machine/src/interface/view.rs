@@ -398,9 +398,14 @@ impl View {
             || self.own.fitness.bucket.is_mistaken
     }
 
+    /// It hears the catalog's leader, and its copy is no more than seconds behind.
+    pub fn follows_the_catalog(&self) -> bool {
+        self.own.fitness.catalog == CatalogContact::Good
+    }
+
     /// Out of touch with the catalog, it cannot tell a topic that does not exist from one that it has missed.
     pub fn may_lack_topics(&self) -> bool {
-        self.own.fitness.catalog != CatalogContact::Good
+        !self.follows_the_catalog()
     }
 
     /// It hears neither a majority of the brokers nor the catalog's leader. It cannot tell whether the

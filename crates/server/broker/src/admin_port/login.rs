@@ -1,8 +1,8 @@
-//! Who may use the admin port of a secured cluster, beyond its health and its metrics.
+//! Who may use the admin port of a secured cluster, beyond its health and the metrics that name nobody.
 //!
 //! The port takes plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
 //! challenge, and call again with the challenge and their call signed. A browser cannot do that, so it
-//! may give a user's password instead, which is good only for looking, and needs TLS where the port has that.
+//! may give a user's password instead, which is good only for looking, and from another machine needs TLS.
 //!
 //! Invariant: a signature admits one change, once, or one page for two minutes at most.
 
@@ -32,7 +32,12 @@ const TO_CHANGE: &str =
 const TO_LOOK: &str = "this cluster is secured; give --secret-file the brokers' file, or in a browser \
                        log in as a user who may describe the cluster";
 const USE_TLS: &str = "this cluster is secured; give --secret-file the brokers' file, or to log in \
-                       with a password, use https:// on this same port";
+                       with a password from another machine, use https:// on this same port, which \
+                       needs tls.certificate";
+
+/// Marks a request that is served without a login, and so may be told no name of a topic or a group.
+#[derive(Clone, Copy)]
+pub(crate) struct Stranger;
 
 pub(crate) struct Logins {
     secret: Secret,
@@ -80,11 +85,15 @@ pub async fn send_signed(
 pub(super) async fn check(
     State(logins): State<Arc<Logins>>,
     ConnectInfo(from): ConnectInfo<Visitor>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let (path, only_looks) = (request.uri().path(), request.method().is_safe());
-    if only_looks && (HEALTH.contains(&path) || path == "/metrics") {
+    // A scrape that a broker cannot judge must not fail, since it shows why that is.
+    let is_open_scrape = path == "/metrics"
+        && !(request.headers().contains_key(AUTHORIZATION) && logins.knows_the_users());
+    if only_looks && (HEALTH.contains(&path) || is_open_scrape) {
+        request.extensions_mut().insert(Stranger);
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();
@@ -166,19 +175,22 @@ impl Logins {
         if is_signed || self.has_a_password(given, from).await { Ok(()) } else { Err(current) }
     }
 
+    /// As on the Kafka port, nobody logs in by users and ACLs that may be old.
+    fn knows_the_users(&self) -> bool {
+        let view = self.node.view();
+        view.caught_up
+            && view.access_rules() == AccessRules::Current
+            && self.passwords.has_recent_rules()
+    }
+
     async fn has_a_password(&self, given: &[u8], from: Visitor) -> bool {
         let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
         let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         let Some((user, password)) = basic.split_once(':') else { return false };
-        let view = self.node.view();
-        // As on the Kafka port, nobody logs in by users and ACLs that are known to be old.
-        if user != ADMIN && !(view.caught_up && view.access_rules() == AccessRules::Current) {
+        if from.is_exposed || (user != ADMIN && !self.knows_the_users()) {
             return false;
         }
-        if from.is_exposed || self.passwords.doubts(user) {
-            return false;
-        }
-        let catalog = view.catalog.clone();
+        let catalog = self.node.view().catalog.clone();
         let is_right = self.passwords.lets_look(&catalog, user, password, from.address).await;
         if !is_right {
             self.counts.wrong_password();

@@ -19,8 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 pub(crate) use self::hosts::Hosts;
-pub(crate) use self::login::Logins;
 pub use self::login::send_signed;
+pub(crate) use self::login::{Logins, Stranger};
 use crate::descriptors;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
@@ -40,8 +40,15 @@ const HEALTH: [&str; 2] = ["/healthz", "/readyz"];
 #[derive(Clone, Copy)]
 struct Visitor {
     address: IpAddr,
-    /// It crosses the network in the clear, although the port has TLS.
+    /// It crosses the network in the clear.
     is_exposed: bool,
+}
+
+impl Visitor {
+    fn new(address: IpAddr, own: IpAddr, has_tls: bool) -> Self {
+        let is_local = address.to_canonical().is_loopback() || address == own;
+        Self { address, is_exposed: !has_tls && !is_local }
+    }
 }
 
 /// `logins` is `None` on an open cluster. Not `axum::serve`, which has no limit on its connections.
@@ -65,11 +72,10 @@ pub(crate) async fn serve(
 /// Probes, commands and brokers send no password, and go on using plain HTTP on the same port.
 async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> anyhow::Result<()> {
     let (address, mut first_byte) = (stream.peer_addr()?.ip(), [0]);
-    let is_local = address.to_canonical().is_loopback() || address == stream.local_addr()?.ip();
     timeout(HEAD_WITHIN, stream.peek(&mut first_byte)).await??;
-    let wants_tls = first_byte == [TLS_HANDSHAKE];
-    let from = Visitor { address, is_exposed: tls.is_some() && !wants_tls && !is_local };
-    let stream = match tls.filter(|_| wants_tls) {
+    let tls = tls.filter(|_| first_byte == [TLS_HANDSHAKE]);
+    let from = Visitor::new(address, stream.local_addr()?.ip(), tls.is_some());
+    let stream = match tls {
         Some(tls) => tls.accept(Tcp::new(stream)).await?,
         None => Socket::Plain(Tcp::new(stream)),
     };
@@ -82,4 +88,17 @@ async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> an
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_WITHIN);
     http.max_buf_size(LARGEST_HEAD).keep_alive(false);
     Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_tls_hides_the_password_of_another_machine() {
+        let own = "192.0.2.1".parse().unwrap();
+        let is_exposed = |from: &str, tls| Visitor::new(from.parse().unwrap(), own, tls).is_exposed;
+        assert!(is_exposed("192.0.2.2", false) && !is_exposed("192.0.2.2", true));
+        assert!(["192.0.2.1", "::1", "::ffff:127.0.0.1"].iter().all(|it| !is_exposed(it, false)));
+    }
 }

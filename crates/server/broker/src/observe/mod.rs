@@ -30,7 +30,7 @@ use axum::http::HeaderName;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -52,6 +52,7 @@ pub use self::slowdown::Slowdown;
 use self::slowdown::Slowdowns;
 use self::survey::Survey;
 pub use self::survey::{Top, TopicUse};
+use crate::admin_port::Stranger;
 use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 use crate::security::Expiries;
@@ -103,6 +104,7 @@ struct Observer {
 #[derive(Default)]
 struct Pages {
     metrics: SharedPage,
+    metrics_without_names: SharedPage,
     overview: SharedPage,
     ends: SharedPage,
     groups: SharedPage,
@@ -157,22 +159,27 @@ async fn collect_meters(node: NodeHandle, meters: Meters) {
     }
 }
 
-async fn scrape(State(observer): Shared) -> impl IntoResponse {
+async fn scrape(
+    State(observer): Shared,
+    stranger: Option<Extension<Stranger>>,
+) -> impl IntoResponse {
+    let (has_names, pages) = (stranger.is_none(), &observer.pages);
     let gather = async {
         let own = observer.own().await;
-        // Only a broker that coordinates groups needs to know where the others' partitions end.
-        match own.groups.is_empty() {
-            true => (own, Vec::new()),
-            false => (own, observer.others(Detail::Ends).await),
+        // Only a broker that tells of its groups needs to know where the others' partitions end.
+        match has_names && !own.groups.is_empty() {
+            true => (own, observer.others(Detail::Ends).await),
+            false => (own, Vec::new()),
         }
     };
     let render = |(own, others): (Arc<Reading>, Vec<Reading>)| {
-        metrics::render(&observer.parts, &observer.sealed, &own, &others).into()
+        metrics::render(&observer.parts, &observer.sealed, &own, &others, has_names).into()
     };
-    ([(CONTENT_TYPE, metrics::FORMAT)], observer.pages.metrics.get(gather, render).await)
+    let page = if has_names { &pages.metrics } else { &pages.metrics_without_names };
+    ([(CONTENT_TYPE, metrics::FORMAT)], page.get(gather, render).await)
 }
 
-/// Apart from `/metrics`, which needs no login and so must not say which users there are.
+/// Apart from `/metrics`, so that it can be scraped or left out by itself.
 async fn scrape_users(State(observer): Shared) -> impl IntoResponse {
     ([(CONTENT_TYPE, metrics::FORMAT)], metrics::render_users(&observer.own().await.busiest))
 }

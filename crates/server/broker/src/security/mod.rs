@@ -1,9 +1,8 @@
 //! Who gets in: the keys that come from the files that the settings name.
 
-mod archived_rules;
 mod certificate;
+mod recent_rules;
 mod relocking;
-mod solitude;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,10 +13,9 @@ use tokio::runtime::Handle;
 use weir_access::{Gate, Secret};
 use weir_kafka::Security;
 
-pub(crate) use archived_rules::fetch_missed_rules;
 pub(crate) use certificate::{ClientTls, Expiries};
+pub(crate) use recent_rules::keep_rules_recent;
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
-pub(crate) use solitude::watch_solitude;
 
 use crate::Settings;
 

@@ -27,11 +27,13 @@ use crate::{LogStatus, Status};
 /// Of those that one broker coordinates.
 const MOST_GROUPS: usize = 1000;
 
+/// Without `has_names`, no series names a topic or a group.
 pub(super) fn render(
     parts: &Parts,
     sealed: &SealedCache,
     own: &Reading,
     others: &[Reading],
+    has_names: bool,
 ) -> String {
     let (view, totals) = (parts.node.view(), &own.totals);
     let mut out = Exposition::default();
@@ -41,13 +43,19 @@ pub(super) fn render(
     clients::connections(&mut out, &totals.connections);
     clients::requests(&mut out, &totals.clients);
     clients::bytes(&mut out, parts, &totals.clients.all_topics);
-    clients::topics(&mut out, &view.catalog, &totals.clients);
     logs(&mut out, parts, &status, own);
     bucket(&mut out, totals);
-    let leads = view.catalog_leader() == Some(parts.node.me);
-    history(&mut out, &view.catalog, leads.then(|| sealed.get(&view.catalog)).as_deref());
+    // Only the catalog's leader tells of the history, so that a sum over the brokers is right.
+    let sealed = (view.catalog_leader() == Some(parts.node.me)).then(|| sealed.get(&view.catalog));
+    out.family("weir_bucket_stored_bytes", "An estimate of what records take there, compressed.")
+        .is_if_known(sealed.as_deref().map(Sealed::stored_bytes));
     cold_reads(&mut out, parts);
-    groups(&mut out, &view, own, others);
+    groups(&mut out, own);
+    if has_names {
+        clients::topics(&mut out, &view.catalog, &totals.clients);
+        sealed_topics(&mut out, &view.catalog, sealed.as_deref());
+        lags(&mut out, &view, own, others);
+    }
     if parts.secret.is_none() {
         users::write(&mut out, &own.busiest);
     }
@@ -204,10 +212,7 @@ fn bucket(out: &mut Exposition, totals: &Totals) {
     out.histograms("weir_bucket_request_seconds", help, "operation", times);
 }
 
-/// Only the catalog's leader says, so that a sum over the brokers is right.
-fn history(out: &mut Exposition, catalog: &Catalog, sealed: Option<&Sealed>) {
-    out.family("weir_bucket_stored_bytes", "An estimate of what records take there, compressed.")
-        .is_if_known(sealed.map(Sealed::stored_bytes));
+fn sealed_topics(out: &mut Exposition, catalog: &Catalog, sealed: Option<&Sealed>) {
     let sizes = sealed.into_iter().flat_map(|sealed| &sealed.by_topic);
     let named = sizes.filter_map(|(&id, &size)| Some((&*catalog.topic_by_id(id)?.name, size)));
     let mut sizes = Vec::from_iter(named);
@@ -232,14 +237,17 @@ fn cold_reads(out: &mut Exposition, parts: &Parts) {
     out.family("weir_cold_cursors", "Partitions being read, over all consumers.").is(cold.cursors);
 }
 
-fn groups(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) {
+fn groups(out: &mut Exposition, own: &Reading) {
+    out.family("weir_groups", "Groups that this broker coordinates.").is(own.groups.len());
+    out.family("weir_backward_commits", "Members' commits below the stored offset, all ignored.")
+        .is(own.backward_commits);
+}
+
+fn lags(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) {
     let ends = Ends::new(view.catalog.clone(), others.iter().chain([own]));
     let mut lags = Vec::from_iter(own.groups.iter().map(|(name, it)| (name, ends.lag(it))));
     lags.sort_unstable_by_key(|&(name, lag)| (Reverse(lag), name));
     lags.truncate(MOST_GROUPS);
-    out.family("weir_groups", "Groups that this broker coordinates.").is(own.groups.len());
     out.family("weir_group_lag", "Records still to be read, for the groups furthest behind.")
         .by("group", lags);
-    out.family("weir_backward_commits", "Members' commits below the stored offset, all ignored.")
-        .is(own.backward_commits);
 }

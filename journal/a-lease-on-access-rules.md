@@ -1,0 +1,32 @@
+# A lease on users and ACLs
+
+**The problem.** A broker that was cut off kept its old users and ACLs for as long as the cut lasted. A deleted user could log in there, and go on writing to a shard whose majority was in the same corner.
+`test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing` was expected to fail. A secured broker's `/metrics` also named topics and groups to anybody, and its admin port took passwords in the clear if it had no certificate.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Deny requests at a broker that is alone. | [Built earlier, and undone](old-rules-at-a-broker-that-is-alone.md). Streams and KafkaJS end when they are denied. It also misses two brokers that are cut off together. |
+| Deny only the requests that describe rules. | It was the guard until now. Logins, Metadata and whole shards stayed open. It is deleted. |
+| Close the port whenever the catalog's leader is not heard. | Only reasoned about. Losing two of the catalog's voters would stop every shard. |
+| Read the rules from the archive, and close the port only if that fails too. | Chosen. |
+
+The bucket is a second way to hear of a revocation, and a cut between brokers rarely takes it too. The code that reads it existed, for a broker that knows that it has missed a wide revocation.
+It now runs whenever a broker is out of touch with the catalog, and each success renews a lease of 30 s from the read's start. Without a lease the socket stops listening, so clients are refused at once and try another broker.
+
+- **A broker starts without a lease.** Otherwise each restart would give a revoked user 30 s more.
+- **The lease counts looks, and not time.** With a clock, every pause of 30 s would reset all the connections of a healthy broker, and each request would have to read that clock.
+- **Passwords go by the newest rules, and rights by both.** If a changed password had to satisfy both, the new one would be refused as wrong, and that ends a Java client. Rights still cannot come from the archive alone, since they may be meant for a newer topic of that name.
+- **The socket stays bound.** `shutdown` ends its listening, and `listen` begins it again, so no other process can take the address meanwhile.
+
+## What it meets
+
+- **A slow bucket.** A read is two round trips, and only of the segments since the last read. The test runs at a steady 2 s too.
+- **A restore or a revival.** An archive of a later generation or incarnation renews nothing, so a broker that has missed either closes its ports until it hears a leader.
+- **An upgrade.** Nothing new is stored or sent, so it holds at version 6 too.
+
+## Costs
+
+A secured cluster stops while both its catalog and its bucket are down. A broker that is out of touch makes up to 34 requests to the bucket every four seconds, and keeps a second catalog meanwhile.
+A scrape whose login a broker cannot judge gets the series that name nobody, and not a 401, because that is when the metrics are most needed.
