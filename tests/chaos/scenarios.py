@@ -118,7 +118,7 @@ def play_and_check(name: str, seed: int, seconds: int, folder: Path) -> bool:
     size, settings = draw.choice(scenario.brokers), settings_for(scenario, draw)
     print(f"{name}, seed {seed}: {size} brokers, seal.interval {settings['seal.interval']}", flush=True)
     builds = [os.environ["WEIR_PREVIOUS_BIN"], WEIR] if scenario.ordeal == ordeals.finish_the_upgrade else [WEIR]
-    recorder.record("scenario", name=name, settings=settings, begins_with_previous_build=len(builds) > 1)
+    recorder.record("scenario", name=name, settings=settings)
     with Fleet(folder, size, recorder, settings, builds, draw) as stage:
         if any("clock" in fault for fault in scenario.faults):
             stage.loosen_clocks()

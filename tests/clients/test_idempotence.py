@@ -328,13 +328,13 @@ def test_no_sarama_producer_fails_a_send_after_a_restore(start_cluster):
         assert not failed, f"{len(failed)} records failed on a healthy cluster: {failed[0]}"
 
 
-# --- An idempotent producer that has its id from cluster version 4 carries on after `weir upgrade finish`.
+# --- An idempotent producer that has its id from the previous cluster version carries on after `weir upgrade finish`.
 
 
-def start_at_version_4(start_cluster):
+def start_at_version_6(start_cluster):
     """Its broker knows the newest version, and waits for the upgrade to be finished."""
     settings = SMALL_LOG | FORGETFUL
-    cluster = start_cluster("--set=tuning.newest_version=4", brokers=1, shards=1, settings=settings)
+    cluster = start_cluster("--set=tuning.newest_version=6", brokers=1, shards=1, settings=settings)
     (broker,) = cluster.brokers
     broker.kill(signal.SIGTERM)
     broker.command.append("--set=tuning.newest_version=999")
@@ -344,15 +344,15 @@ def start_at_version_4(start_cluster):
 
 
 def finish(cluster):
-    assert json.loads(weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json"))["from"] == 4
-    cluster.wait_for_all(lambda status: status["cluster_version"] > 4, "the new version")
+    assert json.loads(weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json"))["from"] == 6
+    cluster.wait_for_all(lambda status: status["cluster_version"] > 6, "the new version")
 
 
 @pytest.mark.weir_only
 @each_client(able_to="idempotence lasting_producer")
 def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
     """One batch is stored before the upgrade, and retried after it."""
-    cluster = start_at_version_4(start_cluster)
+    cluster = start_at_version_6(start_cluster)
     (proxy,) = put_proxies_before(cluster).values()
     with Topic(proxy.address).create() as topic:
         producer = topic.start(client, "produce", idempotent=True)
@@ -375,7 +375,7 @@ def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
 
 @pytest.mark.weir_only
 def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refused(start_cluster):
-    cluster = start_at_version_4(start_cluster)
+    cluster = start_at_version_6(start_cluster)
     leaders = wire.create_topic(cluster.bootstrap, "scans", 2, max_message_bytes="1000")
     command = ["node", ROOT / "tests/clients/programs/node/idempotent_sends.js", cluster.bootstrap, "scans", "one"]
     environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}

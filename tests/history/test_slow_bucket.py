@@ -51,14 +51,14 @@ def test_a_partition_is_moved(start_over_a_slow_bucket):
 
 
 def test_an_upgrade_is_finished(start_over_a_slow_bucket):
-    cluster, topic = start_over_a_slow_bucket("--set=tuning.newest_version=5", shards=1)
+    cluster, topic = start_over_a_slow_bucket("--set=tuning.newest_version=6", shards=1)
     for broker in cluster.brokers:
         broker.kill(signal.SIGTERM)
         broker.command.append("--set=tuning.newest_version=999")
         broker.restart()
         cluster.wait_in_sync()
-    cluster.wait_for_all(lambda status: all(it["knows_version"] > 5 for it in status["brokers"]), "every broker to register")
-    assert json.loads(weir("upgrade", "finish", "--json", f"--dir={cluster.dir}"))["to"] > 5
+    cluster.wait_for_all(lambda status: all(it["knows_version"] > 6 for it in status["brokers"]), "every broker to register")
+    assert json.loads(weir("upgrade", "finish", "--json", f"--dir={cluster.dir}"))["to"] > 6
     assert_goes_on(cluster, topic)
 
 

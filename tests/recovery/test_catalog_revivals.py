@@ -272,7 +272,7 @@ def test_a_topic_keeps_its_records_through_a_second_revival_of_the_catalog(start
 
 @pytest.mark.parametrize("upgrade", ["after the revival"])
 def test_an_added_partition_keeps_its_records_through_a_revival_and_an_upgrade(start_cluster, upgrade):
-    cluster = start_cluster("--set=tuning.newest_version=4", brokers=3, shards=1, settings=SETTINGS)
+    cluster = start_cluster("--set=tuning.newest_version=6", brokers=3, shards=1, settings=SETTINGS)
     topic = Topic(cluster, partitions=1)
     topic.write(10)
     time.sleep(2)
@@ -287,7 +287,7 @@ def test_an_added_partition_keeps_its_records_through_a_revival_and_an_upgrade(s
     wait_for_leaders(cluster, [0])
     time.sleep(3)
     first, _, survivor = cluster.brokers
-    assert first.status()["cluster_version"] == 4 and all(it["knows_version"] > 4 for it in first.status()["brokers"])
+    assert first.status()["cluster_version"] == 6 and all(it["knows_version"] > 6 for it in first.status()["brokers"])
 
     survivor.kill()
     cluster.bucket.set_faults(down=True)

@@ -7,8 +7,6 @@ import pytest
 
 from cluster import WEIR, wait_until, weir
 from kits.old_disks import (
-    LOGS_ALONE,
-    QUICK_SEALS,
     first_acknowledgement,
     grow,
     holds_within,
@@ -23,16 +21,11 @@ from kits.old_disks import (
     troubles_of,
     vouch_when_asked,
 )
-from kits.previous_release import PREVIOUS, needs_previous
-from survivors import HOLE, follow_the_advice, replace_disks, revive
+from survivors import follow_the_advice, revive
 from traffic import Topic
 
 # What a fork takes goes here, so that the other topic shows only what the cluster has lost.
 PROBED = "probed"
-# For what cannot happen once growth begins a new generation.
-at_version_4 = pytest.mark.parametrize(
-    "start_single", [pytest.param("grown at version 4", marks=needs_previous)], indirect=True
-)
 
 
 def run_alone(start_single, tmp_path, the_bucket, starts, entries=0):
@@ -101,37 +94,6 @@ def assert_nothing_is_lost(cluster, topic):
     assert sum(map(len, topic.read().values())) == topic.count()
 
 
-@at_version_4
-def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_single, tmp_path):
-    cluster, _, _ = fork(start_single, tmp_path, "forgets the growth")
-    assert_it_stops_and_is_replaced(cluster)
-    # The fork has written to the archive, so the operator has to choose, and still can.
-    wait_until(lambda: "the archive has gone on" in troubles_of(cluster.brokers[1]), "the others to elect a leader")
-
-
-@at_version_4
-def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(start_single, tmp_path):
-    cluster, _, topic = run_alone(start_single, tmp_path, "forgets the growth", starts=2, entries=40)
-    reboot(cluster, *cluster.brokers)
-    assert_it_stops_and_is_replaced(cluster)
-    survivor = cluster.brokers[1]
-    wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
-    assert follow_the_advice(survivor) == ["revive --catalog"]
-    assert_nothing_is_lost(cluster, topic)
-    offset = first_acknowledgement(cluster.brokers, PROBED, 0, b"never sealed", seconds=3)
-    assert offset is None, f"it takes records that it can never seal, at {offset}"
-    wait_until(lambda: "another log's records" in troubles_of(survivor), "the status to say so")
-
-    # What docs/operations.md says to do then, where a majority of the shard's brokers is one of the catalog's too.
-    emptied = cluster.brokers[0]
-    replace_disks(emptied, cluster.brokers[2])
-    wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
-    revive(survivor, "--catalog")
-    wait_until(lambda: "weir revive --shard" in troubles_of(survivor), "the advice for the shard")
-    revive(survivor, "--shard=0", f"--from={emptied.id}")
-    assert first_acknowledgement(cluster.brokers, PROBED, 0, b"sealed", seconds=60) >= HOLE
-
-
 def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_single, tmp_path):
     cluster, cluster_id, topic = fork(start_single, tmp_path, "is down")
     spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)
@@ -177,33 +139,6 @@ def test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket(star
     holds_within(30, lambda: re.search("the archive has gone on|generation 1", troubles_of(first)))
     offset = first_acknowledgement([first], topic.name, 0, b"lost", seconds=2)
     assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
-
-
-@at_version_4
-def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_single, tmp_path):
-    cluster = start_single(QUICK_SEALS)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    image = image_of(first, tmp_path / "image")
-    others = grow(cluster)
-    for _ in range(10):
-        topic.write(10)
-        cluster.wait_sealed()
-
-    kill_at_once(first, *others)
-    reboot(cluster, first)
-    put_back(first, image)
-    listens_until = time.monotonic() + 2
-    first.restart()
-    while (troubles := troubles_of(first)) is not None and time.monotonic() < listens_until:
-        assert "revive" not in troubles, "it has not listened for the others"
-        time.sleep(0.02)
-    wait_until(lambda: "voters' disks are old" in troubles_of(first), "it to give up on them")
-
-    others[0].restart()
-    wait_until(lambda: "the catalog needs broker 2" in troubles_of(first), "it to hear of the third")
-    wait_until(lambda: "voters' disks are old" not in troubles_of(first), "it to blame only its own disk")
-    others[1].restart()
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
 
 
 @pytest.mark.parametrize("rebooted", ["nobody", "the fork", "all"])
@@ -272,61 +207,3 @@ def test_a_single_brokers_old_disk_that_hears_nobody_acknowledges_nothing(start_
     if restarts or cluster.binary == WEIR:
         assert_it_stops_and_is_replaced(cluster)
     assert_nothing_is_lost(cluster, topic)
-
-
-def leads_the_catalog(broker):
-    status = status_of(broker)
-    return status and status["caught_up"] and status["catalog"]["leader"] == broker.id
-
-
-def hand_over(cluster, images):
-    """At version 4, a second broker takes the first one's place, whose disk is copied before and after it joins."""
-    (first,) = cluster.brokers
-    known_to = lambda broker: len((status_of(broker) or {}).get("brokers", []))
-    image_of(first, images / "alone")
-    first.kill()
-    first.restart()
-    # Until the archive has answered, it lets nobody register.
-    wait_until(lambda: leads_the_catalog(first), "it to lead")
-    time.sleep(3)
-    # Without the bucket the shard gets no second replica, after which a drain would be refused.
-    cluster.bucket.set_faults(down=True)
-    second = join(cluster)
-    wait_until(lambda: known_to(first) == 2, "the second broker to register")
-    image_of(first, images / "joined")
-    weir("drain", f"--broker={first.id}", "--no-wait", f"--admin={first.admin}")
-    cluster.bucket.set_faults()
-    wait_until(lambda: leads_the_catalog(second) and known_to(second) == 1, "the first to be retired")
-    first.kill()
-    first.command[0] = WEIR
-    return first, second
-
-
-@needs_previous
-@pytest.mark.parametrize("image", ["alone", "joined"])
-def test_a_retired_first_brokers_old_disk_stops_and_its_successor_goes_on(start_cluster, tmp_path, image):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
-    topic = Topic(cluster, partitions=1)
-    topic.write(10)
-    first, second = hand_over(cluster, tmp_path)
-    second.kill()
-    second.restart()
-    assert first_acknowledgement([second], topic.name, 0, b"on the true log", seconds=120) is not None
-
-    # They meet only once the old disk has been vouched for.
-    second.pause()
-    cluster.bucket.set_faults(down=True)
-    reboot(cluster, first)
-    put_back(first, tmp_path / image)
-    first.restart()
-    if image == "alone":
-        vouch_when_asked(first)
-        wait_until(lambda: leads_the_catalog(first), "it to run alone")
-    else:
-        wait_until(lambda: "the catalog needs broker 1" in troubles_of(first), "it to wait for the second")
-        assert "names no other voter" in weir("vouch", f"--admin={first.admin}", succeeds=False)
-    second.resume()
-
-    assert holds_within(30, lambda: not first.status()["caught_up"]), "the old disk goes on"
-    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=5) is None
-    assert first_acknowledgement([second], topic.name, 0, b"on the true log", seconds=120) is not None

@@ -60,7 +60,7 @@ def test_a_cluster_that_has_grown_is_restored_from_its_bucket(start_cluster):
     topic.check()
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [6, 7])
 def test_a_broker_that_tries_to_join_a_single_one_is_told_to_grow_it(start_cluster, version):
     cluster = start_cluster(brokers=1, settings=LOGS_ALONE | {"tuning.newest_version": version})
     first, second = cluster.brokers[0], join(cluster)
@@ -174,75 +174,15 @@ def test_no_command_makes_a_cluster_of_two(tmp_path):
             assert "cannot have 2 brokers" in weir("restore", how, *two, succeeds=False)
 
 
-def move_to_this_build(cluster):
-    for broker in cluster.brokers:
-        broker.kill()
-        broker.command[0] = WEIR
-        broker.restart()
-    cluster.binary = WEIR
-    cluster.wait_for_all(lambda it: {it["knows_version"] for it in it["brokers"]} == {6}, "all to have registered")
-
-
 @needs_previous
-def test_a_cluster_of_two_finishes_its_upgrade_once_it_has_a_third(start_cluster):
-    cluster = start_cluster(brokers=2, settings=LOGS_ALONE, binary=PREVIOUS)
-    topic, finish = Topic(cluster), ["upgrade", "finish", f"--dir={cluster.dir}"]
-    move_to_this_build(cluster)
-    topic.write(1000)
-    assert "add a broker first" in weir(*finish, succeeds=False)
-    join(cluster)
-    wait_until_whole(*cluster.brokers)
-    assert "from version 4 to 7" in weir(*finish)
-    topic.write(1000)
-    topic.check()
-
-
-@needs_previous
-@pytest.mark.parametrize("it_was", ["taking in others", "the last survivor of those"])
-def test_a_sole_voter_of_the_previous_release_that_lost_power_hears_its_learners(start_cluster, it_was):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
-    (first,), topic, lost = cluster.brokers, Topic(cluster), []
-    if it_was == "the last survivor of those":
-        lost = [join(cluster), join(cluster)]
-        wait_until_whole(*cluster.brokers)
-        for broker in lost:
-            broker.kill()
-            broker.wipe()
-        wait_until(lambda: len(first.status()["advice"]) == 2, "the advice to revive both logs")
-        flags = ["--catalog", "--shard=0", "--gone=1,2", "--accept-data-loss", f"--admin={first.admin}"]
-        weir("revive", *flags, executable=PREVIOUS)
-    first.kill()
-    first.restart()
-    topic.write(100)
-    if it_was == "taking in others":
-        # Until the archive has answered, it lets nobody register.
-        time.sleep(3)
-        cluster.bucket.set_faults(down=True)
-        join(cluster), join(cluster)
-        wait_until(lambda: len(first.status()["brokers"]) > 1, "one to register")
-
-    first.kill()
-    reboot(cluster, first)
-    cluster.bucket.set_faults()
-    first.command[0] = WEIR
-    for broker in first, *lost:
-        broker.restart()
-    wait_until_whole(*cluster.brokers)
-    topic.check()
-
-
-@needs_previous
-def test_a_single_broker_of_the_previous_release_grows_once_its_upgrade_is_finished(start_cluster):
+def test_a_single_broker_of_the_previous_release_grows_before_its_upgrade_is_finished(start_cluster):
     cluster = start_cluster(brokers=1, settings=LOGS_ALONE, binary=PREVIOUS)
     (first,), topic = cluster.brokers, Topic(cluster)
     topic.write(1000)
-    move_to_this_build(cluster)
-    first.kill(signal.SIGTERM)
-    assert "weir upgrade finish" in weir(*grow_command(cluster), succeeds=False)
-    first.restart()
-    topic.write(1000)
-    weir("upgrade", "finish", f"--dir={cluster.dir}")
+    first.command[0] = cluster.binary = WEIR
     grow(cluster)
+    topic.write(1000)
+    assert "from version 6 to 7" in weir("upgrade", "finish", f"--dir={cluster.dir}")
     topic.write(1000)
     topic.check()
 
@@ -314,28 +254,6 @@ def test_no_shard_is_added_while_one_broker_of_three_is_down(start_cluster):
     lose(cluster, cluster.brokers[2])
     assert "needs 3 brokers" in weir("add-shards", "--total=6", f"--admin={cluster.brokers[0].admin}", succeeds=False)
     assert len(cluster.status()["shards"]) == 3
-
-
-@needs_previous
-def test_an_upgrade_is_not_finished_while_a_shard_has_two_voters(start_cluster):
-    cluster = start_cluster(shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
-    first, second, last = cluster.brokers
-    admin = f"--admin={first.admin}"
-
-    def upgrade(broker):
-        broker.kill()
-        broker.command[0] = WEIR
-        broker.restart()
-        cluster.wait_for_all(lambda seen: any(it["id"] == broker.id and it["knows_version"] > 4 for it in seen["brokers"]), "the new build")
-
-    cluster.wait_in_sync()
-    upgrade(last)
-    lose(cluster, last)
-    weir("add-shards", "--total=2", admin, executable=PREVIOUS)
-    upgrade(first)
-    upgrade(second)
-    assert "shard 1 would take no writes" in weir("upgrade", "finish", admin, succeeds=False)
-    assert cluster.status()["cluster_version"] == 4
 
 
 def test_no_partition_is_moved_to_a_shard_without_a_majority(start_cluster):

@@ -1,4 +1,4 @@
-"""Whatever any version wrote, this build restores and serves: before version 4, by way of the previous release."""
+"""Whatever any version wrote, this build restores and serves: before version 6, by way of earlier releases."""
 
 import json
 import shutil
@@ -7,12 +7,15 @@ import subprocess
 
 import pytest
 
-from cluster import SLOWEST_BUCKET, WEIR, Cluster, wait_until, weir
+from cluster import SLOWEST_BUCKET, WEIR, Cluster, weir
 from fixture import FIXTURES, SETTINGS, topic_of, unpack
-from kits.previous_release import COMMIT, PREVIOUS, needs_previous
+from kits import older_clusters
+from kits.previous_release import COMMIT, PREVIOUS, VERSION_4, VERSION_4_COMMIT, needs_previous, needs_version_4
 from test_versions import digest
+from traffic import TextTopic
 
-OLDEST_VERSION = 4
+OLDEST_VERSION = 6
+THROUGH_THE_PREVIOUS = f"go through commit {COMMIT[:8]}"
 
 
 def version_of(fixture):
@@ -20,7 +23,9 @@ def version_of(fixture):
 
 
 def as_parameter(fixture):
-    return pytest.param(fixture, id=fixture.parent.name, marks=needs_previous if version_of(fixture) < OLDEST_VERSION else ())
+    version = version_of(fixture)
+    marks = [needs_version_4] * (version < 4) + [needs_previous] * (version < OLDEST_VERSION)
+    return pytest.param(fixture, id=fixture.parent.name, marks=marks)
 
 
 OLDER = [as_parameter(it) for it in FIXTURES if version_of(it) < OLDEST_VERSION]
@@ -30,60 +35,15 @@ OLDER = [as_parameter(it) for it in FIXTURES if version_of(it) < OLDEST_VERSION]
 def unpacked(request, tmp_path):
     with Cluster(tmp_path, settings=SETTINGS | {"seal.interval": "1s"}) as cluster:
         if version_of(request.param) < OLDEST_VERSION:
-            cluster.binary = PREVIOUS
+            cluster.binary = VERSION_4 if version_of(request.param) < 4 else PREVIOUS
         yield cluster, unpack(request.param, cluster)
         print(cluster.logs())
 
 
-def finish_with_the_previous_release(cluster):
-    cluster.wait_for_all(lambda seen: all(it["knows_version"] == OLDEST_VERSION for it in seen["brokers"]), "the registrations")
-    weir("upgrade", "finish", f"--dir={cluster.dir}", executable=PREVIOUS)
-    cluster.wait_for_all(lambda seen: seen["cluster_version"] == OLDEST_VERSION, "version 4")
-
-
-def change_nothing(cluster):
-    """One turn of the loop in docs/upgrades.md."""
-    command = [PREVIOUS, "topic", "alter", "scans", "--unset", "0" * 4000, f"--dir={cluster.dir}"]
-
-    def is_done():
-        ran = subprocess.run(command, capture_output=True, text=True)
-        # That release's command gives up if a broker hangs up, as one that has stalled does.
-        assert ran.returncode == 0 or "the broker hung up" in ran.stderr, ran.stderr
-        return ran.returncode == 0
-
-    wait_until(is_done, "a change of nothing")
-
-
-def snapshot_the_logs(cluster):
-    """A log of 16 MiB has a snapshot of the catalog after 420 KB at most."""
-    for _ in range(110):
-        change_nothing(cluster)
-
-
-def snapshot_the_archive(cluster):
-    snapshots = lambda: {it.name for it in cluster.bucket.files("*") if it.parent.name == "snapshots"}
-    before = snapshots()
-    for _ in range(4500):
-        change_nothing(cluster)
-        if snapshots() - before:
-            return
-    wait_until(lambda: snapshots() - before, "a snapshot in the bucket")
-
-
-def roll_to_this_build(cluster):
-    cluster.binary = WEIR
-    for broker in cluster.brokers:
-        broker.kill(signal.SIGTERM)
-        broker.command[0] = WEIR
-        broker.restart()
-        cluster.wait_in_sync()
-
-
-def go_through_the_previous_release(cluster):
-    finish_with_the_previous_release(cluster)
-    snapshot_the_logs(cluster)
-    snapshot_the_archive(cluster)
-    roll_to_this_build(cluster)
+def move_to_this_build(cluster):
+    if cluster.binary != WEIR:
+        older_clusters.go_through_the_previous_release(cluster)
+        older_clusters.roll(cluster, WEIR)
 
 
 def finish(cluster, **options):
@@ -91,10 +51,19 @@ def finish(cluster, **options):
     return weir("upgrade", "finish", "--json", f"--dir={cluster.dir}", **options)
 
 
-def refusal_by_this_build(broker):
+def refusal_by_this_build(broker, way=THROUGH_THE_PREVIOUS):
     ran = subprocess.run([WEIR, *broker.command[1:]], capture_output=True, text=True, timeout=120)
-    assert ran.returncode == 1 and f"go through commit {COMMIT[:8]}" in ran.stderr, ran.stderr
+    assert ran.returncode == 1 and way in ran.stderr, ran.stderr
     return ran.stderr
+
+
+def assert_the_bucket_is_refused(cluster, way=THROUGH_THE_PREVIOUS):
+    """No broker may be running, and the last must have an empty disk."""
+    objects = sorted(cluster.bucket.files("*"))
+    restore = ["restore", "--accept-data-loss", f"--config={cluster.dir}/broker-2.toml"]
+    for command in restore, [*restore, "--skip-missing", "--era=1"], ["verify", f"--dir={cluster.dir}"]:
+        assert way in weir(*command, succeeds=False)
+    assert sorted(cluster.bucket.files("*")) == objects
 
 
 def test_every_cluster_version_has_a_fixture(shared_cluster):
@@ -105,8 +74,7 @@ def test_every_cluster_version_has_a_fixture(shared_cluster):
 def test_a_fixtures_data_folders_are_served_and_written_on(unpacked):
     cluster, account = unpacked
     cluster.start()
-    if cluster.binary != WEIR:
-        go_through_the_previous_release(cluster)
+    move_to_this_build(cluster)
     topic = topic_of(cluster, account, "all")
     topic.check()
     assert topic.committed("auditors") == account["commit"]
@@ -132,8 +100,7 @@ def test_a_fixtures_bucket_alone_is_verified_and_restored(unpacked):
     assert topic.committed("auditors") == account["sealed_commit"]
 
     weir("resume", f"--dir={cluster.dir}")
-    if cluster.binary != WEIR:
-        go_through_the_previous_release(cluster)
+    move_to_this_build(cluster)
     finish(cluster)
     topic.write(100)
     cluster.wait_sealed()
@@ -146,43 +113,88 @@ def test_a_fixtures_bucket_alone_is_verified_and_restored(unpacked):
 @pytest.mark.parametrize("unpacked", OLDER, indirect=True)
 def test_an_older_cluster_is_refused_by_name_and_nothing_is_written(unpacked):
     cluster, _ = unpacked
+    way = f"go through commit {(VERSION_4_COMMIT if cluster.binary == VERSION_4 else COMMIT)[:8]}"
     broker = cluster.start().brokers[2]
     broker.kill(signal.SIGTERM)
     before = digest(broker.data_dir)
-    assert f"cannot use {broker.data_dir}" in refusal_by_this_build(broker)
+    assert f"cannot use {broker.data_dir}" in refusal_by_this_build(broker, way)
     assert digest(broker.data_dir) == before
 
     broker.wipe()
-    assert "this cluster's catalog" in refusal_by_this_build(broker)
+    assert "this cluster's catalog" in refusal_by_this_build(broker, way)
 
     for other in cluster.brokers[:2]:
         other.kill()
-    objects = sorted(cluster.bucket.files("*"))
-    restore = ["restore", "--accept-data-loss", f"--config={cluster.dir}/broker-2.toml"]
-    for command in restore, [*restore, "--skip-missing", "--era=1"], ["verify", f"--dir={cluster.dir}"]:
-        assert f"go through commit {COMMIT[:8]}" in weir(*command, succeeds=False)
-    assert sorted(cluster.bucket.files("*")) == objects
+    assert_the_bucket_is_refused(cluster, way)
 
 
-@pytest.mark.parametrize("unpacked", OLDER[-1:], indirect=True)
-def test_a_cluster_at_version_4_is_refused_until_its_logs_and_its_archive_have_a_snapshot_of_that(unpacked):
-    cluster, account = unpacked
-    broker = cluster.start().brokers[2]
-    finish_with_the_previous_release(cluster)
-    for place, cure in (broker.data_dir, snapshot_the_logs), ("the bucket", lambda _: None):
-        broker.kill(signal.SIGTERM)
-        assert f"the catalog's snapshot in {place}" in refusal_by_this_build(broker)
-        broker.restart()
-        cluster.wait_in_sync()
-        cure(cluster)
+# --- `weir upgrade finish` of a3d1acb5 takes no snapshot, so its logs and its archive may start from an older version.
+
+
+@pytest.fixture
+def founded_at_version_4(start_cluster):
+    """It has reached version 6. Shard 0 has sealed at version 4, and has been idle since. Shard 1 has never sealed."""
+    cluster = start_cluster(binary=VERSION_4, shards=2, settings=SETTINGS | {"seal.interval": "1s"})
+    topic = TextTopic(cluster, "scans", partitions=1)
+    topic.write(100)
+    cluster.wait_sealed()
+    older_clusters.roll(cluster, PREVIOUS)
+    older_clusters.finish(cluster, OLDEST_VERSION)
+    return cluster, topic
+
+
+def refusal_of_a_disk(cluster):
+    """The broker then goes on with the previous release."""
+    broker = cluster.brokers[2]
+    broker.kill(signal.SIGTERM)
+    refusal = refusal_by_this_build(broker)
+    broker.restart()
+    cluster.wait_in_sync()
+    return refusal
+
+
+@needs_previous
+@needs_version_4
+def test_a_cluster_that_was_founded_at_version_4_is_refused_until_every_step_has_been_taken(founded_at_version_4):
+    cluster, topic = founded_at_version_4
+    data_dir = cluster.brokers[2].data_dir
+    assert f"shard 0's log in {data_dir}" in refusal_of_a_disk(cluster)
+    topic.write(1)
+    cluster.wait_sealed()
+    assert f"shard 1's log in {data_dir}" in refusal_of_a_disk(cluster)
+    older_clusters.seal_every_shard(cluster)
+    assert f"the catalog's snapshot in {data_dir}" in refusal_of_a_disk(cluster)
+    older_clusters.snapshot_the_catalogs_logs(cluster)
+    assert "the catalog's snapshot in the bucket" in refusal_of_a_disk(cluster)
 
     # Brokers start while the bucket is down, but the way back stays open.
     cluster.bucket.set_faults(down=True)
-    roll_to_this_build(cluster)
+    older_clusters.roll(cluster, WEIR)
     cluster.bucket.set_faults()
     assert "the catalog's snapshot in the bucket" in finish(cluster, succeeds=False)
-    snapshot_the_archive(cluster)
+    older_clusters.snapshot_the_archive(cluster)
     cluster.bucket.set_faults(**SLOWEST_BUCKET)
     assert json.loads(finish(cluster))["from"] == OLDEST_VERSION
     cluster.bucket.set_faults()
-    topic_of(cluster, account, "all").check()
+    topic.write(100)
+    topic.check()
+
+
+@needs_previous
+@needs_version_4
+def test_a_bucket_with_an_idle_shards_old_checkpoint_is_refused_and_the_previous_release_restores_it(founded_at_version_4):
+    cluster, topic = founded_at_version_4
+    older_clusters.snapshot_the_archive(cluster)
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.wipe()
+    assert ".checkpoint" in weir("verify", f"--dir={cluster.dir}", succeeds=False)
+    assert_the_bucket_is_refused(cluster)
+
+    cluster.stop()
+    cluster.start("--restore")
+    weir("resume", f"--dir={cluster.dir}", executable=PREVIOUS)
+    move_to_this_build(cluster)
+    finish(cluster)
+    topic.write(100)
+    topic.check(dense=False)

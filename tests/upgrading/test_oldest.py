@@ -1,7 +1,6 @@
 """Real upgrades, from the commits that docs/upgrades.md names."""
 
 import json
-import re
 import shutil
 import signal
 import subprocess
@@ -15,10 +14,10 @@ import pytest
 
 from cluster import ROOT, SMALL_LOG, WEIR, Cluster, wait_until, weir
 from fixture import FOR_EVER, SETTINGS, unpack
+from kits import older_clusters
 from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, status_of, troubles_of
-from kits.previous_release import COMMIT, PREVIOUS, VERSION_5, VERSION_5_COMMIT, needs_previous, needs_version_5
+from kits.previous_release import COMMIT, PREVIOUS, VERSION_4, needs_previous, needs_version_4
 from survivors import follow_the_advice, replace_disks
-from test_fixtures import finish_with_the_previous_release, snapshot_the_archive
 from traffic import TextTopic, Topic
 
 
@@ -37,11 +36,9 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-@pytest.mark.parametrize(
-    "old", [pytest.param(PREVIOUS, id="version 4", marks=needs_previous), pytest.param(VERSION_5, id="version 5", marks=needs_version_5)]
-)
-def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, old):
-    cluster = start_cluster(binary=old, settings=SMALL_LOG | {"seal.interval": "1s"})
+@needs_previous
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
+    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG | {"seal.interval": "1s"})
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
     cluster.wait_sealed()
@@ -49,7 +46,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     with topic.writing(per_second=500):
         for broker in cluster.brokers:
             roll(cluster, topic, broker, WEIR)
-        roll(cluster, topic, cluster.brokers[0], old)
+        roll(cluster, topic, cluster.brokers[0], PREVIOUS)
         # The old build can also make sense of what only new ones can give it.
         cluster.brokers[0].kill()
         cluster.brokers[0].wipe()
@@ -98,7 +95,7 @@ def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_doe
     for broker in cluster.brokers:
         replace(broker, WEIR)
         cluster.wait_in_sync()
-    cluster.wait_for_all(lambda seen: all(it["knows_version"] > 4 for it in seen["brokers"]), "the new builds")
+    cluster.wait_for_all(lambda seen: all(it["knows_version"] > 6 for it in seen["brokers"]), "the new builds")
     weir("upgrade", "finish", f"--dir={cluster.dir}")
     broker = cluster.brokers[2]
     broker.kill(signal.SIGTERM)
@@ -110,28 +107,8 @@ def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_doe
 
 
 @needs_previous
-@pytest.mark.parametrize("name", ["0ae04c99", "unknown "], ids=["named", "nameless"])
-def test_a_cluster_of_an_early_build_is_refused_and_its_broker_can_go_back(start_cluster, tmp_path, name):
-    """The previous release plays the early build, under that one's name."""
-    (own,) = re.findall(rb"\((\w+)\)", subprocess.check_output([PREVIOUS, "--version"]))
-    early = tmp_path / "weir-of-an-early-commit"
-    early.write_bytes(Path(PREVIOUS).read_bytes().replace(own, name.encode().ljust(len(own), b"0")[: len(own)]))
-    early.chmod(0o755)
-    cluster = start_cluster(binary=str(early), settings=SMALL_LOG)
-    topic, first = TextTopic(cluster), cluster.brokers[0]
-    cluster.wait_in_sync()
-    with topic.writing(per_second=200):
-        replace(first, WEIR)
-        said = last_words(first)
-        assert name[:7] in said and "not supported" in said and COMMIT[:8] in said
-        replace(first, str(early))
-        cluster.wait_in_sync()
-    topic.check()
-
-
-@pytest.mark.parametrize("commit", [pytest.param(COMMIT, marks=needs_previous), pytest.param(VERSION_5_COMMIT, marks=needs_version_5)])
-def test_the_fixtures_of_the_previous_release_have_not_changed(commit):
-    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
+def test_the_fixtures_of_the_previous_release_have_not_changed():
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", COMMIT, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
 
 
@@ -148,9 +125,11 @@ ONLY_IN_CHECKPOINTS = "created-before-the-restore"
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path, settings=SETTINGS) as cluster:
+    with Cluster(tmp_path, settings=SETTINGS | {"seal.interval": "1s"}, binary=PREVIOUS) as cluster:
         unpack(FIXTURE, cluster)
         cluster.start().wait_in_sync()
+        older_clusters.go_through_the_previous_release(cluster)
+        older_clusters.roll(cluster, WEIR)
         assert cluster.status()["catalog_incarnation"] > 0
         yield cluster
         print(cluster.logs())
@@ -172,6 +151,7 @@ def assert_is_repaired(whole, seconds):
     assert holds_within(seconds, is_whole), f"one disk has a good copy, and yet: {troubles_of(whole)}"
 
 
+@needs_previous
 def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored(cluster):
     *damaged, whole = cluster.brokers
     kill_at_once(*cluster.brokers)
@@ -182,6 +162,7 @@ def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and
     assert_is_repaired(whole, seconds=15)
 
 
+@needs_previous
 def test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own(cluster):
     damaged, emptied, whole = cluster.brokers
     kill_at_once(*cluster.brokers)
@@ -215,9 +196,9 @@ def make(folder, third):
         cluster.wait_in_sync()
         cluster.stop()
 
-        cluster.binary = PREVIOUS
-        finish_with_the_previous_release(cluster.start())
-        snapshot_the_archive(cluster)
+        cluster.binary = VERSION_4
+        older_clusters.finish(cluster.start(), 4)
+        older_clusters.snapshot_the_archive(cluster, VERSION_4)
         cluster.stop()
     (folder / "account.json").write_text(json.dumps({}))
     with tarfile.open(FIXTURE, "w:xz") as archive:
@@ -261,11 +242,8 @@ def test_a_copy_of_the_previous_version_that_is_older_than_a_revival_uses_no_off
     shutil.move(tmp_path / "copy", cluster.bucket.dir)
     cluster.bucket.restart()
     weir("restore", "--accept-data-loss", "--skip-missing", "--era=1", f"--config={cluster.dir}/broker-0.toml")
-    objects = set(cluster.bucket.dir.rglob("*"))
-    for command in ["verify"], ["restore", "--accept-data-loss"], ["restore", "--accept-data-loss", "--skip-missing"]:
-        old = subprocess.run([PREVIOUS, *command, f"--config={cluster.dir}/broker-1.toml"], capture_output=True, text=True)
-        assert old.returncode != 0 and "use a newer one" in old.stdout + old.stderr
-    assert set(cluster.bucket.dir.rglob("*")) == objects, "the previous build has changed the bucket"
+    # The restore leaves the bucket at its version, so the previous release can still read it.
+    weir("verify", f"--config={cluster.dir}/broker-1.toml", executable=PREVIOUS)
     for broker in cluster.brokers:
         broker.command[0] = WEIR
         broker.restart()
@@ -281,12 +259,14 @@ def test_a_copy_of_the_previous_version_that_is_older_than_a_revival_uses_no_off
 
 
 @needs_previous
-def test_offsets_rise_through_restores_of_a_bucket_that_the_previous_release_restored_by_the_clock(start_cluster):
-    cluster = start_cluster(binary=PREVIOUS, brokers=1, shards=1, settings=QUICK_SEALS)
-    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+@needs_version_4
+def test_offsets_rise_through_restores_of_a_bucket_that_version_4_restored_by_the_clock(start_cluster):
+    cluster = start_cluster(binary=VERSION_4, brokers=1, shards=1, settings=SETTINGS | {"seal.interval": "1s"})
+    topic, (broker,) = Topic(cluster, "scans", partitions=1), cluster.brokers
     topic.write(1)
-    for binary, flags in (PREVIOUS, ["--skip-missing"]), (WEIR, ["--original"]), (WEIR, ["--era=1"]):
-        wait_until(lambda: cluster.verify()["records"] == topic.count(), "the seal")
+    for binary, flags in (VERSION_4, ["--skip-missing"]), (WEIR, ["--original"]), (WEIR, ["--era=1"]):
+        verify = ["verify", "--json", f"--dir={cluster.dir}"]
+        wait_until(lambda: json.loads(weir(*verify, executable=binary))["records"] == topic.count(), "the seal")
         broker.kill()
         broker.wipe()
         command = [binary, "restore", "--accept-data-loss", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
@@ -294,8 +274,11 @@ def test_offsets_rise_through_restores_of_a_bucket_that_the_previous_release_res
         broker.command[0] = binary
         broker.restart()
         cluster.wait_in_sync()
-        weir("resume", f"--admin={broker.admin}")
+        weir("resume", f"--admin={broker.admin}", executable=binary)
         topic.write(1)
+        if binary == VERSION_4:
+            older_clusters.roll(cluster, PREVIOUS)
+            older_clusters.go_through_the_previous_release(cluster)
     offsets = topic.read()[0]
     assert offsets == topic.acknowledged[0] and list(offsets.values()) == [0, 1, 2, 3]
     assert max(offsets) == 2**52 + 2**48

@@ -20,7 +20,7 @@ from kits.old_disks import holds_within, status_of, troubles_of
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
-OLD_VERSION = 4
+OLD_VERSION = 6
 OLD = f"--set=tuning.newest_version={OLD_VERSION}"
 NEW = "--set=tuning.newest_version=999"
 
@@ -171,10 +171,9 @@ def test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_t
 
 
 def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(start_cluster, tmp_path):
-    fifth = "--set=tuning.newest_version=5"
-    cluster = start_cluster(fifth, shards=1, settings=SMALL_LOG)
+    cluster = start_cluster(OLD, shards=1, settings=SMALL_LOG)
     returning, lost, survivor = cluster.brokers
-    rolled_back = [list(it.command) + [fifth] for it in cluster.brokers]
+    rolled_back = [list(it.command) + [OLD] for it in cluster.brokers]
     for broker in cluster.brokers:
         restart(broker, NEW)
     survivor.kill(signal.SIGTERM)
@@ -206,7 +205,7 @@ def test_a_given_up_disk_of_a_newer_version_ends_no_broker_that_was_rolled_back(
 
 def test_a_revival_that_loses_nothing_just_after_the_upgrade_takes_no_group_back(start_cluster):
     settings = {"log.capacity": "256MiB", "seal.interval": "60s", "producers.transactions": "true"}
-    cluster = start_cluster("--set=tuning.newest_version=5", shards=2, settings=settings)
+    cluster = start_cluster(OLD, shards=2, settings=settings)
     for broker in cluster.brokers:
         restart(broker, NEW)
     source, output = Topic(cluster, partitions=1), Topic(cluster, "copies", partitions=1)

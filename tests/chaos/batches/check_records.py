@@ -74,7 +74,7 @@ def no_fetch_is_empty_for_want_of_data(facts: Facts) -> Violations:
     """Beside another partition's records, one may be empty, as it is from Kafka at a limit of bytes."""
     fruitful = {id(fetch) for fetch, _, _ in facts.batches_read()}
     for fetch, partition, asked, row in facts.fetched:
-        if row.error == 0 and row.preferred_replica < 0 and id(fetch) not in fruitful and not facts.had_previous_build:
+        if row.error == 0 and row.preferred_replica < 0 and id(fetch) not in fruitful:
             if asked < row.watermark and not facts.may_skip(partition, asked, row.watermark):
                 yield f"{partition} has records from {asked} on, and the answer has neither those nor an error", [fetch]
 

@@ -56,7 +56,6 @@ class Facts:
         self.pauses = [Event(**event) for event in history.of("silence") if "host" in event]
         self.spells_of_too_few_brokers = [Event(**event) for event in history.of("too_few_brokers")]
         self.had_wrong_clocks = any(fault["name"] == "wrong_clock" for fault in history.of("fault"))
-        self.had_previous_build = any(event["begins_with_previous_build"] for event in history.of("scenario"))
 
         self.attempts: dict[str, list[Event]] = defaultdict(list)
         for attempt in self.of["produce"]:

@@ -40,7 +40,7 @@ impl Catalog {
             }
             change => Arc::make_mut(&mut self.access).apply(change)?,
         };
-        if seeds_decoys && self.cluster_version >= weir_types::ClusterVersion::SIXTH {
+        if seeds_decoys {
             Arc::make_mut(&mut self.access).seed_decoys();
         }
         let allowances = removed.iter().filter(|acl| acl.permission == Permission::Allow);

@@ -121,9 +121,7 @@ impl Catalog {
         avoid: &[ShardId],
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        if self.cluster_version.demands_three_voters() {
-            self.check_size_after(&command)?;
-        }
+        self.check_size_after(&command)?;
         match command {
             Command::Register { broker, info } => self.register(broker, info, version),
             Command::ClaimSeed { shard, incarnation, broker, seeded_by } => {
@@ -156,7 +154,7 @@ impl Catalog {
                 true => Ok(Accepted::DONE),
                 false => Ok(Accepted::Unchanged),
             },
-            Command::GrowsIn(boot) => Ok(crate::version_4::note_growth_in(self, boot)),
+            Command::GrowsIn(_) => Ok(Accepted::Unchanged),
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, avoid, version)
@@ -213,7 +211,7 @@ impl Catalog {
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker, version),
             Command::Upgrade { to } => self.upgrade(to, version),
-            Command::Retire(broker) => self.retire(broker, version),
+            Command::Retire(broker) => self.retire(broker),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),
             Command::SplitGroups { incarnation, split } => {
                 self.record_group_split(incarnation, split)

@@ -46,8 +46,8 @@ pub struct ShardAssignment {
     pub keeps_log_digest: bool,
     /// From here on the shard keeps its producers in a table from which none is evicted.
     pub has_producer_table: bool,
-    /// From here on the shard applies its log by the rules of cluster version 6.
-    pub is_at_version_6: bool,
+    /// It was made before cluster version 6, so no log may begin with it.
+    pub is_too_old: bool,
     /// From here on the shard applies its log by the rules of cluster version 7.
     pub is_at_version_7: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
@@ -105,8 +105,8 @@ impl Catalog {
             unarchived_arrivals: self.unarchived_arrivals(shard),
             may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
             keeps_log_digest: true,
-            has_producer_table: self.cluster_version.has_producer_table(),
-            is_at_version_6: self.cluster_version.has_sixth_ledger_rules(),
+            has_producer_table: true,
+            is_too_old: false,
             is_at_version_7: self.cluster_version.has_seventh_ledger_rules(),
             amends: None,
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use weir_types::{BrokerId, CatalogVersion};
 
 use crate::command::Accepted;
-use crate::{BrokerInfo, Catalog, Rejection, placement, version_4};
+use crate::{BrokerInfo, Catalog, Rejection, placement};
 
 impl Catalog {
     /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
@@ -122,15 +122,10 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    pub(crate) fn retire(
-        &mut self,
-        broker: BrokerId,
-        version: CatalogVersion,
-    ) -> Result<Accepted, Rejection> {
+    pub(crate) fn retire(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
         if !self.is_draining(broker) || self.relies_on(broker) {
             return Err(Rejection::NotDrained(broker));
         }
-        version_4::note_retirement(self, version);
         let roles = Arc::make_mut(&mut self.roles);
         roles.draining.remove(&broker);
         roles.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));

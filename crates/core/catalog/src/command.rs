@@ -196,7 +196,7 @@ pub enum Command {
     NoteClockStepBack(std::time::Duration),
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<weir_group::Deletion>),
-    /// Only the previous release proposes it. See `version_4`.
+    /// Only cluster version 4 proposed it. It is still decoded, and does nothing.
     GrowsIn(BootId),
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
     /// used again.

@@ -93,11 +93,9 @@ impl Catalog {
     }
 
     fn end_log(&mut self, shard: ShardId) {
-        if self.cluster_version.records_log_ends() {
-            let (incarnation, kept) = (self.progress(shard).incarnation, self.recorded_end(shard));
-            let end = LogEnd { shard, incarnation, kept, at: self.version };
-            Arc::make_mut(&mut self.log_ends).push(end);
-        }
+        let (incarnation, kept) = (self.progress(shard).incarnation, self.recorded_end(shard));
+        let end = LogEnd { shard, incarnation, kept, at: self.version };
+        Arc::make_mut(&mut self.log_ends).push(end);
     }
 
     /// For a restore that lacks sealed objects. Any transaction may have had records or parts in those.
@@ -112,10 +110,7 @@ impl Catalog {
 
     /// A shard's replicas ask at different times, so the answer must last for the whole generation.
     fn began_by_growing(&self) -> bool {
-        match self.cluster_version.tells_growth_from_restore() {
-            true => self.roles.began_by_growing,
-            false => self.roles.grown_at.is_some(),
-        }
+        self.roles.began_by_growing
     }
 
     /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard
@@ -228,9 +223,7 @@ impl Catalog {
         next.record_salvaged(shard, salvage.committed)?;
         next.end_log(shard);
         next.make_holes(|_, on| on == shard, 1, version);
-        if let Some(seal) = &salvage.uncertain
-            && self.cluster_version.trims_salvaged_records()
-        {
+        if let Some(seal) = &salvage.uncertain {
             next.widen_holes_over_trimmed_records(shard, seal);
         }
         next.record_salvaged(shard, salvage.uncertain)?;
@@ -301,9 +294,6 @@ impl Catalog {
     /// Notes which leader epochs precede the holes that were `made` just now. Their shards must have
     /// their new incarnations.
     pub(crate) fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
-        if !self.cluster_version.has_epochs_of_holes() {
-            return;
-        }
         let terms = Vec::from_iter(self.progress.iter().map(|it| it.incarnation.first_term()));
         let topics = Arc::make_mut(&mut self.topics);
         for id in topics.ids().to_vec() {
@@ -360,7 +350,7 @@ mod tests {
 
     #[test]
     fn only_a_disaster_puts_in_doubt_whether_a_users_rights_have_changed() {
-        let mut catalog = grown(ClusterVersion::FIFTH);
+        let mut catalog = grown(ClusterVersion::OLDEST);
         let deleted_at = catalog.version();
         catalog.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
         assert!(catalog.has_same_rights_as_at("team", deleted_at));
@@ -368,12 +358,5 @@ mod tests {
         assert!(catalog.has_same_rights_as_at("team", deleted_at));
         catalog.begin_generation(3, BootId(3));
         assert!(!catalog.has_same_rights_as_at("team", deleted_at));
-    }
-
-    #[test]
-    fn a_growth_at_version_5_is_still_one_after_the_upgrade_and_a_restart() {
-        let mut catalog = grown(ClusterVersion::FIFTH);
-        catalog.upgrade(ClusterVersion::SIXTH, catalog.version).unwrap();
-        assert!(Catalog::decode(&catalog.encode()).unwrap().began_by_growing());
     }
 }

@@ -84,10 +84,7 @@ impl Catalog {
             let may_be_doubted = it.producers.is_none() && it.opening != Opening::OnceArchived;
             may_be_doubted && (it.to == from || it.from == to)
         });
-        match self.cluster_version.moves_without_the_archive() && !is_chained {
-            true => Opening::AtOnce,
-            false => Opening::OnceArchived,
-        }
+        if is_chained { Opening::OnceArchived } else { Opening::AtOnce }
     }
 
     /// For the catalog's revival, which cancels the moves whose targets cannot have opened.

@@ -23,8 +23,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use weir_types::{
-    BootId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, ProducerId, ShardId,
-    TopicId, UNSEALED_OFFSET_LIMIT,
+    BootId, CatalogVersion, Generation, Incarnation, Offset, ProducerId, ShardId, TopicId,
+    UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::backlog::MAX_UNARCHIVED_COMMANDS;
@@ -108,13 +108,11 @@ impl Catalog {
     }
 
     /// Turns a wholly archived catalog into the first of `era`, whose archive has no segment yet.
-    /// That also upgrades it, since no earlier build keeps to the bands, and no broker is left to object.
     pub fn begin_era(&mut self, era: Era, brokers: u16, by: BootId) {
         assert!(self.era() < era && era <= Era::LAST, "era {era} is not free");
         self.archive.through =
             self.archive.through.max(CatalogVersion(u64::from(era.0) * VERSIONS));
         self.begin_generation(brokers, by);
-        self.upgrade(ClusterVersion::WITH_ERAS, self.version).expect("no broker is registered");
         (self.archive.next_segment, self.archive.claim) =
             (era.first_segment(), era.first_segment());
         (self.generation, self.unseen_disasters) = (era.first_generation(), 0);
@@ -167,7 +165,7 @@ impl Catalog {
     }
 
     fn check_room(&self, has_room: bool) -> Result<(), Rejection> {
-        match has_room || self.cluster_version < ClusterVersion::WITH_ERAS {
+        match has_room {
             true => Ok(()),
             false => Err(Rejection::EraUsedUp(self.era().0)),
         }
@@ -228,7 +226,8 @@ mod tests {
     }
 
     fn with_a_topic() -> Catalog {
-        let (cluster, version, broker) = (ClusterId(1), ClusterVersion::NEWEST, BrokerId(0));
+        let (cluster, version, broker) =
+            (ClusterId(1), weir_types::ClusterVersion::NEWEST, BrokerId(0));
         let mut catalog =
             Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 1, version });
         catalog.apply(Command::Register { broker, info: Default::default() }).unwrap();

@@ -51,8 +51,8 @@ impl Catalog {
     pub(crate) fn record_sweep(&mut self, swept: &Swept) -> Accepted {
         let history = Arc::make_mut(&mut self.history);
         history.forget(swept);
-        // It was made before the upgrade.
-        if swept.left.is_none() && self.cluster_version.has_erasure() {
+        // It was made before cluster version 6.
+        if swept.left.is_none() {
             history.plan_erasure_everywhere(swept.shard);
         }
         Accepted::DONE

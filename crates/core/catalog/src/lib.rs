@@ -72,7 +72,6 @@ mod topics;
 mod unarchived;
 mod undelete;
 mod upgrade;
-mod version_4;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};

@@ -30,8 +30,7 @@ impl Catalog {
     }
 
     pub(crate) fn remember_places(&mut self, id: TopicId) {
-        let topic = self.topics.get(id).filter(|_| self.cluster_version.tracks_topic_names());
-        let Some(topic) = topic.map(remains) else { return };
+        let Some(topic) = self.topics.get(id).map(remains) else { return };
         let purged = Arc::make_mut(&mut Arc::make_mut(&mut self.topics).purged);
         purged.retain(|it| {
             it.name_checksum != topic.name_checksum

@@ -155,11 +155,6 @@ pub enum Rejection {
          single one and run `weir grow`"
     )]
     SingleBroker(BrokerId),
-    #[error(
-        "the new version needs a single broker or at least 3, and this cluster has {staying} that \
-         are not draining; add a broker first"
-    )]
-    TooSmallToUpgrade { staying: usize },
     #[error("the catalog takes no change until it has 3 voters; see `weir status`")]
     TooFewVoters,
 }

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use weir_access::{AccessChange, EVERY, Operation, Requester, Resource};
-use weir_types::{CatalogVersion, ClusterVersion, ShardId};
+use weir_types::{CatalogVersion, ShardId};
 
 use crate::command::Accepted;
 use crate::recent_changes::RecentChanges;
@@ -234,9 +234,7 @@ impl Catalog {
     pub(crate) fn forget_changes_but_of_access(&mut self, version: CatalogVersion) {
         let of_access = self.recent_access_changes.clone();
         self.forget_changes(version);
-        if self.cluster_version >= ClusterVersion::SIXTH {
-            self.recent_access_changes = of_access;
-        }
+        self.recent_access_changes = of_access;
     }
 
     /// For when changes up to `version` may have been lost, or were not noted.

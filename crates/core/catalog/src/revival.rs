@@ -122,11 +122,7 @@ impl Catalog {
             matches!(outline, Some(TopicOutline { lifecycle: Lifecycle::Undeleted { .. }, .. }))
                 && self.topic_by_id(id).is_none()
         })?;
-        let mut outline = outline.clone();
-        // This catalog may have lost the upgrade too.
-        if !self.cluster_version.tracks_topic_names() {
-            outline.iter_mut().for_each(|it| it.shifts.clear());
-        }
+        let outline = outline.clone();
         Some(Command::RecoverTopic { id, outline, as_of: Some(as_of) })
     }
 
@@ -181,11 +177,7 @@ impl Catalog {
     }
 
     pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
-        let of = match self.cluster_version.tracks_topic_names() {
-            true => TopicOutline::with_shifts,
-            false => TopicOutline::of,
-        };
-        let outline = |id| (id, self.topics.get(id).map(of));
+        let outline = |id| (id, self.topics.get(id).map(TopicOutline::with_shifts));
         BTreeSet::from_iter(self.backlog.changed_topics()).into_iter().map(outline).collect()
     }
 
@@ -284,7 +276,7 @@ impl Catalog {
             let free = names_for(&name, id).find(|name| topics.named(name).is_none());
             let free = free.expect("there are more names than topics");
             topics.create_as(id, &free, settings);
-            let is_renamed = free != name && self.cluster_version.tracks_topic_names();
+            let is_renamed = free != name;
             let renamed_at = is_renamed.then(|| topics.take_id()).or(renamed_at);
             topics.get_mut(id).expect("it was just created").renamed_at = renamed_at;
         }

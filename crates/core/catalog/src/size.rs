@@ -9,7 +9,7 @@ use weir_types::{BootId, BrokerId};
 
 use crate::catalog::ArchiveEnd;
 use crate::revival::VERSIONS_SKIPPED;
-use crate::{Catalog, Command, REPLICAS, Rejection, version_4};
+use crate::{Catalog, Command, REPLICAS, Rejection};
 
 /// For a cluster that is founded or restored.
 pub fn check_broker_count(brokers: u16) -> Result<(), String> {
@@ -23,18 +23,12 @@ pub fn check_broker_count(brokers: u16) -> Result<(), String> {
 
 impl Catalog {
     pub fn is_single(&self) -> bool {
-        match self.cluster_version.demands_three_voters() {
-            true => self.founding.brokers == 1,
-            false => version_4::is_single(self),
-        }
+        self.founding.brokers == 1
     }
 
     /// How many voters a log must have before it takes a client's write.
     pub fn voters_needed(&self) -> usize {
-        match self.cluster_version.demands_three_voters() && !self.is_single() {
-            true => REPLICAS,
-            false => 1,
-        }
+        if self.is_single() { 1 } else { REPLICAS }
     }
 
     /// Fails if the command would give a single broker a peer, or leave a larger cluster too small.
@@ -72,6 +66,6 @@ impl Catalog {
         self.founding.brokers = brokers;
         let roles = Arc::make_mut(&mut self.roles);
         roles.grown_at = Some(version);
-        roles.began_by_growing = self.cluster_version.tells_growth_from_restore();
+        roles.began_by_growing = true;
     }
 }

@@ -19,9 +19,7 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
-        if self.cluster_version.refuses_colliding_names() {
-            self.topics.check_no_collision(name)?;
-        }
+        self.topics.check_no_collision(name)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
         let settings = TopicSettings::parse(given, self.cluster_version)?;
         self.check_placed()?;
@@ -31,9 +29,7 @@ impl Catalog {
         }
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        if self.cluster_version.tracks_topic_names() {
-            topics.note_twin(name);
-        }
+        topics.note_twin(name);
         self.add_partitions(id, partitions, avoid);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
@@ -66,22 +62,19 @@ impl Catalog {
     /// Until the topic has that many. The first take the places of their namesakes.
     fn add_partitions(&mut self, id: TopicId, partitions: u32, avoid: &[ShardId]) {
         let shards = self.shards_for_new_partitions(avoid);
-        if self.cluster_version.tracks_topic_names() {
-            let topic = self.topics.get(id).expect("it was just created or found");
-            let (had, first) = (topic.shards.len(), topic.fresh_start);
-            let mut former = self.places_of_namesakes(&topic.name);
-            let usable = former.iter().skip(had).take_while(|it| shards.contains(&it.0)).count();
-            former.truncate((had + usable).min(partitions as usize));
-            let places = Vec::from_iter(former.iter().map(|it| (it.0, first)));
-            let topics = Arc::make_mut(&mut self.topics);
-            topics.extend(id, &places, first);
-            topics.raise_shifts(id, had, former.iter().map(|it| it.1));
-        }
+        let topic = self.topics.get(id).expect("it was just created or found");
+        let (had, first) = (topic.shards.len(), topic.fresh_start);
+        let mut former = self.places_of_namesakes(&topic.name);
+        let usable = former.iter().skip(had).take_while(|it| shards.contains(&it.0)).count();
+        former.truncate((had + usable).min(partitions as usize));
+        let places = Vec::from_iter(former.iter().map(|it| (it.0, first)));
+        let topics = Arc::make_mut(&mut self.topics);
+        topics.extend(id, &places, first);
+        topics.raise_shifts(id, had, former.iter().map(|it| it.1));
         Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
     }
 
     fn shards_for_new_partitions(&self, avoid: &[ShardId]) -> Vec<ShardId> {
-        let avoid = if self.cluster_version.places_around_lost_shards() { avoid } else { &[] };
         let (avoided, others): (Vec<_>, Vec<_>) =
             self.open_shards().into_iter().partition(|it| avoid.contains(it));
         if others.is_empty() { avoided } else { others }

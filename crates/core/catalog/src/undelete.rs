@@ -91,10 +91,6 @@ impl Catalog {
         if self.topic_by_id(id).is_none() {
             return Accepted::Unchanged;
         }
-        if !self.cluster_version.can_undelete() {
-            self.remove_topic(id, version);
-            return Accepted::Changed(Outcome::Done, Reveals::Topic(id));
-        }
         let purged = self.excess_of_deleted_topics();
         purged.iter().for_each(|&old| self.remove_topic(old, version));
         self.mark_deleted(id, Lifecycle::deleted(version), version);
@@ -108,9 +104,8 @@ impl Catalog {
         version: CatalogVersion,
     ) {
         self.hold_back_name(id, version);
-        let tracks_names = self.cluster_version.tracks_topic_names();
         Arc::make_mut(&mut self.topics).change(id, |topic| {
-            topic.sole_holder_since = (tracks_names && topic.is_live()).then(|| topic.named_at());
+            topic.sole_holder_since = topic.is_live().then(|| topic.named_at());
             topic.lifecycle = deleted;
         });
         // One that was handed over has its producers nowhere else, and so still arrives.
@@ -170,11 +165,9 @@ impl Catalog {
         }
         self.check_name_is_free(name)?;
         // So a coordinator that takes a topic for live knows that it has no other name.
-        if self.cluster_version.tracks_topic_names() {
-            self.check_name_is_free(&topic.name)?;
-        }
+        self.check_name_is_free(&topic.name)?;
         self.mark_undeleted(deletion.topic, name, version, version);
-        if is_renamed && self.cluster_version.tracks_topic_names() {
+        if is_renamed {
             Arc::make_mut(&mut self.topics).note_twin(name);
         }
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(deletion.topic)))
@@ -191,7 +184,7 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         let as_new_as = topics.take_id();
         topics.change(id, |topic| {
-            if topic.name != name && self.cluster_version.tracks_topic_names() {
+            if topic.name != name {
                 (topic.renamed_at, topic.sole_holder_since) = (Some(as_new_as), None);
             }
             (topic.name, topic.has_later_twin) = (name.to_owned(), false);

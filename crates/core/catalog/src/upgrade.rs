@@ -2,8 +2,6 @@
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
 
-use std::sync::Arc;
-
 use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 
 use crate::command::Accepted;
@@ -33,22 +31,8 @@ impl Catalog {
         if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
         }
-        if to.demands_three_voters() && !self.cluster_version.demands_three_voters() {
-            crate::version_4::settle_size(self)?;
-        }
-        if to.has_producer_table() {
-            // Each shard must hear of it.
-            self.assignments_version = version;
-        }
-        if to.tells_growth_from_restore() && !self.cluster_version.tells_growth_from_restore() {
-            Arc::make_mut(&mut self.roles).began_by_growing = self.roles.grown_at.is_some();
-        }
-        if to.has_erasure() && !self.cluster_version.has_erasure() {
-            let history = Arc::make_mut(&mut self.history);
-            for shard in Vec::from_iter(history.shards()) {
-                history.plan_erasure_everywhere(shard);
-            }
-        }
+        // Each shard must hear of it.
+        self.assignments_version = version;
         self.cluster_version = to;
         self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)

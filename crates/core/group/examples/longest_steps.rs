@@ -83,7 +83,7 @@ fn offsets(groups: u32, each: u32) -> Shard {
     shard.note("one group is deleted");
     shard.ask(GroupRequest::Undelete { group: "0".into(), id: DeletionId(1) });
     shard.note("it is brought back");
-    shard.groups.set_topics_aside(true, |topic| topic == TopicId(0));
+    shard.groups.set_topics_aside(|topic| topic == TopicId(0));
     shard.timed(|it| it.groups.undelete_topic(TopicId(0)));
     shard.note("a topic that they all read is brought back");
     shard.groups.apply(&GroupChange::KeepDeletedTopics);

@@ -142,11 +142,10 @@ impl KeptDeletions {
         }
     }
 
-    /// Likewise if they are too many. Before version 6 that fell on the owner who has most bytes.
-    pub fn thin_out(&mut self, is_at_version_6: bool) {
+    /// Likewise if they are too many.  
+    pub fn thin_out(&mut self) {
         while self.by_topic.len() > limits::KEPT_DELETIONS {
-            let shares = if is_at_version_6 { &self.counts } else { &self.weights };
-            self.purge_oldest_of(shares.largest_holder());
+            self.purge_oldest_of(self.counts.largest_holder());
         }
     }
 

@@ -47,7 +47,7 @@ pub struct Groups {
 impl Groups {
     /// By the newest rules, for groups that have no transactions beside them.
     pub fn apply(&mut self, change: &GroupChange) -> GroupOutcome {
-        self.apply_by(Rules::Version6(&Default::default()), change)
+        self.apply_by(Rules::Sparing(&Default::default()), change)
     }
 
     pub fn apply_by(&mut self, rules: Rules, change: &GroupChange) -> GroupOutcome {
@@ -77,22 +77,11 @@ impl Groups {
                 let partitions = partitions.as_deref();
                 let delete = |it: &mut Self| it.delete_once(group, partitions, *once, *most);
                 match partitions {
-                    None if rules.are_version_6() => {
-                        self.keeping_all(group, *catalog_version, delete)
-                    }
-                    _ => self.keeping(
-                        rules.are_version_6(),
-                        group,
-                        partitions,
-                        None,
-                        *catalog_version,
-                        delete,
-                    ),
+                    None => self.keeping_all(group, *catalog_version, delete),
+                    _ => self.keeping(group, partitions, None, *catalog_version, delete),
                 }
             }
-            GroupChange::SetAside { group, topic } => {
-                self.set_aside(rules.are_version_6(), group, *topic)
-            }
+            GroupChange::SetAside { group, topic } => self.set_aside(group, *topic),
             GroupChange::Undelete { group, id } => self.undelete(rules, group, *id),
             GroupChange::Purge(ids) => {
                 ids.iter().for_each(|&id| self.deleted.remove(None, id));
@@ -463,7 +452,7 @@ impl Groups {
     /// Offsets cannot take this, so a group that is running has room for new assignments. It is a quarter
     /// of what its owner's share leaves to the other users.
     fn reserve_for_members(&self, rules: Rules, name: &str, charge: &Charge) -> usize {
-        let running = self.get(name).filter(|it| rules.are_version_6() && it.member_count() > 0);
+        let running = self.get(name).filter(|it| rules.are_sparing() && it.member_count() > 0);
         let limit = self.left_by_split(charge.limit).max(self.kept_room);
         running.map_or(0, |it| rules.share(&self.weights, &it.owner, limit) / 12)
     }

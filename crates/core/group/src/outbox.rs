@@ -31,8 +31,6 @@ pub(crate) struct Outbox {
     pub metadata_pace: MetadataPace,
     /// The last group that had no room for new topics or partitions, and until when that is news.
     pub short_of_room: Option<(Arc<str>, Moment)>,
-    /// Whether the cluster version lets the log hold members' earlier fences, and the deletions that they met.
-    pub logs_members_past: bool,
     pub lapsed: Lapsed,
     proposals: u64,
 }

@@ -25,13 +25,8 @@ impl Groups {
         if !self.split.holds(name) {
             return Err(GroupRefusal::OnAnotherShard);
         }
-        let (owner, weight) = self.get(name).map_or((&**user, 0), |it| (&*it.owner, it.weight));
-        let room = match rules {
-            Rules::Version5 => {
-                self.weights.room(owner, self.left_by_split(*limit).max(self.kept_room))
-            }
-            Rules::Version6(_) => self.room_for(rules, name, user, *limit, 0),
-        };
+        let weight = self.get(name).map_or(0, |it| it.weight);
+        let room = self.room_for(rules, name, user, *limit, 0);
         let growth = offsets.iter().map(|(partition, new)| {
             new.weight()
                 .saturating_sub(self.committed(name, *partition).map_or(0, Committed::weight))

@@ -39,11 +39,7 @@ impl Groups {
     }
 
     /// Sets aside the offsets in deleted topics, unless that is left to the leader.
-    pub fn set_topics_aside(
-        &mut self,
-        is_at_version_6: bool,
-        is_deleted: impl Fn(TopicId) -> bool,
-    ) {
+    pub fn set_topics_aside(&mut self, is_deleted: impl Fn(TopicId) -> bool) {
         if self.keeps_deleted_topics {
             return;
         }
@@ -51,20 +47,15 @@ impl Groups {
             group.topics().filter(|&it| is_deleted(it)).map(|topic| (name.to_owned(), topic))
         });
         for (name, topic) in Vec::from_iter(due) {
-            self.set_aside(is_at_version_6, &name, topic).expect("the group was just found");
+            self.set_aside(&name, topic).expect("the group was just found");
         }
     }
 
     /// Likewise for one group.
-    pub fn set_topics_aside_in(
-        &mut self,
-        is_at_version_6: bool,
-        name: &str,
-        is_deleted: impl Fn(TopicId) -> bool,
-    ) {
+    pub fn set_topics_aside_in(&mut self, name: &str, is_deleted: impl Fn(TopicId) -> bool) {
         let Some(group) = self.get(name).filter(|_| !self.keeps_deleted_topics) else { return };
         for topic in Vec::from_iter(group.topics().filter(|&it| is_deleted(it))) {
-            self.set_aside(is_at_version_6, name, topic).expect("the group was just found");
+            self.set_aside(name, topic).expect("the group was just found");
         }
     }
 
@@ -74,7 +65,7 @@ impl Groups {
             self.deleted.remove(Some(topic), deleted.id);
             // Its owner has filled the room meanwhile. They wait as if a client had deleted them.
             // Running consumers need them, so they go by the more generous rule.
-            if self.merge(Rules::Version5, &deleted).is_err() {
+            if self.merge(Rules::Generous, &deleted).is_err() {
                 self.keep(DeletedOffsets { topic: None, ..(*deleted).clone() });
             }
         }
@@ -89,27 +80,20 @@ impl Groups {
 
     pub(crate) fn set_aside(
         &mut self,
-        is_at_version_6: bool,
         name: &str,
         topic: TopicId,
     ) -> Result<GroupOutcome, GroupRefusal> {
         let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
         let partitions = Vec::from_iter(group.partitions_of(topic));
         let partitions = &partitions[..];
-        self.keeping(
-            is_at_version_6,
-            name,
-            Some(partitions),
-            Some(topic),
-            CatalogVersion(0),
-            |it| it.delete_offsets(name, partitions),
-        )
+        self.keeping(name, Some(partitions), Some(topic), CatalogVersion(0), |it| {
+            it.delete_offsets(name, partitions)
+        })
     }
 
     /// Runs `delete`, which takes these offsets, or without a list all, and keeps them if it succeeds.
     pub(crate) fn keeping(
         &mut self,
-        is_at_version_6: bool,
         name: &str,
         partitions: Option<&[PartitionId]>,
         topic: Option<TopicId>,
@@ -137,7 +121,7 @@ impl Groups {
                 catalog_version,
                 offsets: taken.into(),
             });
-            self.deleted.thin_out(is_at_version_6);
+            self.deleted.thin_out();
         }
         Ok(outcome)
     }
@@ -151,7 +135,7 @@ impl Groups {
     ) -> Result<GroupOutcome, GroupRefusal> {
         let aside = Vec::from_iter(self.deleted.set_aside(name, TopicId(0)).cloned());
         let Some(first) = aside.first() else {
-            return self.keeping(true, name, None, None, catalog_version, delete);
+            return self.keeping(name, None, None, catalog_version, delete);
         };
         let live = self.offsets(name).map(|(id, it)| (id, it.clone()));
         let mut all =

@@ -36,7 +36,6 @@ mod peer_table;
 mod planner;
 mod router;
 mod scrubber;
-mod version_4;
 
 pub use catalog_copy::{apply_to_catalog, first_changes};
 pub use lockstep::{Lockstep, Round};

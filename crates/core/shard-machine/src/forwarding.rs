@@ -57,16 +57,6 @@ impl ShardMachine {
     ) {
         let (Forwarding { last_serial, outgoing, .. }, out) =
             (&mut self.forwarding, &mut self.around.out);
-        if !out.version.forwards_offset_fetches() {
-            // Until then, a trim goes by the replicas on this broker.
-            let reply = query.trim.map(|starts| match &self.placement.replica {
-                Some(it) => {
-                    it.shard().transactions().still_needed(it.shard().groups(), &[], &starts)
-                }
-                None => GroupReply::Offsets(Vec::new()),
-            });
-            return out.reply(ticket, Reply::Group(reply.ok_or(Refusal::NotLeader)));
-        }
         let of_its_user = outgoing.values().filter(|it| it.asked.0 == user).count();
         if outgoing.len() >= MOST_WAITING || of_its_user >= MOST_WAITING / 4 {
             return out.reply(ticket, Reply::Group(Err(Refusal::QueueFull)));

@@ -32,8 +32,7 @@ impl Rest {
             true => (self.committed, Certainty::Committed),
             false => (self.last, uncertain),
         };
-        let is_trimmed =
-            certainty == uncertain && catalog.cluster_version().trims_salvaged_records();
+        let is_trimmed = certainty == uncertain;
         let partitions = is_trimmed.then(|| catalog.assignment(shard).partitions);
         let own = partitions.iter().flatten().map(|it| (it.id, it.start));
         // Entries that were never committed may bring a partition whose hand-over has since been denied.

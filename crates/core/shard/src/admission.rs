@@ -52,12 +52,6 @@ impl<'a> Admission<'a> {
         if batch.fingerprint().is_none() {
             return true;
         }
-        // Until then, the shard would not know its retry.
-        if !self.shard.is_at_version_6()
-            && batch.view().sequence().is_some_and(|it| it.producer.before_adoption().is_some())
-        {
-            return false;
-        }
         let census = self.shard.census();
         let rows = census.rows() + self.promised;
         let weight = census.earlier_weight() + self.promised * (REMEMBERED + 1);
@@ -135,16 +129,12 @@ pub struct Timekeeper {
     /// As the ledger will have it, once all that was proposed is applied.
     logged: Clock,
     unlogged: Duration,
-    /// No entry bears an earlier time.
-    first: Uptime,
     polled_at: Moment,
 }
 
 impl Timekeeper {
     pub fn new(now: Moment, shard: &Shard) -> Self {
-        // At version 5, replicas can disagree about a row that two leaders wrote within one second.
-        let first = Uptime(shard.clock().now.0 + u32::from(!shard.is_at_version_6()));
-        Self { logged: shard.clock(), unlogged: Duration::ZERO, first, polled_at: now }
+        Self { logged: shard.clock(), unlogged: Duration::ZERO, polled_at: now }
     }
 
     pub fn tick(&mut self, now: Moment, could_take_writes: bool) {
@@ -161,7 +151,7 @@ impl Timekeeper {
     }
 
     pub fn now(&self) -> Uptime {
-        Uptime(self.logged.now.0.saturating_add(self.unlogged.as_secs() as u32)).max(self.first)
+        Uptime(self.logged.now.0.saturating_add(self.unlogged.as_secs() as u32))
     }
 
     /// An entry that bears [`now`](Self::now) has been proposed.

@@ -11,8 +11,8 @@ use weir_transaction::Changes;
 use weir_types::format::Undecodable;
 use weir_types::{PartitionId, Timestamp, format};
 
+use crate::Clock;
 use crate::packing::{BATCHES, Body, COMPRESSED_FINGERPRINTED};
-use crate::{Clock, Rows};
 
 /// The other tags are `packing`'s.
 const COMMAND: u8 = 1;
@@ -31,11 +31,8 @@ pub enum ShardCommand {
     Group(GroupChange),
     /// Since cluster version 5.
     Transactions(Changes),
-    /// Stops the partitions that are leaving and can take their producers along, and ends the open range.
-    Freeze {
-        /// How many each may have, if that is more than any move can carry. Only version 4 has a limit.
-        most_producers: Option<u32>,
-    },
+    /// Stops the partitions that are leaving  , and ends the open range.
+    Freeze,
     /// Lets those go on that are not yet sealed.
     Thaw,
     /// Moves the clock of the producers' table on, and its horizon.
@@ -47,13 +44,6 @@ pub enum ShardCommand {
         moves: u32,
         awaited: u32,
         chunks: Vec<Bytes>,
-    },
-    /// At version 4: each of these partitions evicts rows about its producers, until so many are left.
-    EvictProducers {
-        plan: Vec<(PartitionId, Rows)>,
-        /// For each known producer that is left, so many evicted ones are kept for their retries.
-        /// Zero before cluster version 4.
-        evicted_per_known: u8,
     },
 }
 

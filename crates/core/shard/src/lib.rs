@@ -17,7 +17,7 @@
 //! | the way to the bucket | `sealer` |
 //! | what readers and leaders ask about transactions | `transactions` |
 //! | after a disaster | `salvage`, `stand_in` |
-//! | the producers of a log that is still at cluster version 4 | `version_4` |
+//! | the producers in checkpoints and hand-overs from before cluster version 5 | `version_4` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -42,6 +42,7 @@ mod sealer;
 mod shard;
 mod stand_in;
 mod tail;
+mod too_old;
 mod transactions;
 mod uptime;
 mod version_4;
@@ -74,7 +75,7 @@ pub use tail::read_back::{CheckpointRebuild, ReadBack, ReadWatch};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
+pub use too_old::is_too_old;
 pub use transactions::pack_markers;
 pub use uptime::Uptime;
-pub use version_4::eviction::Rows;
 pub use window::{Window, WindowShare};

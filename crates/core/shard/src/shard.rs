@@ -27,7 +27,7 @@ use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
     AppendOutcome, Bounds, Census, Clock, Departure, Disaster, LedgerCopy, MoveStage,
-    OutgoingMoves, ProducerCount, Refusal, Rows, ShardCommand, Uptime,
+    OutgoingMoves, ProducerCount, Refusal, ShardCommand, Uptime,
 };
 
 pub struct Shard {
@@ -52,7 +52,7 @@ pub struct Range {
     pub log_digest: Option<LogDigest>,
     /// The ledger's time at `from`.
     pub began: Uptime,
-    /// The batches up to here are past their retry window. `None` at version 4.
+    /// The batches up to here are past their retry window.  `None` before the first assignment.
     pub retries_after: Option<LogIndex>,
     pub record_bytes: u64,
     /// Of the entries that commit or delete groups' offsets.
@@ -86,6 +86,8 @@ struct OpenRange {
     /// brings a new assignment, so an idle shard would seal for ever.
     dirty: bool,
     terms_and_memberships: u32,
+    /// It holds the entry at which the log went on to a new cluster version.
+    has_upgrade: bool,
 }
 
 impl OpenRange {
@@ -100,6 +102,7 @@ impl OpenRange {
             saved: 0,
             dirty: false,
             terms_and_memberships: 0,
+            has_upgrade: false,
         }
     }
 
@@ -118,7 +121,6 @@ pub enum Applied {
     Sealed(Range),
     Group(GroupOutcome),
     Transactions(Vec<weir_transaction::Outcome>),
-    Evicted,
 }
 
 impl Shard {
@@ -134,6 +136,7 @@ impl Shard {
         disaster: &Disaster,
     ) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
+        ledger.check_goes_on()?;
         (ledger.writable, ledger.log_digest) = (false, None);
         ledger.start_transactions_again(disaster);
         Ok(format::encode(&ledger))
@@ -181,16 +184,15 @@ impl Shard {
         entry: &Entry,
         judged: &mut dyn FnMut(&[Row], &[AppendOutcome]),
     ) -> Result<Applied, Undecodable> {
+        self.ledger.check_goes_on()?;
         self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
             self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
-        // The table of producers marks the place in the log at which cluster version 5 begins.
-        self.ledger.log_digest = self.log_digest().map(|it| match self.has_producer_table() {
-            true => it.followed_by(entry.position, entry.data.len(), entry.checksum),
-            false => it.followed_in_version_4_by(entry.position, &entry.data),
-        });
+        self.ledger.log_digest = self
+            .log_digest()
+            .map(|it| it.followed_by(entry.position, entry.data.len(), entry.checksum));
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
@@ -207,6 +209,10 @@ impl Shard {
                 applied
             }
             Decoded::Command(ShardCommand::Adopt(assignment)) => {
+                // A later one that is too old is from a revived catalog, which had lost the upgrade.
+                if !self.is_at_version_6() && assignment.is_too_old {
+                    return Err(Undecodable::TooOld);
+                }
                 self.open.last_assignment = footprint(entry.data.len());
                 // Their parts' last records are in the archive only once this entry is.
                 let known = &self.ledger.unarchived_arrivals.partitions;
@@ -227,8 +233,8 @@ impl Shard {
                 }
                 Applied::Group(self.ledger.change_groups(&change))
             }
-            Decoded::Command(ShardCommand::Freeze { most_producers }) => {
-                self.ledger.freeze(entry.position.index, most_producers);
+            Decoded::Command(ShardCommand::Freeze) => {
+                self.ledger.freeze(entry.position.index);
                 self.cut(entry.position, Duration::ZERO)
             }
             Decoded::Command(ShardCommand::Transactions(changes)) => {
@@ -250,10 +256,6 @@ impl Shard {
             Decoded::Command(ShardCommand::TakeChunks { partition, moves, awaited, chunks }) => {
                 self.ledger.take_chunks(partition, moves, awaited, &chunks);
                 Applied::Nothing
-            }
-            Decoded::Command(ShardCommand::EvictProducers { plan, evicted_per_known }) => {
-                self.ledger.evict_producers(&plan, evicted_per_known);
-                Applied::Evicted
             }
         })
     }
@@ -303,7 +305,12 @@ impl Shard {
             let last = self.last_aborts.entry(told.id).or_default();
             *last = told.placement_epoch.from.max(*last);
         }
+        let was_at_version_6 = self.is_at_version_6() && !self.is_at_version_7();
         self.ledger.adopt(assignment);
+        // So that no later build needs the rules by which the entries before this one were applied.
+        if was_at_version_6 && self.is_at_version_7() {
+            (self.open.dirty, self.open.has_upgrade) = (true, true);
+        }
         self.release(sealed)
     }
 
@@ -327,8 +334,7 @@ impl Shard {
         self.last_aborts
             .extend(aborted.iter().filter_map(|(id, all)| Some((*id, all.last()?.marker))));
         let log_digest = self.log_digest();
-        let retries_after =
-            self.has_producer_table().then(|| self.ledger.date_range(from, to.index));
+        let retries_after = self.is_at_version_6().then(|| self.ledger.date_range(from, to.index));
         self.unsealed.push_back(Range {
             from,
             to,
@@ -400,12 +406,7 @@ impl Shard {
         self.ledger.next_past(partition, batch)
     }
 
-    /// False at version 4, if it has too many producers to carry along.
-    pub fn can_move(&self, partition: PartitionId, most_producers: Option<u32>) -> bool {
-        self.ledger.can_move(partition, most_producers)
-    }
-
-    /// None are counted at version 4. The bytes include its parts, which move with them.
+    ///   The bytes include its parts, which move with them.
     pub fn producer_count(&self, partition: PartitionId) -> Option<ProducerCount> {
         let count = self.ledger.partitions.get(&partition)?.producers.count(self.ledger.clock);
         let bytes = count.bytes + self.ledger.transactions.parts.bytes_to_move(partition);
@@ -458,12 +459,12 @@ impl Shard {
         self.ledger.unarchived_from(partition).unwrap_or_else(|| self.sealed_end(partition))
     }
 
-    /// False while it keeps its producers as version 4 does.
-    pub fn has_producer_table(&self) -> bool {
-        self.ledger.has_producer_table
+    /// Fails if it was restored from a checkpoint that only an earlier build can go on from.
+    pub fn check_goes_on(&self) -> Result<(), Undecodable> {
+        self.ledger.check_goes_on()
     }
 
-    /// Whether its log is applied by the rules of cluster version 6.
+    /// False only until its first assignment.
     pub fn is_at_version_6(&self) -> bool {
         self.ledger.is_at_version_6
     }
@@ -507,19 +508,6 @@ impl Shard {
     /// Frees some of the rows that are forgotten. That changes no answer, so any time will do (I1).
     pub fn sweep_rows(&mut self) {
         self.ledger.sweep_rows(PAGES_IN_A_SWEEP);
-    }
-
-    pub fn producer_rows(&self) -> Rows {
-        self.ledger.producer_rows
-    }
-
-    pub fn evicted_rows(&self) -> usize {
-        self.ledger.evicted_rows
-    }
-
-    /// The next step toward holding at most so many known producers, and twice as many rows in all.
-    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
-        self.ledger.plan_eviction(most)
     }
 
     pub fn groups(&self) -> &Groups {
@@ -593,6 +581,10 @@ impl Shard {
     /// What its footprint would be more, if nothing were compressed.
     pub(crate) fn open_saving(&self) -> u64 {
         self.open.saved
+    }
+
+    pub(crate) fn has_just_been_upgraded(&self) -> bool {
+        self.open.has_upgrade
     }
 
     pub(crate) fn is_dirty(&self) -> bool {

@@ -16,16 +16,12 @@ use crate::ledger::Ledger;
 use crate::ledger::partition::Partition;
 use crate::producers::producer::Content;
 
-/// As many as a shard keeps by default at version 4 (I5). The records may have those of millions.
+/// The records may have those of millions.
 const MOST_ROWS: usize = 500_000;
-const BATCHES_BETWEEN_EVICTIONS: usize = 1 << 16;
 
 pub struct StandIn {
     ledger: Ledger,
     known: BTreeMap<PartitionId, Known>,
-    /// Of each kind. It is more than `MOST_ROWS` if the donor has more.
-    most_rows: usize,
-    recalled: usize,
 }
 
 /// How much of a partition its producers' rows account for.
@@ -49,7 +45,6 @@ impl StandIn {
         donor: Option<&[u8]>,
     ) -> Result<Self, Undecodable> {
         let mut donor: Ledger = donor.map(format::decode).transpose()?.unwrap_or_default();
-        assignment.has_producer_table |= donor.has_producer_table;
         let Ledger {
             // The assignment is held against these lists, to set offsets aside or bring them back.
             groups,
@@ -62,7 +57,7 @@ impl StandIn {
             // The assignment brings these.
             adopted: _,
             writable: _,
-            has_producer_table: _,
+            is_too_old: _,
             is_at_version_6: _,
             is_at_version_7: _,
             outgoing_moves: _,
@@ -72,8 +67,6 @@ impl StandIn {
             // These follow from the partitions.
             census: _,
             sweep: _,
-            producer_rows: _,
-            evicted_rows: _,
             arriving: _,
             // These hold only at the donor's place in its log.
             dated_cuts: _,
@@ -94,9 +87,6 @@ impl StandIn {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }
         ledger.adopt(assignment);
-        if ledger.has_producer_table {
-            donor.leave_version_4();
-        }
         for Partition { producers, open, .. } in ledger.partitions.values_mut() {
             producers.keep_batches(|_| true, open.end, ledger.clock.now, &mut ledger.census);
         }
@@ -110,15 +100,11 @@ impl StandIn {
                 let end = sealed_end(id);
                 let is_kept = |base| base < end && !is_in_a_hole(id, base);
                 let kept_end = end.min(donated.open.end);
-                match &mut donated.version_4 {
-                    Some(old) => old.keep_batches(is_kept, kept_end),
-                    None => {
-                        let (producers, census) = (&mut donated.producers, &mut ledger.census);
-                        producers.table.rows().for_each(|row| census.add(row));
-                        producers.keep_batches(is_kept, kept_end, ledger.clock.now, census);
-                    }
-                }
-                (own.producers, own.version_4) = (donated.producers, donated.version_4);
+
+                let (producers, census) = (&mut donated.producers, &mut ledger.census);
+                producers.table.rows().for_each(|row| census.add(row));
+                producers.keep_batches(is_kept, kept_end, ledger.clock.now, census);
+                own.producers = donated.producers;
                 let mut parts = donated_parts.depart(id);
                 parts.0.retain(|part| part.first.is_some_and(|first| first < end));
                 ledger.transactions.parts.arrive(id, parts);
@@ -127,10 +113,7 @@ impl StandIn {
         }
         // Its first leader proposes an assignment, as after any restore.
         (ledger.adopted, ledger.writable) = (CatalogVersion(0), false);
-        ledger.count_producers();
-        let rows = ledger.producer_rows;
-        let most_rows = MOST_ROWS.max(rows.known).max(rows.temporary);
-        Ok(Self { ledger, known, most_rows, recalled: 0 })
+        Ok(Self { ledger, known })
     }
 
     /// Each partition, with the offset from which it knows of no batch.
@@ -148,23 +131,16 @@ impl StandIn {
             return;
         } else if base > known.end {
             // Otherwise a producer that wrote in between would seem to have skipped a batch.
-            partition.records_lost(base, clock.now);
+            partition.producers.records_lost(base, clock.now);
         } else if epoch != known.epoch {
-            partition.leader_changed(base, clock.now);
+            partition.producers.leader_changed(base, clock.now);
         }
         (known.end, known.epoch) = (batch.end_offset(), epoch);
         let Some(sequence) = batch.sequence().filter(|_| !batch.is_marker()) else { return };
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
-        let Some(old) = &mut partition.version_4 else {
-            return partition.producers.recall(sequence, content, base, *clock, census);
-        };
-        old.recall(sequence, content, base, clock.now);
-        self.recalled += 1;
-        if self.recalled.is_multiple_of(BATCHES_BETWEEN_EVICTIONS) {
-            self.ledger.evict_down_to(self.most_rows);
-        }
+        partition.producers.recall(sequence, content, base, *clock, census);
     }
 
     /// Learns which transactions are open. Call before [`Self::recall`] is given the batch.
@@ -211,7 +187,6 @@ impl StandIn {
     }
 
     pub fn encode(mut self) -> Bytes {
-        self.ledger.evict_down_to(self.most_rows);
         // The hole that a resumption makes then leaves the producers known only for their retries.
         self.ledger.leader_changed();
         format::encode(&self.ledger)

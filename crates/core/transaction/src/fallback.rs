@@ -171,15 +171,13 @@ impl Fallbacks {
         }
     }
 
-    /// Forgets those of offsets that are gone, so that these never outnumber the offsets. Before version 6
-    /// that includes the deleted ones, though they can come back.
-    pub fn retain(&mut self, groups: &Groups, is_at_version_6: bool) {
+    /// Forgets those of offsets that are gone, so that these never outnumber the offsets.  
+    pub fn retain(&mut self, groups: &Groups) {
         for all in [&mut self.older, &mut self.newer] {
             all.retain(|group, offsets| {
                 let deleted = LazyCell::new(|| groups.deleted_offsets(group));
                 offsets.retain(|id, _| {
-                    groups.committed(group, *id).is_some()
-                        || (is_at_version_6 && deleted.contains_key(id))
+                    groups.committed(group, *id).is_some() || deleted.contains_key(id)
                 });
                 !offsets.is_empty()
             });

@@ -148,7 +148,6 @@ impl Parts {
         &mut self,
         (group, instance): (&str, ProducerEpoch),
         charge: &Charge,
-        last_counts: bool,
         may_rewind: bool,
         offsets: impl Iterator<Item = &'a (PartitionId, Committed)>,
     ) -> Result<(), GroupRefusal> {
@@ -164,10 +163,7 @@ impl Parts {
         let most = part.weight() + room;
         part.may_rewind |= may_rewind;
         for (partition, new) in offsets {
-            if last_counts || part.offsets.get(partition).is_none_or(|old| old.offset <= new.offset)
-            {
-                part.offsets.insert(*partition, new.clone());
-            }
+            part.offsets.insert(*partition, new.clone());
         }
         if part.weight() > most {
             return Err(GroupRefusal::Full);
@@ -177,8 +173,8 @@ impl Parts {
         Ok(())
     }
 
-    pub fn rules(&self, is_at_version_6: bool) -> Rules<'_> {
-        if is_at_version_6 { Rules::Version6(&self.reserved) } else { Rules::Version5 }
+    pub fn rules(&self) -> Rules<'_> {
+        Rules::Sparing(&self.reserved)
     }
 
     /// Drops the group's pending offsets in partitions where a later commit has won.

@@ -32,6 +32,7 @@ pub trait Partitions {
     /// The topic may be brought back, and its offsets wait for that.
     fn is_deleted(&self, topic: TopicId) -> bool;
 
+    /// False only until the log's first assignment. Until then, ids are judged as version 5 judged them.
     fn is_at_version_6(&self) -> bool;
 }
 
@@ -64,7 +65,7 @@ impl Transactions {
                     doubt_all_members(groups);
                     self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
-                    self.fall_back(&torn, groups, true);
+                    self.fall_back(&torn, groups);
                     self.keep_places(groups, partitions);
                 }
             }
@@ -129,10 +130,9 @@ impl Transactions {
         lower: LowerCommits,
         offsets: &[(PartitionId, Committed)],
         groups: &Groups,
-        is_at_version_6: bool,
     ) -> GroupOutcome {
-        let rules = self.parts.rules(is_at_version_6);
-        let lent = if is_at_version_6 { groups.room_for_replacements(charge.limit) } else { 0 };
+        let rules = self.parts.rules();
+        let lent = groups.room_for_replacements(charge.limit);
         let limit = charge.limit.saturating_add(lent * limits::PENDING_SHARE);
         let held =
             groups.screen_pending(rules, group, charge, lower, offsets).and_then(|results| {
@@ -140,7 +140,6 @@ impl Transactions {
                 self.parts.hold_offsets(
                     (group, instance),
                     &Charge { limit, ..charge.clone() },
-                    is_at_version_6,
                     // Otherwise a transaction that ends late would take its group back behind a later one.
                     lower == LowerCommits::Taken && groups.is_above_any(group, offsets),
                     passed.map(|(it, _)| it),
@@ -200,19 +199,13 @@ impl Transactions {
     }
 
     /// The log goes on from an earlier point than it had reached. There are no `ends` before cluster version 6.
-    pub fn start_again(
-        &mut self,
-        ends: &[LogEnd],
-        is_a_restore: bool,
-        groups: &mut Groups,
-        is_at_version_6: bool,
-    ) {
+    pub fn start_again(&mut self, ends: &[LogEnd], is_a_restore: bool, groups: &mut Groups) {
         if ends.is_empty() {
             self.ids.lose_track();
             self.ids.ends_seen = 0;
             if is_a_restore {
                 let all = std::mem::take(&mut self.fallbacks);
-                self.fall_back(&all, groups, is_at_version_6);
+                self.fall_back(&all, groups);
                 // Even if these were committed, their records may be lost.
                 self.parts.retain(|it| it.partition().is_some());
             }
@@ -233,7 +226,7 @@ impl Transactions {
             true => it.are_safe(ends),
             false => !it.are_lost(ends),
         });
-        self.fall_back(&torn, groups, true);
+        self.fall_back(&torn, groups);
     }
 
     /// After a disaster, which may drop any pending offset. Its group must not be left to `auto.offset.reset`.
@@ -246,9 +239,7 @@ impl Transactions {
             let starts = Vec::from_iter(firsts.map(|&id| (id, Committed::log_start())));
             if !starts.is_empty() {
                 groups.publish(group.name(), &part.user, LowerCommits::Refused, &starts);
-                groups.set_topics_aside_in(partitions.is_at_version_6(), group.name(), |topic| {
-                    partitions.is_deleted(topic)
-                });
+                groups.set_topics_aside_in(group.name(), |topic| partitions.is_deleted(topic));
             }
         }
     }
@@ -270,13 +261,13 @@ impl Transactions {
         }
     }
 
-    fn fall_back(&mut self, to: &Fallbacks, groups: &mut Groups, with_deleted: bool) {
+    fn fall_back(&mut self, to: &Fallbacks, groups: &mut Groups) {
         let safe = to.offsets();
         for (&(group, partition), was) in &safe {
             groups.fall_back(group, partition, was.as_ref());
         }
         let names = BTreeSet::from_iter(safe.keys().map(|it| it.0));
-        for &group in names.iter().filter(|_| with_deleted) {
+        for &group in &names {
             groups.doubt_members(group);
             groups.fall_back_deleted(group, |id| (*safe.get(&(group, id))?).clone());
         }
@@ -285,8 +276,6 @@ impl Transactions {
     }
 
     fn mark_groups(&mut self, marker: &Marker, groups: &mut Groups, partitions: &dyn Partitions) {
-        // Version 5 looks at every group each time, but finds something in the others only the first time.
-        let mut looks_at_all = !partitions.is_at_version_6();
         for participant in &marker.participants {
             let Participant::Group(group) = participant else { continue };
             let part =
@@ -298,33 +287,21 @@ impl Transactions {
                 self.fallbacks.note_outputs(group, marker.proof.as_ref().map(|it| &it.outputs));
             }
             for &(partition, Committed { offset, .. }) in &offsets {
-                if partitions.is_at_version_6() {
-                    let position = groups.position(group, partition);
-                    // If a later transaction has overtaken it, its input lies before that one's.
-                    let is_overtaken = position.is_some_and(|it| it.offset > offset);
-                    let earlier = self
-                        .fallbacks
-                        .older_one(group, partition)
-                        .filter(|_| is_overtaken)
-                        .cloned();
-                    // If it takes the group back, nobody knows where its input began.
-                    let is_a_rewind = is_overtaken && part.may_rewind;
-                    let was = earlier.as_ref().or(position).filter(|_| !is_a_rewind);
-                    self.fallbacks.note_lowest(group, partition, was);
-                } else {
-                    self.fallbacks.note(group, partition, groups.committed(group, partition));
-                }
+                let position = groups.position(group, partition);
+                // If a later transaction has overtaken it, its input lies before that one's.
+                let is_overtaken = position.is_some_and(|it| it.offset > offset);
+                let earlier =
+                    self.fallbacks.older_one(group, partition).filter(|_| is_overtaken).cloned();
+                // If it takes the group back, nobody knows where its input began.
+                let is_a_rewind = is_overtaken && part.may_rewind;
+                let was = earlier.as_ref().or(position).filter(|_| !is_a_rewind);
+                self.fallbacks.note_lowest(group, partition, was);
             }
             self.fallbacks.note_commit(&marker.key.id);
             let lower = if part.may_rewind { LowerCommits::Taken } else { LowerCommits::Refused };
             groups.publish(group, &part.user, lower, &offsets);
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
-                let is_deleted = |topic| partitions.is_deleted(topic);
-                if std::mem::take(&mut looks_at_all) {
-                    groups.set_topics_aside(partitions.is_at_version_6(), is_deleted);
-                } else {
-                    groups.set_topics_aside_in(partitions.is_at_version_6(), group, is_deleted);
-                }
+                groups.set_topics_aside_in(group, |topic| partitions.is_deleted(topic));
             }
         }
     }

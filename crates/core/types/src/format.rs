@@ -20,6 +20,14 @@ pub enum Undecodable {
     OtherFormat(u8),
     #[error("malformed")]
     Malformed,
+    /// It can be read, but only an earlier build has the rules by which its log goes on.
+    #[error(
+        "from before cluster version {oldest}; go through commit {PREVIOUS_RELEASE} first, as \"From \
+         an older version\" in docs/upgrades.md describes",
+        oldest = crate::ClusterVersion::OLDEST,
+        PREVIOUS_RELEASE = crate::PREVIOUS_RELEASE
+    )]
+    TooOld,
 }
 
 pub type Decoded<T> = Result<T, Undecodable>;

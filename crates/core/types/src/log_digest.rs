@@ -13,16 +13,7 @@ impl LogDigest {
     /// It goes by the checksum that the command's entry already has.
     #[must_use]
     pub fn followed_by(self, at: Position, len: usize, checksum: u32) -> Self {
-        self.followed_by_word(at, (len as u64) << 32 | u64::from(checksum))
-    }
-
-    /// Before cluster version 5, every replica read the whole command once more for this.
-    #[must_use]
-    pub fn followed_in_version_4_by(self, at: Position, command: &[u8]) -> Self {
-        self.followed_by_word(at, crc64(command))
-    }
-
-    fn followed_by_word(self, at: Position, word: u64) -> Self {
+        let word = (len as u64) << 32 | u64::from(checksum);
         Self(crc64([self.0, at.term.0, at.index.0, word].map(u64::to_le_bytes).as_flattened()))
     }
 }

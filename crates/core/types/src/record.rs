@@ -22,8 +22,8 @@ pub struct RecordTime {
 impl<'a> BatchView<'a> {
     /// The first record at or after offset `from` whose timestamp is at least `time`.
     ///
-    /// One that has no timestamp is found only if the broker has dated its whole batch: see
-    /// [`BatchRules::dates_the_undated`](crate::BatchRules). A search counts on finding what a header tells of.
+    /// One that has no timestamp is found only if the broker has dated its whole batch, as it did
+    /// before cluster version 6. A search counts on finding what a header tells of.
     pub fn find_time(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
         if self.max_timestamp() < time || self.end_offset() <= from {
             return None;

@@ -45,6 +45,15 @@ pub fn check_sample_bytes(name: &str, bytes: &[u8]) -> Vec<Vec<u8>> {
     stored
 }
 
+/// Every version's sample of something that is no longer written, and must still be read.
+#[track_caller]
+pub fn stored_samples(name: &str) -> Vec<Vec<u8>> {
+    let versions = ClusterVersion::FIRST.0..=ClusterVersion::NEWEST.0;
+    let stored = Vec::from_iter(versions.filter_map(|it| fs::read(path_of(it, name)).ok()));
+    assert!(!stored.is_empty(), "no version has a sample of {name}");
+    stored
+}
+
 /// Bytes that do not compress, and are the same for the same seed (SplitMix64).
 pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
     let word = |n: u64| {

@@ -22,8 +22,6 @@ pub struct BatchRules {
     pub append_time: bool,
     /// The broker has a time that it may give to records.
     pub knows_time: bool,
-    /// A batch with no timestamp at all gets the broker's time in its header, as before cluster version 6.
-    pub dates_the_undated: bool,
     pub needs_keys: bool,
     /// Its request has a transactional id.
     pub in_transaction: bool,
@@ -38,7 +36,6 @@ impl BatchRules {
         max_bytes: usize::MAX,
         append_time: false,
         knows_time: true,
-        dates_the_undated: true,
         needs_keys: false,
         in_transaction: false,
         most_before: Duration::MAX,
@@ -122,9 +119,7 @@ impl Batch {
         let arrival = (ages_from_arrival && !rules.append_time).then(|| ArrivalTime::at(wall));
         let user = UserKey::default();
 
-        // Where no arrival is stored, records with no timestamp would otherwise expire once sealed.
-        let is_undated = rules.dates_the_undated && newest == Timestamp::UNSET;
-        let max_timestamp = if rules.append_time || is_undated { wall } else { newest };
+        let max_timestamp = if rules.append_time { wall } else { newest };
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {

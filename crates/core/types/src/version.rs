@@ -12,7 +12,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The commit that released [`ClusterVersion::OLDEST`]. Older clusters and buckets go through it.
-pub const PREVIOUS_RELEASE: &str = "b988c235";
+pub const PREVIOUS_RELEASE: &str = "a3d1acb5";
+/// What is older than version 4 goes through this one first.
+const RELEASE_OF_VERSION_4: &str = "b988c235";
 
 /// One row for each cluster version, from the first on. Formats before 4 were never released.
 const FORMATS: &[Formats] = &[
@@ -40,10 +42,20 @@ pub struct Formats {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is of cluster version {0}, and this build of Weir needs {oldest} or later; go through \
-     commit {PREVIOUS_RELEASE} first, as \"From an older version\" in docs/upgrades.md describes",
-    oldest = ClusterVersion::OLDEST
+     commit {way} first, as \"From an older version\" in docs/upgrades.md describes",
+    oldest = ClusterVersion::OLDEST,
+    way = self.way()
 )]
 pub struct TooOld(pub ClusterVersion);
+
+impl TooOld {
+    fn way(self) -> String {
+        match self.0 < ClusterVersion::FOURTH {
+            true => format!("{RELEASE_OF_VERSION_4} and then commit {PREVIOUS_RELEASE}"),
+            false => PREVIOUS_RELEASE.to_owned(),
+        }
+    }
+}
 
 /// Where bytes go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,95 +76,12 @@ impl ClusterVersion {
     /// CHANGELOG.md lists what it brings.
     pub const SEVENTH: Self = Self(7);
     /// The oldest that this build runs at. It still reads what earlier ones stored.
-    pub const OLDEST: Self = Self::FOURTH;
-    /// The first that keeps each kind of number within the band of its era.
-    pub const WITH_ERAS: Self = Self::FIFTH;
+    pub const OLDEST: Self = Self::SIXTH;
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// Whether the archive's keys name a cluster that was founded at this version.
     pub fn names_cluster_in_archive(self) -> bool {
         self >= Self::FIFTH
-    }
-
-    /// Whether objects stay for `backup.window` after the archive has ceased to need them.
-    pub fn has_backup_window(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// A cluster has one broker, or else three voters in every log that takes a client's write.
-    pub fn demands_three_voters(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Shards keep each producer for as long as it may retry, and a move carries any number of them.
-    pub fn has_producer_table(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a hole says which leader epochs came before it.
-    pub fn has_epochs_of_holes(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a new topic's name must differ from every other in more than `.` and `_`.
-    pub fn refuses_colliding_names(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a deleted topic, or a group's deleted offsets, can be brought back.
-    pub fn can_undelete(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether deleted offsets bear the catalog's version, to tell older rights from later ones.
-    pub fn stamps_deleted_offsets(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether an undeleted topic is a new one to clients exactly if its name has changed, or has been
-    /// another topic's meanwhile.
-    pub fn tracks_topic_names(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether a command can name shards that are to get none of its new partitions.
-    pub fn places_around_lost_shards(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether the catalog records that its generation began with a single broker's growth.
-    pub fn tells_growth_from_restore(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether a move's target may take records before the hand-over is archived.
-    pub fn moves_without_the_archive(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether the catalog records where a disaster has cut each log off.
-    pub fn records_log_ends(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether released records are erased from the objects that they share with live ones.
-    pub fn has_erasure(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether a broker may ask a group's coordinator for its offsets.
-    pub fn forwards_offset_fetches(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether a revival leaves trimmed batches out of those that it moves past its hole.
-    pub fn trims_salvaged_records(self) -> bool {
-        self >= Self::SIXTH
-    }
-
-    /// Whether assignments tell shards to apply their logs by the rules of version 6.
-    pub fn has_sixth_ledger_rules(self) -> bool {
-        self >= Self::SIXTH
     }
 
     /// Whether a group can be rewound, or set to take lower commits.
@@ -163,26 +92,6 @@ impl ClusterVersion {
     /// Whether assignments tell shards to apply their logs by the rules of version 7.
     pub fn has_seventh_ledger_rules(self) -> bool {
         self >= Self::SEVENTH
-    }
-
-    /// Whether shards coordinate transactions, and take part in them.
-    pub fn has_transactions(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether the catalog holds client quotas, and brokers report their use to each other.
-    pub fn has_client_quotas(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a heartbeat may name its broker's admin port.
-    pub fn announces_admin_ports(self) -> bool {
-        self >= Self::FIFTH
-    }
-
-    /// Whether a heartbeat may offer to lead shards in place of their first replicas.
-    pub fn gathers_leads(self) -> bool {
-        self >= Self::FIFTH
     }
 
     /// Whether the catalog notes how far the clocks have stepped back, and heartbeats carry the agreed time.

@@ -290,22 +290,6 @@ async fn upgrade(
     if let Err(why) = crate::too_old::check_archive(&bucket, &catalog).await {
         return (StatusCode::CONFLICT, format!("the upgrade was not finished: {why}"));
     }
-    let mut upgraded = Catalog::clone(&catalog);
-    if upgraded.apply(Command::Upgrade { to }).is_ok()
-        && upgraded.voters_needed() > catalog.voters_needed()
-    {
-        for &shard in catalog.shards().keys() {
-            let needed = upgraded.voters_needed();
-            let has_them = orders.node.wait_for(move |view| view.has_voters(shard, needed));
-            if timeout(WAIT_FOR_A_SHARD, has_them).await.is_err() {
-                let why = format!(
-                    "the upgrade was not finished: shard {shard} would take no writes until it had \
-                     {needed} replicas; start the brokers that are down, and see `weir status`"
-                );
-                return (StatusCode::CONFLICT, why);
-            }
-        }
-    }
     orders.propose(|_| Ok(Command::Upgrade { to })).await
 }
 

@@ -353,12 +353,10 @@ impl<'a> Broker<'a> {
     ) -> Result<()> {
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
         let stopping = stopping::stop_when_told(told, &self.node, &*self.bucket, &self.config, log);
-        let mut unsupported = self.node.unsupported.subscribe();
         tokio::select! {
             failed = accepting => failed?,
             stopped = stopping => stopped,
             too_old = self.found_too_old() => Err(too_old),
-            why = unsupported.wait_for(Option::is_some) => anyhow::bail!(why?.clone().unwrap_or_default()),
         }
     }
 

@@ -169,10 +169,6 @@ pub async fn restore_arrived(
     arrived: &Arrived,
     era: weir_catalog::Era,
 ) -> Result<Catalog> {
-    ensure!(
-        settings.newest_version() >= weir_types::ClusterVersion::WITH_ERAS,
-        "a new era upgrades the cluster; leave tuning.newest_version out"
-    );
     check_broker_count(brokers).map_err(anyhow::Error::msg)?;
     let (log, bucket) = (open_empty_log(settings)?, S3Bucket::new(&settings.bucket)?);
     let catalog =

@@ -25,8 +25,6 @@ pub(crate) struct NodeHandle {
     pub versions: Versions,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
-    /// Why this broker must not join its peers. The process then ends.
-    pub unsupported: watch::Sender<Option<String>>,
     mailboxes: Arc<Mailboxes>,
 }
 
@@ -57,8 +55,8 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, probed, unsupported, mailboxes) = Default::default();
-        let this = Self { me, clock, views, versions, probed, unsupported, mailboxes };
+        let (versions, probed, mailboxes) = Default::default();
+        let this = Self { me, clock, views, versions, probed, mailboxes };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);

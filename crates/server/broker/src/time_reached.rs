@@ -28,8 +28,8 @@ pub(crate) fn keep(data_dir: PathBuf, node: NodeHandle) -> io::Result<()> {
         let mut file = None;
         loop {
             let view = node.view();
-            let is_due = view.catalog.cluster_version() >= ClusterVersion::SIXTH;
-            let time = view.time.reached_here.filter(|_| is_due);
+            let has_catalog = view.catalog.cluster_version() != ClusterVersion::NONE;
+            let time = view.time.reached_here.filter(|_| has_catalog);
             drop(view);
             // A disk that fails is reported by the log, which shares it.
             if let Some(Err(error)) = time.map(|time| write(&data_dir, &mut file, time)) {

@@ -1,7 +1,8 @@
 //! Refuses a cluster that has yet to go through the previous release (docs/upgrades.md).
 //!
-//! The catalog is rebuilt by applying commands to a snapshot, and this build lacks the rules of
-//! earlier versions. A shard's entries say themselves how they are applied, so its log may be of any age.
+//! A log is applied to its checkpoint, and this build lacks the rules of earlier versions. So every
+//! log, and the archive, must start from a version at which it runs. `weir_shard` and `weir_node`
+//! stop at what gets past these checks, such as a peer's checkpoint.
 //!
 //! Invariant: nothing is written to a disk that is refused, and no upgrade is finished while only the
 //! previous release could restore the bucket.
@@ -15,6 +16,7 @@ use weir_archive::check_starting_point;
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, CatalogHeader};
 use weir_log::Recovered;
+use weir_types::format::Undecodable;
 use weir_types::{ClusterVersion, LogId, format};
 
 use crate::Settings;
@@ -26,6 +28,14 @@ pub(crate) fn check_disk(dir: &Path, logs: &BTreeMap<LogId, Recovered>) -> Resul
     let dir = dir.display();
     let of_disk = logs.values().map(|log| log.cluster_version).max().unwrap_or_default();
     of_disk.check_runs().with_context(|| format!("cannot use {dir}"))?;
+    for (id, log) in logs {
+        if let LogId::Shard(shard, _) = id
+            && !log.damage.checkpoint
+            && weir_shard::is_too_old(&log.checkpoint.state, &log.newest_entries)
+        {
+            anyhow::bail!("cannot use shard {shard}'s log in {dir}: it is {}", Undecodable::TooOld);
+        }
+    }
     let header = checkpoint(logs).and_then(|state| format::decode(state).ok());
     let Some(CatalogHeader(version)) = header else { return Ok(()) };
     version.check_runs().with_context(|| format!("cannot use the catalog's snapshot in {dir}"))

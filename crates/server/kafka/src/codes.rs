@@ -390,7 +390,6 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::NotDrained(_)
         | Rejection::TooFewBrokers { .. }
         | Rejection::SingleBroker(_)
-        | Rejection::TooSmallToUpgrade { .. }
         | Rejection::TooManyShards
         | Rejection::ReadOnly
         | Rejection::UnknownPartition(_)

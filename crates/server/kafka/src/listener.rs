@@ -34,14 +34,8 @@ pub(crate) struct Endpoint {
 
 impl Listener {
     /// Why its clients can have no transaction, if they cannot.
-    pub(crate) fn refuses_transactions(&self, view: &View) -> Option<&'static str> {
-        if !self.has_transactions {
-            Some(crate::codes::NO_TRANSACTIONS_HERE)
-        } else if !view.catalog.cluster_version().has_transactions() {
-            Some("transactions need cluster version 5; run `weir upgrade finish`")
-        } else {
-            None
-        }
+    pub(crate) fn refuses_transactions(&self) -> Option<&'static str> {
+        (!self.has_transactions).then_some(crate::codes::NO_TRANSACTIONS_HERE)
     }
 
     pub(crate) fn reaches(&self, view: &View, id: BrokerId) -> bool {

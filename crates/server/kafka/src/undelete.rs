@@ -93,11 +93,6 @@ async fn carry_out<B: Backend>(
 ) -> Result<Answer, Failure> {
     let asked =
         serde_json::from_slice(field).map_err(|why| Failure::new(Code::InvalidRequest, why))?;
-    let view = call.view();
-    if !view.catalog.cluster_version().can_undelete() {
-        let why = "deletions are for good until `weir upgrade finish`";
-        return Err(Failure::new(Code::UnsupportedVersion, why).unless_in_doubt(&view));
-    }
     let unexplained = |code| Failure::new(code, "");
     match asked {
         Asked::ListTopics => return list_topics(call),

@@ -38,7 +38,7 @@ pub(crate) async fn replace_missing_revisions(
     let oldest = Recent::new(oldest, oldest, [].into_iter());
     let search = Search { bucket, recent, oldest, catalog, reads: Semaphore::new(DATA_READS) };
     let mut mended = BTreeMap::new();
-    for shard in catalog.history().shards().filter(|_| catalog.cluster_version().has_erasure()) {
+    for shard in catalog.history().shards() {
         if [latest, catalog].iter().any(|it| it.history().erasure(shard).last_replacing > 0) {
             let roots = search.mend_all(catalog.history().roots(shard), Doubt::Each).await?;
             mended.extend(roots.map(|roots| (shard, roots)));

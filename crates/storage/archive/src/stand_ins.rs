@@ -17,7 +17,7 @@ use weir_index::{
 use weir_shard::{Shard, StandIn};
 use weir_transaction::Part;
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, LogIndex, PartitionId, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, LogIndex, PartitionId, ShardId};
 
 use crate::recall::recall_producers;
 use crate::replay::read_catalog;
@@ -26,6 +26,7 @@ use crate::store::Archive;
 /// Fails if a restored shard could not start. It only reads.
 pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
     let (catalog, _) = read_catalog(Archive::find(bucket).await?).await?;
+    check_no_checkpoint_is_too_old(bucket, &catalog).await?;
     for shard in catalog.history().shards() {
         let checkpoint = catalog.history().checkpoint(shard);
         if let Some(checkpoint) = checkpoint
@@ -34,6 +35,28 @@ pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveErr
             && read_catalog(Archive::find(bucket).await?).await?.0.history().checkpoint(shard) == Some(checkpoint)
         {
             return Err(archive_error(failure));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a shard's log would have to go on from a checkpoint of a version at which this build does
+/// not run. An idle shard keeps such a one through any upgrade before version 7.
+pub(crate) async fn check_no_checkpoint_is_too_old(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+) -> Result<(), ArchiveError> {
+    if catalog.founding().version >= ClusterVersion::OLDEST {
+        return Ok(());
+    }
+    let history = catalog.history();
+    for checkpoint in Vec::from_iter(history.shards().filter_map(|it| history.checkpoint(it))) {
+        match download_checkpoint(bucket, &checkpoint).await.map_err(archive_error) {
+            Ok(state) if weir_shard::is_too_old(&state, &[]) => {
+                return Err(unreadable(checkpoint.key)(Undecodable::TooOld));
+            }
+            Err(error) if !is_absence(&error) => return Err(error),
+            _ => {}
         }
     }
     Ok(())
@@ -56,6 +79,7 @@ pub(crate) async fn find_donors(
     catalog: &Catalog,
     in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
 ) -> Result<BTreeMap<ShardId, Option<Donor>>, ArchiveError> {
+    check_no_checkpoint_is_too_old(bucket, catalog).await?;
     let mut donors = BTreeMap::new();
     for shard in catalog.history().shards() {
         let Some(own) = catalog.history().checkpoint(shard) else { continue };

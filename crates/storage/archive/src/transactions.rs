@@ -75,7 +75,7 @@ impl TransactionsInDoubt {
     }
 
     pub fn add(&mut self, catalog: &Catalog, InDoubt { ids, safe_offsets, .. }: InDoubt) {
-        self.revivals_take_groups_back = catalog.cluster_version().records_log_ends();
+        self.revivals_take_groups_back = true;
         self.ids.extend(ids);
         for (group, partition, offset) in safe_offsets {
             if let Some(topic) = catalog.stored_topic(partition.topic) {

@@ -18,6 +18,7 @@ use weir_index::{ObjectKey, ReadFailure};
 use weir_types::{ClusterId, Generation, Offset, PartitionId};
 
 use crate::replay::{PARALLEL_READS, read_catalog};
+use crate::stand_ins::check_no_checkpoint_is_too_old;
 use crate::store::Archive;
 
 /// Beyond this many, problems and orphans are counted and not named.
@@ -203,6 +204,7 @@ impl Verification {
         report: &mut Report,
     ) -> Result<Arc<Round>, String> {
         let catalog = read_archive(bucket, report).await.map_err(|it| it.to_string())?;
+        check_no_checkpoint_is_too_old(bucket, &catalog).await.map_err(|it| it.to_string())?;
         report.cluster = Some(catalog.cluster());
         report.generation = catalog.generation();
         report.topics = catalog.topics().count();

@@ -17,6 +17,7 @@ use weir_node::job::{
     BucketJob, Done, Finished, ForRevival, ForTail, UploadContents, UploadOwner, Uploaded,
 };
 use weir_shard::{Disaster, Shard, Uptime, delta_of};
+use weir_types::format::Undecodable;
 use weir_types::{LogId, ShardId, Timestamp};
 
 use crate::bucket_check;
@@ -149,7 +150,7 @@ impl AdmittedJob {
                 let state = if source.is_seed {
                     download_seed(bucket, &checkpoint, &disaster).await
                 } else {
-                    download_checkpoint(bucket, &checkpoint).await
+                    download_to_go_on_from(bucket, &checkpoint).await
                 };
                 Done(log, Finished::CheckpointDownloaded(source, state))
             }
@@ -202,6 +203,18 @@ fn off_the_runtime<T>(work: impl FnOnce() -> T) -> T {
 
 fn log_of(upload: &Upload) -> LogId {
     LogId::Shard(upload.range.shard, upload.range.incarnation)
+}
+
+/// A replica drops its log for this. One from before cluster version 6 may be a fork's, and no digest would tell.
+async fn download_to_go_on_from(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+) -> Result<Bytes, ReadFailure> {
+    let state = download_checkpoint(bucket, checkpoint).await?;
+    match weir_shard::is_too_old(&state, &[]) {
+        true => Err(ReadFailure::Unreadable(checkpoint.key, Undecodable::TooOld)),
+        false => Ok(state),
+    }
 }
 
 /// The state that an incarnation starts with, made from its predecessor's last checkpoint.

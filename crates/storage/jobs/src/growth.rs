@@ -30,10 +30,6 @@ pub enum GrowthError {
     #[error("this cluster is not a single broker, so it grows by starting more brokers")]
     NotSingle,
     #[error(
-        "the cluster's version is too old; start the broker, run `weir upgrade finish`, and stop it"
-    )]
-    NeedsUpgrade,
-    #[error(
         "nothing proves that this disk has every record; start the broker, wait until it serves, and \
          stop it with SIGTERM while the bucket is up. If it cannot start, `weir restore` goes on \
          from what is sealed"
@@ -74,10 +70,6 @@ pub async fn grow(
     if let Some((&id, _)) = recovered.iter().find(|(_, it)| !it.damage.is_empty()) {
         return Err(GrowthError::Damaged(id));
     }
-    if !own.cluster_version().demands_three_voters() {
-        return Err(GrowthError::NeedsUpgrade);
-    }
-
     let is_whole = |it: &Recovered| {
         it.standing == Standing::Unproven && it.clean_stop == of_catalog.clean_stop
     };

@@ -41,7 +41,7 @@ impl Catalog {
             Command::DeleteTopicById(id) => self.topic_by_id(*id),
             _ => None,
         };
-        match deleted.map(|topic| topic.id).filter(|_| self.cluster_version.can_undelete()) {
+        match deleted.map(|topic| topic.id) {
             Some(id) => self.mark_deleted(id, Lifecycle::deleted(version), version),
             None => _ = self.execute(command, version),
         }

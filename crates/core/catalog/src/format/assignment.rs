@@ -38,7 +38,7 @@ impl Format for ShardAssignment {
             may_shift_epochs,
             keeps_log_digest,
             has_producer_table,
-            is_at_version_6,
+            is_too_old,
             is_at_version_7,
             amends,
         } = self;
@@ -68,7 +68,7 @@ impl Format for ShardAssignment {
             may_shift_epochs: *may_shift_epochs,
             keeps_log_digest: *keeps_log_digest,
             has_producer_table: *has_producer_table,
-            is_at_version_6: *is_at_version_6,
+            is_at_version_6: !is_too_old,
             is_at_version_7: *is_at_version_7,
             amends: amends.to_proto(),
         }
@@ -105,7 +105,7 @@ impl Format for ShardAssignment {
             may_shift_epochs: proto.may_shift_epochs,
             keeps_log_digest: proto.keeps_log_digest,
             has_producer_table: proto.has_producer_table,
-            is_at_version_6: proto.is_at_version_6,
+            is_too_old: !proto.is_at_version_6,
             is_at_version_7: proto.is_at_version_7,
             amends: live(proto.amends)?,
         })

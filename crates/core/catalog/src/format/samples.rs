@@ -321,6 +321,10 @@ fn commands() -> Vec<(&'static str, Command)> {
     ]
 }
 
+fn before_version_6() -> ShardAssignment {
+    ShardAssignment { is_too_old: true, ..Default::default() }
+}
+
 #[test]
 fn producers_that_go_ahead_of_a_hand_over_keep_their_encoding() {
     let (partition, chunks) = (PartitionId::new(TopicId(7), 1), vec!["rows".into()]);
@@ -409,7 +413,7 @@ fn moves_that_do_not_wait_for_the_archive_keep_their_encoding() {
     let (partitions, seals) = ([(PARTITION, arrival)].into(), vec!["a seal".into()]);
     let unarchived_arrivals = crate::UnarchivedArrivals { partitions, seals };
     let assignment =
-        ShardAssignment { recorded: LogIndex(90), unarchived_arrivals, ..Default::default() };
+        ShardAssignment { recorded: LogIndex(90), unarchived_arrivals, ..before_version_6() };
     check_sample("catalog/assignment-with-arrivals", &assignment);
 }
 
@@ -433,7 +437,7 @@ fn renamed_topics_keep_their_encoding() {
     let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };
     check_sample("catalog/renamed-topic", &catalog);
     let unarchived = [(TOPIC, Some(TopicOutline { renamed_at, ..outline() }))].into();
-    let assignment = ShardAssignment { unarchived, ..Default::default() };
+    let assignment = ShardAssignment { unarchived, ..before_version_6() };
     check_sample("catalog/assignment-with-renamed-topic", &assignment);
 }
 
@@ -467,7 +471,7 @@ fn deleted_topics_keep_their_encoding() {
         deleted_topics: vec![TOPIC],
         last_undeletion: version,
         unarchived: [(TOPIC, Some(TopicOutline { lifecycle: deleted, ..outline() }))].into(),
-        ..Default::default()
+        ..before_version_6()
     };
     check_sample("catalog/assignment-with-deleted-topic", &assignment);
     let deletion = TopicDeletion { version, topic: TOPIC };
@@ -537,7 +541,7 @@ fn an_assignment_keeps_its_encoding() {
         may_shift_epochs: true,
         keeps_log_digest: true,
         has_producer_table: false,
-        is_at_version_6: false,
+        is_too_old: true,
         is_at_version_7: false,
         amends: None,
     };

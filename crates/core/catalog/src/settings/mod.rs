@@ -216,7 +216,6 @@ impl TopicSettings {
             max_bytes: self.max_message_bytes,
             append_time: self.timestamp_type == TimestampType::LogAppendTime,
             knows_time: true,
-            dates_the_undated: true,
             needs_keys: self.is_compacted,
             in_transaction: false,
             most_before: self.timestamp_before_max,

@@ -1,7 +1,7 @@
 //! Deleted topics, from their deletion until they are brought back or purged.
 
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, TopicDeletion};
-use weir_types::{ClusterVersion, Timestamp};
+use weir_catalog::{Catalog, Command, Outcome, Rejection, TopicDeletion};
+use weir_types::Timestamp;
 
 use crate::commands::{SHARD, create, founding, register};
 use crate::placement::placed;
@@ -155,16 +155,6 @@ fn a_restore_past_a_gap_empties_no_topic_for_a_purge_that_never_happened() {
 }
 
 #[test]
-fn a_deletion_is_for_good_until_the_upgrade_is_finished() {
-    let mut catalog =
-        Catalog::found(Founding { version: ClusterVersion::OLDEST, ..founding(1, 1, 1) });
-    catalog.apply(register(0, None)).unwrap();
-    catalog.apply(create("scans", 1, &[])).unwrap();
-    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
-    assert_eq!(catalog.stored_topics().count(), 0);
-}
-
-#[test]
 fn an_undeleted_topic_is_new_to_clients_only_after_a_namesake_or_under_another_name() {
     use weir_group::KnownTopics;
     for (has_namesake, name) in [(false, "scans"), (true, "scans"), (false, "old")] {
@@ -187,12 +177,16 @@ fn an_undeleted_topic_is_new_to_clients_only_after_a_namesake_or_under_another_n
 
 #[test]
 fn a_topic_comes_back_beside_its_twin_from_version_4_but_not_beside_a_later_one() {
-    let mut catalog =
-        Catalog::found(Founding { version: ClusterVersion::FOURTH, ..founding(1, 1, 1) });
+    let mut catalog = Catalog::found(founding(1, 1, 1));
     catalog.apply(register(0, None)).unwrap();
     let twins = ["van.scans", "van_scans"];
-    twins.iter().for_each(|it| drop(catalog.apply(create(it, 1, &[])).unwrap()));
-    catalog.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
+    [twins[0], "van-scans"].iter().for_each(|it| drop(catalog.apply(create(it, 1, &[])).unwrap()));
+    // No command makes such a twin any more.
+    let mut stored = catalog.encode().to_vec();
+    while let Some(at) = stored.windows(9).position(|it| it == b"van-scans") {
+        stored[at + 3] = b'_';
+    }
+    let mut catalog = Catalog::decode(&stored).unwrap();
     for (deletion, name) in twins.map(|it| (delete(&mut catalog, it), it)) {
         catalog.apply(undelete(deletion, name)).unwrap();
     }

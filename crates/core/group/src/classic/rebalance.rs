@@ -173,8 +173,8 @@ impl ClassicGroup {
             members: members.collect(),
             fences: self.members.values().map(|member| member.fence).collect(),
             next_topic: next_topic.filter(|_| !self.members.is_empty()),
-            lacks_topic_since: lacks.min().filter(|_| out.logs_members_past),
-            interrupted_since: self.interrupted_since.filter(|_| out.logs_members_past),
+            lacks_topic_since: lacks.min(),
+            interrupted_since: self.interrupted_since,
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());

@@ -50,15 +50,12 @@ impl ConsumerGroup {
         self.notice(topics.topics_version().max(heartbeat.seen.topics));
         heartbeat.rebalance_timeout =
             heartbeat.rebalance_timeout.map(|it| it.max(limits::LEAST_REBALANCE_TIMEOUT));
-        let mut step = match heartbeat.epoch {
+        let step = match heartbeat.epoch {
             MemberEpoch::LEAVE => return self.leave(ticket, &heartbeat, out),
             MemberEpoch::STEP_AWAY => self.step_away(&heartbeat)?,
             MemberEpoch::JOIN => self.join(&heartbeat, topics.next_id())?,
             _ => self.stay(now, &mut heartbeat, topics)?,
         };
-        if !out.logs_members_past {
-            (step.consumer.earlier_fences, step.consumer.interrupted_since) = Default::default();
-        }
         let Consumer { epoch, is_away, .. } = step.consumer;
         let epoch = if is_away { MemberEpoch::STEP_AWAY } else { epoch };
         let is_waiting = step.changes_the_log

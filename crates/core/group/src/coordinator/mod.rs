@@ -73,7 +73,6 @@ impl Coordinator {
     /// It proposes nothing that this version does not allow.
     pub fn set_version(&mut self, version: ClusterVersion) {
         self.version = version;
-        self.outbox.logs_members_past = version.has_sixth_ledger_rules();
     }
 
     pub fn request(
@@ -235,11 +234,7 @@ impl Coordinator {
     /// As the log will judge, but for what transactions have reserved, which a coordinator does not know.
     fn rules(&self) -> Rules<'static> {
         static NOTHING: LazyLock<Reserved> = LazyLock::new(Reserved::default);
-        if self.version.has_sixth_ledger_rules() {
-            Rules::Version6(&NOTHING)
-        } else {
-            Rules::Version5
-        }
+        Rules::Sparing(&NOTHING)
     }
 
     fn flush(&mut self, now: Moment, out: &mut Vec<GroupEffect>) {

@@ -283,22 +283,7 @@ impl Coordinator {
         once: Option<Deletion>,
     ) -> GroupChange {
         let most = limits::unanswered(self.outbox.limit);
-        match (once, partitions) {
-            (once, partitions) if self.version.can_undelete() => {
-                let stamp = self.version.stamps_deleted_offsets().then(|| topics.catalog_version());
-                GroupChange::DeleteAndKeep {
-                    group,
-                    partitions,
-                    once,
-                    most,
-                    catalog_version: stamp.unwrap_or_default(),
-                }
-            }
-            (Some(deletion), partitions) => {
-                GroupChange::DeleteOnce { group, partitions, deletion, most }
-            }
-            (None, Some(partitions)) => GroupChange::DeleteOffsets { group, partitions },
-            (None, None) => GroupChange::Delete { group },
-        }
+        let catalog_version = topics.catalog_version();
+        GroupChange::DeleteAndKeep { group, partitions, once, most, catalog_version }
     }
 }

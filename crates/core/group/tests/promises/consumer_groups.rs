@@ -499,7 +499,7 @@ fn a_partition_that_is_revoked_for_its_topics_deletion_has_an_offset_when_that_i
     let (mut stage, mut ann) = (with_scans(3), Client::new("ann", &["scans"]));
     converge(&mut stage, [&mut ann]);
     stage.ask(commit(Some(&ann.caller()), &[(scans(0), 70)]));
-    stage.groups.set_topics_aside(true, |it| it == SCANS.topic);
+    stage.groups.set_topics_aside(|it| it == SCANS.topic);
     stage.topics.resize(SCANS.topic, 0);
     (stage.topics.kept, stage.topics.start.0) = (Some(SCANS.topic), 10);
     converge(&mut stage, [&mut ann]);

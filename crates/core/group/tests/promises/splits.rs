@@ -39,7 +39,7 @@ fn a_log_that_lost_its_split_goes_by_the_catalogs() {
         stage.ask(commit(None, &[(SCANS, 7)]));
         let sealed = if was_deleted { stage.groups.clone() } else { before_the_group };
         if was_deleted {
-            stage.ask(GroupRequest::Delete { group: GROUP.into(), once: None });
+            stage.groups.apply(&GroupChange::Delete { group: GROUP.into() });
         }
         stage.groups.apply(&SPLIT);
         let recorded = stage.groups.split().clone();

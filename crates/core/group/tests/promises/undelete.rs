@@ -106,37 +106,29 @@ fn deleted_offsets_take_no_room_from_live_ones_and_a_user_who_churns_loses_only_
 }
 
 #[test]
-fn very_many_small_deletions_push_out_no_other_users_large_ones_from_version_6_on() {
+fn very_many_small_deletions_push_out_no_other_users_large_ones() {
     const LARGE: usize = 120;
     let mut stage = stage();
     stage.coordinator.set_quota(u64::MAX);
     stage.groups.apply(&GroupChange::KeepRoom(limits::stored_bytes(u64::MAX)));
     for number in 0..LARGE {
         assert!(commits_widely(&mut stage, "ann", &format!("large-{number}"), 4000));
-        stage.groups.set_topics_aside(true, |_| true);
+        stage.groups.set_topics_aside(|_| true);
     }
-    let are_all_kept = |is_at_version_6| {
-        let mut groups = stage.groups.clone();
-        for _ in 0..limits::KEPT_DELETIONS {
-            groups.publish(
-                "small",
-                "bob",
-                LowerCommits::Refused,
-                &[(ROUTES, Committed::log_start())],
-            );
-            groups.set_topics_aside_in(is_at_version_6, "small", |_| true);
-        }
-        groups.undelete_topic(SCANS.topic);
-        (0..LARGE).all(|number| groups.offsets(&format!("large-{number}")).count() == 4000)
-    };
-    assert_eq!([false, true].map(are_all_kept), [false, true]);
+    let groups = &mut stage.groups;
+    for _ in 0..limits::KEPT_DELETIONS {
+        groups.publish("small", "bob", LowerCommits::Refused, &[(ROUTES, Committed::log_start())]);
+        groups.set_topics_aside_in("small", |_| true);
+    }
+    groups.undelete_topic(SCANS.topic);
+    assert!((0..LARGE).all(|number| groups.offsets(&format!("large-{number}")).count() == 4000));
 }
 
 #[test]
 fn offsets_that_no_longer_fit_when_their_topic_is_back_wait_until_there_is_room() {
     let mut stage = stage();
     assert!(commits_widely(&mut stage, "", GROUP, 2000));
-    stage.groups.set_topics_aside(true, |_| true);
+    stage.groups.set_topics_aside(|_| true);
     assert!(commits_widely(&mut stage, "", "other", 2000));
     stage.groups.undelete_topic(SCANS.topic);
     assert_eq!((undelete(&mut stage, GROUP, 2), stage.committed(SCANS)), (refused(Full), None));
@@ -158,7 +150,7 @@ fn a_deleted_group_stays_on_its_shard_when_shards_are_added() {
 fn offsets_that_are_set_aside_are_read_in_order_among_the_live_ones() {
     let mut stage = stage();
     stage.ask(commit(None, &[(SCANS, 70), (ROUTES, 5)]));
-    stage.groups.set_topics_aside(true, |it| it == SCANS.topic);
+    stage.groups.set_topics_aside(|it| it == SCANS.topic);
     let all = [(SCANS, Some(at(70))), (ROUTES, Some(at(5)))];
     for partitions in [None, Some(vec![SCANS, ROUTES])] {
         let fetch = GroupRequest::FetchOffsets { group: GROUP.into(), partitions, caller: None };

@@ -449,9 +449,7 @@ impl View {
         let others = voters.iter().filter(|&&id| id != me).filter_map(|id| self.brokers.get(id));
         let mut able = others
             .filter(|it| it.bucket.is_in_reach && it.hears.contains(&me) && it.reaches_catalog);
-        self.own.version < ClusterVersion::SIXTH
-            || able.clone().next().is_none()
-            || able.any(|it| it.bucket.segment == Some(end))
+        able.clone().next().is_none() || able.any(|it| it.bucket.segment == Some(end))
     }
 
     /// A shard whose log would be too full for records, once all the shards of `next` had their shares.

@@ -287,16 +287,14 @@ impl CatalogCopy {
             || (ends_damage && self.since_checkpoint > 0)
     }
 
-    /// Spares a client the wait for a leader that would not take its command. At cluster version 4 the
-    /// catalog itself would accept any size.
+    /// Spares a client the wait for a leader that would not take its command.  
     pub fn check_size(&self, command: &Command) -> Result<(), Rejection> {
         let catalog = &self.catalog;
         let is_short =
             !catalog.shards().is_empty() && catalog.voters().len() < catalog.voters_needed();
         match command.is_client_write() && is_short {
             true => Err(Rejection::TooFewVoters),
-            false if catalog.cluster_version().demands_three_voters() => Ok(()),
-            false => catalog.check_size_after(command.bare()),
+            false => Ok(()),
         }
     }
 
@@ -446,8 +444,12 @@ impl CatalogCopy {
             .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
         let is_a_new_change =
             command.is_client_write() && Some(entry.position.index) > self.replays_through;
-        let version = self.catalog.version();
+        let (version, cluster_version) = (self.catalog.version(), self.catalog.cluster_version());
         let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        // So that no later build needs the rules by which the entries before this one were applied.
+        if self.catalog.cluster_version() > cluster_version {
+            self.since_checkpoint += self.checkpoint_every();
+        }
         if is_a_new_change && self.catalog.version() > version {
             self.write_down_commit(out);
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_machine::interface::traffic::WINDOW;
-use weir_types::{BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, ShardId};
+use weir_types::{BrokerId, CatalogVersion, LogId, Moment, ShardId};
 
 use self::hosts::hosts;
 pub(crate) use self::pressure::Pressure;
@@ -62,7 +62,6 @@ struct Setback {
 pub(crate) struct Situation<'a> {
     pub catalog: &'a Catalog,
     pub logs: &'a BTreeMap<LogId, LogReport>,
-    pub version: ClusterVersion,
     /// It is not about to stop.
     pub may_host: bool,
     pub too_much: Option<&'static str>,
@@ -86,7 +85,7 @@ impl Gatherer {
 
     /// Returns whether the offer has changed.
     pub fn poll(&mut self, now: Moment, situation: &Situation) -> bool {
-        if !self.rules.gathers_leads || !situation.version.gathers_leads() {
+        if !self.rules.gathers_leads {
             return false;
         }
         let before = self.offered.clone();

@@ -63,13 +63,7 @@ impl Host {
             let is_pressed = rate > self.capacity && !self.gatherer.offered.is_empty();
             let (catalog, may_host) = (&self.catalog, self.may_host);
             let too_much = is_pressed.then_some("a queue");
-            let situation = Situation {
-                catalog,
-                logs: &logs,
-                version: ClusterVersion::NEWEST,
-                may_host,
-                too_much,
-            };
+            let situation = Situation { catalog, logs: &logs, may_host, too_much };
             self.changes += usize::from(self.gatherer.poll(self.now, &situation));
         }
         !self.gatherer.offered.is_empty()

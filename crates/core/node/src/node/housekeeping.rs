@@ -205,7 +205,6 @@ impl Node {
         let situation = Situation {
             catalog: &self.copy.catalog,
             logs: &self.peer_table.logs,
-            version: self.out.version,
             may_host: self.stopping == Stopping::No,
             too_much: self.health.pressure.too_much().or(has_limped.then_some("it limps")),
         };

@@ -202,9 +202,7 @@ impl Machine for Node {
                 self.alarms.remove(source);
             }
             Event::WroteSegment(end) => {
-                if self.out.version >= weir_types::ClusterVersion::SIXTH {
-                    self.bucket_check.has_segment(end);
-                }
+                self.bucket_check.has_segment(end);
             }
             Event::Saturated(what) => self.health.pressure.saturated = what,
             Event::Duplicate(duplicate) => {
@@ -291,10 +289,7 @@ impl Node {
     ) {
         let adds_partitions =
             matches!(command.bare(), Command::CreateTopic { .. } | Command::GrowTopic { .. });
-        if adds_partitions
-            && self.copy.catalog.cluster_version().places_around_lost_shards()
-            && let Command::Requested { avoid, .. } = &mut command
-        {
+        if adds_partitions && let Command::Requested { avoid, .. } = &mut command {
             *avoid = self.view().shards_without_a_majority();
         }
         if self.copy.proposals.is_full_for(&command) {

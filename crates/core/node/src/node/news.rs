@@ -9,7 +9,7 @@ use weir_machine::duties::{Duty, Stopping};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::BrokerHeartbeat;
 use weir_machine::links::Links;
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment, timing};
+use weir_types::{BrokerId, LogId, Moment, timing};
 
 use super::Node;
 use crate::{BrokerReport, BucketReport, Holding, LogReport, View};
@@ -88,8 +88,7 @@ impl Node {
         let ready = self.fitness(now).may(Duty::Serve).is_ok() && self.stopping != Stopping::Now;
         let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
         reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
-        let names_its_admin_port = self.out.version.announces_admin_ports()
-            && self.peer_table.leader(LogId::Catalog).is_none();
+        let names_its_admin_port = self.peer_table.leader(LogId::Catalog).is_none();
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
@@ -99,8 +98,7 @@ impl Node {
                 revocations: self.copy.catalog.revocations().clone(),
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: BucketReport {
-                    has_found_a_restore: self.out.version >= ClusterVersion::SIXTH
-                        && self.succeeded_by().is_some(),
+                    has_found_a_restore: self.succeeded_by().is_some(),
                     ..self.bucket_check.report(now, &self.peer_table)
                 },
                 troubles: self.troubles(now),

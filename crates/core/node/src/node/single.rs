@@ -12,7 +12,6 @@ use weir_machine::voters;
 use weir_types::{BrokerId, Moment, assert_ascending, timing};
 
 use super::Node;
-use crate::version_4;
 
 const PERHAPS_OUTGROWN: &str = "old disk: a later generation calls this broker, so it serves nobody \
     until the bucket answers; keep this disk, since that may be a rehearsal on a copy of the bucket";
@@ -51,15 +50,11 @@ impl Node {
 
     /// Call for each message. Returns whether nothing else may see it.
     pub(super) fn turns_away(&mut self, now: Moment, from: BrokerId, body: &Body) -> bool {
-        if let Body::Heartbeat(heartbeat) = body
+        if let Body::Heartbeat(_) = body
             && self.disk.is_single()
             && self.is_sole_voter()
         {
             self.caller = self.is_isolated().then_some((from, now));
-            if version_4::has_outgrown(from, heartbeat, &self.copy) {
-                self.has_only_a_callers_word = false;
-                self.weigh(now, Evidence::Outgrown);
-            }
         }
         self.is_isolated()
     }

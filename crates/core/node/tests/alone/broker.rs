@@ -39,6 +39,8 @@ pub struct Broker {
     pub reads_slowly: bool,
     /// The claim of a clean stop gets no answer, but the test's.
     pub claims_hang: bool,
+    /// It goes to the bucket in place of every checkpoint.
+    pub checkpoint_to_upload: Option<bytes::Bytes>,
     /// No flush ends from the first that writes to this log.
     pub flushes_hang_at: Option<LogId>,
     /// The catalog commits nothing: the node's flushes end only once they are taken from here.
@@ -109,12 +111,25 @@ impl Broker {
         Self::found_with(CAPACITY).await
     }
 
-    /// At cluster version 4, where a single broker could take in another. `then` follows its registration.
+    /// A single broker whose catalog knows another, as cluster version 4 could leave it. `then` follows
+    /// the other's registration.
     pub async fn found_beside(other: BrokerId, then: &[Command]) -> Self {
-        let version = ClusterVersion::OLDEST;
-        let mut catalog = Catalog::found(Founding { version, ..founded_catalog().founding() });
-        let register = |broker| Command::Register { broker, info: BrokerInfo::default() };
-        for command in [ME, other].map(register).iter().chain(then) {
+        use weir_types::format::Format;
+        let mut catalog = Catalog::found(Founding { brokers: 2, ..founded_catalog().founding() });
+        for broker in [ME, other] {
+            catalog.apply(Command::Register { broker, info: BrokerInfo::default() }).unwrap();
+        }
+        let mut stored = catalog.to_proto();
+        stored.founding.as_mut().unwrap().broker_count = 1;
+        // No drain of so small a cluster is accepted any more.
+        let (drains, then): (Vec<_>, Vec<_>) =
+            then.iter().partition(|it| matches!(it, Command::Drain(_)));
+        for drain in drains {
+            let Command::Drain(broker) = drain else { unreachable!() };
+            stored.roles.as_mut().unwrap().draining.push(broker.to_proto());
+        }
+        let mut catalog = Catalog::from_proto(stored).unwrap();
+        for command in then {
             catalog.apply(command.clone()).unwrap();
         }
         let disk = MemoryDisk::new(1);
@@ -210,6 +225,7 @@ impl Broker {
             held_decodings: None,
             reads_slowly: false,
             claims_hang: false,
+            checkpoint_to_upload: None,
             flushes_hang_at: None,
             held_catalog_flushes: None,
             bucket: None,
@@ -273,6 +289,11 @@ impl Broker {
         for (owner, mut job) in round.bucket_jobs {
             if self.claims_hang && matches!(job, job::BucketJob::ClaimCleanStop { .. }) {
                 continue;
+            }
+            if let (job::BucketJob::Upload { contents, .. }, Some(other)) =
+                (&mut job, &self.checkpoint_to_upload)
+            {
+                contents.checkpoint = other.clone();
             }
             let is_download = matches!(
                 job,

@@ -32,6 +32,7 @@ async fn founded_at(version: ClusterVersion) -> Broker {
 async fn go_on(base: &Broker, values: &[&str], bucket: &Arc<MemoryBucket>) -> Broker {
     let mut broker = Broker::start(base.disk.duplicate(), BootId(3)).await;
     broker.bucket = Some(bucket.clone());
+    broker.checkpoint_to_upload = base.checkpoint_to_upload.clone();
     for (value, boot) in values.iter().zip(10..) {
         if !value.is_empty() {
             let batch = BatchBuilder::default().record(Timestamp(1), value.as_bytes()).build();
@@ -40,6 +41,7 @@ async fn go_on(base: &Broker, values: &[&str], bucket: &Arc<MemoryBucket>) -> Br
         let written = broker.written;
         broker = Broker::new(broker.disk, BootId(boot));
         (broker.bucket, broker.written) = (Some(bucket.clone()), written);
+        broker.checkpoint_to_upload = base.checkpoint_to_upload.clone();
         broker.run().await;
     }
     broker
@@ -128,14 +130,22 @@ async fn a_leaderless_log_that_is_damaged_where_it_differs_from_a_forks_takes_no
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
 }
 
+/// Only a disk from before a growth at cluster version 4 can seal in the same generation as a larger
+/// cluster, and only an earlier build starts on that.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it takes the history for its own")] // A known issue.
 async fn nor_does_one_that_has_lost_the_header_of_that_entry() {
-    let broker =
-        meet(Broker::found().await, &["the forks one"], &["soon damaged!"], as_it_is).await;
+    let mut base = Broker::found().await;
+    let of_version_4 = sample::stored_samples("shard/checkpoint-with-digest").remove(0);
+    base.checkpoint_to_upload = Some(of_version_4.into());
+    let mut broker = meet(base, &["the forks one"], &["soon damaged!"], as_it_is).await;
     let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
     (at - 80..=at).for_each(|at| broker.disk.flip_bit(&file, at));
-    assert_it_keeps_its_log_and_takes_no_record(broker).await;
+    broker.run().await;
+    let answer = broker.produce().await;
+    assert!(answer.is_err(), "it takes the history for its own: {answer:?}");
+    assert!(!has_truncated(&broker), "it has dropped records that no bucket has");
+    let troubles = broker.view.unwrap().brokers[&ME].troubles.join("; ");
+    assert!(troubles.contains("its log is damaged"), "{troubles}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,5 @@
 //! How many producers a shard remembers.
 
-mod version_4;
-
 use std::ops::Range;
 use std::time::Duration;
 

@@ -51,6 +51,22 @@ async fn an_old_build_applies_nothing_after_the_upgrade_and_does_nothing_more() 
     assert_eq!(old.written.len(), written);
 }
 
+#[tokio::test(start_paused = true)]
+async fn after_an_upgrade_every_log_starts_from_a_checkpoint_of_the_new_version_though_it_is_idle()
+{
+    let mut broker = Broker::start(disk_with(founded_at_old_version()), BootId(2)).await;
+    broker.bucket = Some(weir_bucket::MemoryBucket::new(1).into());
+    broker.create("scans", 1).await;
+    broker.ask(Request::Catalog(Command::Upgrade { to: NEW })).await;
+    broker.run_and_archive().await;
+
+    let (_, logs) = open(&broker.disk.duplicate(), BootId(3));
+    let state = |log| logs[&log].checkpoint.state.clone();
+    assert_eq!(Catalog::decode(&state(LogId::Catalog)).unwrap().cluster_version(), NEW);
+    let shard = weir_shard::Shard::restore(LogIndex(0), state(LogId::Shard(SHARD, Incarnation(0))));
+    assert!(shard.unwrap().is_at_version_7());
+}
+
 /// A revival can lose an upgrade that was not archived, after the shards have begun to act on it.
 #[tokio::test(start_paused = true)]
 async fn a_catalog_that_has_lost_the_upgrade_is_raised_to_the_version_of_the_disks() {

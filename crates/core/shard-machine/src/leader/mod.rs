@@ -8,7 +8,6 @@
 //! | `coordination` | coordinates the groups |
 //! | `transactions` | coordinates transactions, and sees to those that write here |
 //! | `producers` | sizes the producers' table, and keeps its time |
-//! | `version_4` | at cluster version 4, keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
 //! | `traffic` | measures the load, for the planner |
 //!
@@ -23,7 +22,6 @@ mod read_index;
 pub(crate) mod sealing;
 pub(crate) mod traffic;
 pub(crate) mod transactions;
-mod version_4;
 
 use std::time::Duration;
 
@@ -45,7 +43,6 @@ pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
 use self::transactions::TransactionLead;
-use self::version_4::Eviction;
 use crate::commits::answer_ends;
 use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
@@ -73,7 +70,6 @@ pub(crate) struct ShardLeader {
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
     is_seal_overdue: bool,
-    eviction: Eviction,
 }
 
 impl ShardLeader {
@@ -102,7 +98,6 @@ impl ShardLeader {
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard)
                 .succeeding(turn.view.shard(id)),
             is_seal_overdue: false,
-            eviction: Eviction::default(),
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
         }
@@ -139,7 +134,6 @@ impl ShardLeader {
                 self.mover.sealed(range.to.index);
             }
             Applied::Transactions(outcomes) => self.transactions.applied(now, outcomes),
-            Applied::Evicted => self.eviction.applied(),
             Applied::Nothing => {}
         }
     }
@@ -165,9 +159,8 @@ impl ShardLeader {
         read_watch: &mut ReadWatch,
     ) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
-        let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
         let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
-        self.tail.budget = replica.memory().applied - checkpoints - evicted - producers;
+        self.tail.budget = replica.memory().applied - checkpoints - producers;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);
@@ -186,7 +179,6 @@ impl ShardLeader {
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let takes_changes = self.is_assigned(turn) && sealing::lost_entry(shard, replica).is_none();
         self.coordination.poll(turn, takes_changes, shard, replica);
-        self.eviction.poll(turn, shard, replica);
         if self.tail.is_open_range_full() {
             self.sealing.sealer.cut_soon();
         }

@@ -18,7 +18,6 @@ use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
 use weir_types::timing::{ELECTION_MAX, clients};
 use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term, assert_ascending};
 
-use super::version_4;
 use crate::reads::Reads;
 use crate::turn::Turn;
 
@@ -196,8 +195,7 @@ impl Mover {
                     true => LONGEST_LAST_RESORT * ANSWERS_UNTIL_ARCHIVED,
                 };
                 let thaw_at = now + most;
-                propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
-                    .map(|cut| Stage::Frozen { cut, thaw_at })
+                propose(ShardCommand::Freeze).map(|cut| Stage::Frozen { cut, thaw_at })
             }
             Stage::Cleared => Some(Stage::Idle { until: now }),
             // Only an assignment ends a freeze, and it may come well after the range was dropped.
@@ -217,8 +215,8 @@ impl Mover {
     /// Copies the producers of arriving partitions from the catalog into the log, as far as that has room.
     fn take_chunks(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
         self.chunks_proposed.retain(|&id, awaited| shard.awaited_chunks(id) == Some(*awaited));
-        // A catalog that lags may have yet to hear of them, and one that has lost the upgrade will get it back.
-        if turn.catalog.version() < shard.adopted() || !turn.out.version.has_producer_table() {
+        // A catalog that lags may have yet to hear of them.
+        if turn.catalog.version() < shard.adopted() {
             return;
         }
         for (partition, moves, awaited) in shard.arriving() {
@@ -385,16 +383,7 @@ impl Mover {
         }
         let bytes = size(&moving.chunks) + more;
         let carried = catalog.moves().values().map(|it| size(&it.chunks)).sum::<u64>() + more;
-        let fits = match shard.has_producer_table() {
-            true => moves::check_logs(turn.view, bytes, carried, moving.to).is_ok(),
-            false => version_4::may_hand_over(
-                turn,
-                shard,
-                partition,
-                bytes,
-                (moves::room_in_log(turn.view, moving.to), in_catalog),
-            ),
-        };
+        let fits = moves::check_logs(turn.view, bytes, carried, moving.to).is_ok();
         let (cancel_at, _) =
             *self.cancel_at.entry((partition, id)).or_insert((now + CANCEL_HAND_OVER_AFTER, sent));
         let again_after = if now < cancel_at { again_after } else { TELL_AGAIN_AFTER };
@@ -413,9 +402,6 @@ impl Mover {
 
 /// It is looked for while the partition still takes records, so that no pause is spent in vain.
 fn obstacle(turn: &Turn, shard: &Shard, partition: PartitionId, to: ShardId) -> Option<String> {
-    if !shard.can_move(partition, None) && !shard.can_move(partition, version_4::most_moved(turn)) {
-        return Some("it has too many producers for cluster version 4".into());
-    }
     Some(moves::check(turn.view, shard.producer_count(partition)?, to).err()?.to_string())
 }
 

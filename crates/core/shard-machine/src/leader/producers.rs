@@ -78,7 +78,7 @@ impl ProducerKeeper {
         shard: &Shard,
         replica: &mut Replica,
     ) {
-        if !shard.has_producer_table() {
+        if !shard.is_at_version_6() {
             return;
         }
         if turn.now >= self.report_at {

@@ -200,9 +200,7 @@ fn time_of_day(turn: &Turn) -> Option<Timestamp> {
 }
 
 fn dated(mut cut: ShardCommand, turn: &Turn) -> ShardCommand {
-    if let ShardCommand::Cut { age, first_at } = &mut cut
-        && turn.catalog.cluster_version().has_sixth_ledger_rules()
-    {
+    if let ShardCommand::Cut { age, first_at } = &mut cut {
         *first_at =
             time_of_day(turn).map(|now| Timestamp(now.0.saturating_sub(age.as_millis() as i64)));
     }

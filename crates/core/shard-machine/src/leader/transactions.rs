@@ -304,7 +304,7 @@ impl TransactionLead {
         let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
         self.changes
             .extend(leaving.changes.into_iter().chain(settle).map(|it| (it, Asker::Nobody)));
-        if shard.is_at_version_6() && turn.catalog.cluster_version().records_log_ends() {
+        if shard.is_at_version_6() {
             let locate = self.locator.poll(now, &state.fallbacks, routes, &mut self.outbox);
             self.changes.extend(locate.map(|it| (it, Asker::Nobody)));
         }

@@ -50,7 +50,7 @@ impl ShardReplica {
                 }
                 self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
             }
-            Applied::Group(_) | Applied::Transactions(_) | Applied::Evicted | Applied::Nothing => {}
+            Applied::Group(_) | Applied::Transactions(_) | Applied::Nothing => {}
         }
     }
 

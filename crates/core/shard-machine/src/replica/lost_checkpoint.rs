@@ -90,10 +90,8 @@ impl ShardReplica {
 
     /// False until the headers have been read, and if they show another log.
     fn may_be_its_own(&mut self, turn: &mut Turn, at: Position) -> bool {
-        // Version 4's digest needs the data, and a damaged checkpoint has taken the digest along.
-        let can_tell = self.shard.has_producer_table()
-            && !self.raft.damage().checkpoint
-            && self.applied < at.index;
+        // A damaged checkpoint has taken the digest along.
+        let can_tell = !self.raft.damage().checkpoint && self.applied < at.index;
         let Some(digest) = self.shard.log_digest().filter(|_| can_tell) else { return true };
         match self.own_digest {
             Some((_, OwnDigest::Awaited)) => false,

@@ -26,13 +26,11 @@ impl ShardReplica {
         }
         // A cluster that has never had a topic has made no assignment, which would say that it is writable.
         let is_new = turn.catalog.assignment_version(self.id) == CatalogVersion(0);
-        let is_open = (self.shard.is_writable() || is_new)
-            && self.is_fit_for_writes(turn)
-            && turn.out.version.has_transactions();
+        let is_open = (self.shard.is_writable() || is_new) && self.is_fit_for_writes(turn);
         let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
         let is_open = is_open && leader.is_assigned(turn);
         // A cluster that was restored from has the only copy of its unsealed records, and they must be readable.
-        let is_ending = turn.view.own.fitness.is_cluster_restored && self.shard.is_at_version_6();
+        let is_ending = turn.view.own.fitness.is_cluster_restored;
         let takes = match (is_open, is_ending) {
             (true, _) => Takes::All,
             (false, true) if self.shard.unsealed_bytes() > 0 => Takes::AbortsAndMarkers,

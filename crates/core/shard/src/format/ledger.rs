@@ -15,7 +15,8 @@ use crate::ledger::allowance::Allowance;
 use crate::ledger::partition::{Partition, Span};
 use crate::producers::Uptime;
 use crate::producers::format::{pack_table, unpack_table};
-use crate::{Clock, MoveStage, OutgoingMoves, Rows};
+use crate::too_old::Age;
+use crate::{Clock, MoveStage, OutgoingMoves, version_4};
 
 impl Format for Ledger {
     type Proto = proto::Ledger;
@@ -26,8 +27,6 @@ impl Format for Ledger {
             writable,
             groups,
             transactions,
-            producer_rows: _,
-            evicted_rows: _,
             outgoing_moves,
             topics,
             deleted_topics,
@@ -35,7 +34,7 @@ impl Format for Ledger {
             unarchived,
             unarchived_arrivals,
             partitions,
-            has_producer_table,
+            is_too_old,
             is_at_version_6,
             is_at_version_7,
             clock,
@@ -65,7 +64,7 @@ impl Format for Ledger {
             groups: Some(groups.to_proto()),
             transactions: Some(transactions.to_proto()).filter(|it| *it != Default::default()),
             uptime_millis: u64::from(clock.now.0) * 1000 + u64::from(*odd_millis),
-            retry_window_seconds: has_producer_table.then_some(clock.retry_window),
+            retry_window_seconds: (*is_at_version_6 || *is_too_old).then_some(clock.retry_window),
             is_at_version_6: *is_at_version_6,
             is_at_version_7: *is_at_version_7,
             horizon_seconds: clock.horizon.0,
@@ -89,26 +88,27 @@ impl Format for Ledger {
 impl Ledger {
     /// Nothing is left of this one but the rows of the tables that `proto` has only in part.
     fn followed_by(mut self, proto: proto::Ledger) -> Decoded<Self> {
+        let age = Age::of(&proto);
         let topics: Vec<TopicId> = live(proto.topics)?;
         require(topics.is_sorted() && proto.deleted_topics.is_sorted())?;
         let has_producer_table = proto.retry_window_seconds.is_some();
-        let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut self));
-        let partitions = unpack_map(proto.partitions, unpack)?;
-        let Self { partitions: replaced, census, mut sweep, .. } = self;
-        replaced.into_values().for_each(|it| sweep.abandon(it.producers.table));
         let clock = Clock {
             now: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
             horizon: Uptime(proto.horizon_seconds),
             retry_window: proto.retry_window_seconds.unwrap_or(Clock::default().retry_window),
         };
+        let unpack =
+            |it| unpack_partition(it, &mut self, (!has_producer_table).then_some(clock.now));
+        let partitions = unpack_map(proto.partitions, unpack)?;
+        let Self { partitions: replaced, census, mut sweep, .. } = self;
+        replaced.into_values().for_each(|it| sweep.abandon(it.producers.table));
+
         require(clock.horizon <= clock.now)?;
         let mut ledger = Self {
             adopted: live(proto.catalog_version)?,
             writable: proto.is_writable,
             groups: required(proto.groups)?,
             transactions: live(proto.transactions.unwrap_or_default())?,
-            producer_rows: Rows::default(),
-            evicted_rows: 0,
             outgoing_moves: OutgoingMoves(unpack_map(proto.outgoing_moves, unpack_outgoing_move)?),
             topics,
             deleted_topics: live(proto.deleted_topics)?,
@@ -116,8 +116,8 @@ impl Ledger {
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             unarchived_arrivals: live(proto.unarchived_arrivals.unwrap_or_default())?,
             partitions,
-            has_producer_table,
-            is_at_version_6: proto.is_at_version_6,
+            is_too_old: age == Age::TooOld,
+            is_at_version_6: age == Age::Current,
             is_at_version_7: proto.is_at_version_7,
             clock,
             census,
@@ -132,7 +132,6 @@ impl Ledger {
             allowance: required(proto.allowance)?,
             log_digest: live(proto.log_digest)?,
         };
-        ledger.count_producers();
         ledger.note_arrivals(Vec::from_iter(ledger.partitions.keys().copied()));
         Ok(ledger)
     }
@@ -152,41 +151,42 @@ fn pack_partition(
     (id, partition): (&PartitionId, &Partition),
     horizon: Uptime,
 ) -> proto::Partition {
-    let Partition { start, open, producers, version_4, placement_epoch, bytes_taken: _ } =
-        partition;
+    let Partition { start, open, producers, placement_epoch, bytes_taken: _ } = partition;
     proto::Partition {
         id: Some(id.to_proto()),
         log_start_offset: start.to_proto(),
         log_end_offset: open.end.to_proto(),
         placement_epoch: (*placement_epoch != PlacementEpoch::default())
             .then(|| placement_epoch.to_proto()),
-        producers: version_4.as_deref().map(Format::to_proto),
-        producer_table: version_4.is_none().then(|| pack_table(producers, horizon)),
+        producers: None,
+        producer_table: Some(pack_table(producers, horizon)),
     }
 }
 
-/// There is no `base` at version 4.
+/// The producers of a checkpoint from before cluster version 5 are `converted_at` its time.
 fn unpack_partition(
     proto: proto::Partition,
-    base: Option<&mut Ledger>,
+    base: &mut Ledger,
+    converted_at: Option<Uptime>,
 ) -> Decoded<(PartitionId, Partition)> {
     let id = required(proto.id)?;
-    let (producers, version_4) = match base {
-        Some(base) => {
+    let producers = match converted_at {
+        None => {
             let table = proto.producer_table.ok_or(Malformed)?;
             let earlier = match table.is_partial {
                 true => base.partitions.remove(&id).ok_or(Malformed)?.producers.table,
                 false => Default::default(),
             };
-            (unpack_table(table, earlier, &mut base.census)?, None)
+            unpack_table(table, earlier, &mut base.census)?
         }
-        None => (Default::default(), Some(Box::new(required(proto.producers)?))),
+        Some(now) => {
+            required::<version_4::Producers>(proto.producers)?.convert(now, &mut base.census)
+        }
     };
     let partition = Partition {
         start: live(proto.log_start_offset)?,
         open: Span::empty(live(proto.log_end_offset)?),
         producers,
-        version_4,
         placement_epoch: proto.placement_epoch.map_or(Ok(PlacementEpoch::default()), live)?,
         bytes_taken: 0,
     };

@@ -12,11 +12,10 @@ mod samples;
 
 use weir_proto::records::Unit;
 use weir_proto::shard as proto;
-use weir_proto::shard::command::{Cut, EvictProducers, Kind, SetClock, TakeChunks};
-use weir_types::format::Undecodable::Malformed;
+use weir_proto::shard::command::{Cut, Kind, SetClock, TakeChunks};
+use weir_types::format::Undecodable::{Malformed, TooOld};
 use weir_types::format::{Decoded, Format, live, required};
 
-use crate::version_4::format::{pack_limit, unpack_limit};
 use crate::{Clock, ShardCommand, Uptime};
 
 impl Format for ShardCommand {
@@ -29,8 +28,7 @@ impl Format for ShardCommand {
             }
             Self::Adopt(assignment) => Kind::Adopt(assignment.to_proto()),
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
-            Self::Freeze { most_producers: None } => Kind::Freeze(Unit {}),
-            &Self::Freeze { most_producers: Some(most) } => Kind::FreezeWithProducers(most),
+            Self::Freeze => Kind::Freeze(Unit {}),
             Self::Transactions(changes) => Kind::Transactions(changes.to_proto()),
             Self::Thaw => Kind::Thaw(Unit {}),
             &Self::SetClock(Clock { now, horizon, retry_window }) => Kind::SetClock(SetClock {
@@ -46,13 +44,6 @@ impl Format for ShardCommand {
                     chunks: chunks.clone(),
                 })
             }
-            Self::EvictProducers { plan, evicted_per_known } => {
-                let limits = plan.iter().map(pack_limit).collect();
-                Kind::EvictProducers(EvictProducers {
-                    limits,
-                    evicted_per_known: (*evicted_per_known).into(),
-                })
-            }
         };
         proto::Command { kind: Some(kind) }
     }
@@ -64,8 +55,8 @@ impl Format for ShardCommand {
             }
             Kind::Adopt(assignment) => Self::Adopt(live(assignment)?),
             Kind::GroupChange(change) => Self::Group(live(change)?),
-            Kind::Freeze(Unit {}) => Self::Freeze { most_producers: None },
-            Kind::FreezeWithProducers(most) => Self::Freeze { most_producers: Some(most) },
+            // The number bounded a move at cluster version 4.
+            Kind::Freeze(Unit {}) | Kind::FreezeWithProducers(_) => Self::Freeze,
             Kind::Transactions(changes) => Self::Transactions(live(changes)?),
             Kind::Thaw(Unit {}) => Self::Thaw,
             Kind::SetClock(it) => Self::SetClock(Clock {
@@ -76,12 +67,7 @@ impl Format for ShardCommand {
             Kind::TakeChunks(TakeChunks { partition, placement_epoch: moves, awaited, chunks }) => {
                 Self::TakeChunks { partition: required(partition)?, moves, awaited, chunks }
             }
-            Kind::EvictProducers(EvictProducers { limits, evicted_per_known }) => {
-                Self::EvictProducers {
-                    plan: limits.into_iter().map(unpack_limit).collect::<Decoded<_>>()?,
-                    evicted_per_known: evicted_per_known.try_into().map_err(|_| Malformed)?,
-                }
-            }
+            Kind::EvictProducers(_) => return Err(TooOld),
         })
     }
 }

@@ -9,7 +9,7 @@ use rand::prelude::*;
 use weir_catalog::{MoveId, MoveRole, PartitionAssignment, PlacementEpoch, ShardAssignment};
 use weir_group::GroupChange;
 use weir_log::{Entry, EntryKind};
-use weir_types::sample::{check_sample, check_sample_bytes};
+use weir_types::sample::{check_sample, check_sample_bytes, stored_samples};
 use weir_types::*;
 
 use super::*;
@@ -17,8 +17,7 @@ use crate::ledger::Ledger;
 use crate::packing::Packer;
 use crate::producers::moving::Chunk;
 use crate::version_4::Producers;
-use crate::version_4::eviction::NO_LIMIT;
-use crate::{AppendOutcome, Departure, Rows, Shard};
+use crate::{AppendOutcome, Departure, Shard};
 
 fn partition(index: u32) -> PartitionId {
     PartitionId::new(TopicId(7), index)
@@ -50,7 +49,8 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         recorded: Default::default(),
         unarchived_arrivals: Default::default(),
         may_shift_epochs: false,
-        keeps_log_digest: false,
+        keeps_log_digest: true,
+        has_producer_table: true,
         ..ShardAssignment::default()
     })
 }
@@ -74,16 +74,6 @@ fn cut(millis: u64) -> ShardCommand {
     ShardCommand::Cut { age: Duration::from_millis(millis), first_at: None }
 }
 
-fn evict(known: usize, temporary: usize) -> ShardCommand {
-    evict_keeping(known, temporary, 0)
-}
-
-fn evict_keeping(known: usize, temporary: usize, evicted_per_known: u8) -> ShardCommand {
-    let all = Rows { known: NO_LIMIT, temporary: NO_LIMIT };
-    let plan = vec![(partition(0), Rows { known, temporary }), (partition(1), all)];
-    ShardCommand::EvictProducers { plan, evicted_per_known }
-}
-
 fn tick() -> ShardCommand {
     ShardCommand::Group(GroupChange::Tick(Duration::from_secs(600)))
 }
@@ -105,14 +95,14 @@ fn shard() -> Shard {
         adopt(40, 0, 1).encode(),
         batches(0, &[(5, 0, 0, 1), (1 << 40, 1, 0, 3)]),
         batches(0, &Vec::from_iter(steady(9).chain(steady(8)))),
-        ShardCommand::Freeze { most_producers: None }.encode(),
+        ShardCommand::Freeze.encode(),
         cut(61_250).encode(),
         adopt(41, 4, 2).encode(),
         Bytes::new(),
         batches(0, &[(9, 3, 12, 1), (1 << 40, 1, 3, 1)]),
-        evict(3, 9).encode(),
+        ShardCommand::Thaw.encode(),
         tick().encode(),
-        ShardCommand::Freeze { most_producers: None }.encode(),
+        ShardCommand::Freeze.encode(),
         adopt(42, 4, 3).encode(),
     ];
     let mut shard = empty_shard();
@@ -145,55 +135,13 @@ fn handed_over(shard: &Shard) -> Bytes {
 }
 
 #[test]
-fn a_producers_table_and_its_entries_keep_their_encoding() {
-    let ShardCommand::Adopt(assignment) = adopt(43, 4, 0) else { unreachable!() };
-    let upgrade = ShardCommand::Adopt(ShardAssignment { has_producer_table: true, ..assignment });
-    let mut packer = Packer::with_fingerprints(0, false);
-    packer.set_uptime(Uptime(300));
-    let sequence = Sequence { producer: ProducerId(40), epoch: 0, first: 0 };
-    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"scan").build();
-    let arrived = Timestamp(1_800_000_000_000);
-    let batch =
-        weir_types::Batch::validate(batch.bytes().clone(), weir_types::BatchRules::LAX, arrived)
-            .unwrap();
-    packer.push(partition(0), &batch.sent_by(UserKey::of(b"vans")));
-    let clock = Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450 };
-    let entries = [
-        ("adopt-producer-table", upgrade.encode()),
-        ("batches-with-uptime", pack(packer, 0, &[(9, 3, 1, 2), (20, 2, 7, 1)])),
-        ("set-clock", ShardCommand::SetClock(clock).encode()),
-    ];
-    let mut shard = shard();
-    for (index, (name, entry)) in (15..).zip(entries) {
-        for stored in check_sample_bytes(&format!("shard/{name}"), &entry) {
-            apply(&mut empty_shard(), 1, stored.into());
-        }
-        apply(&mut shard, index, entry);
-    }
-    apply(&mut shard, 18, cut(2000).encode());
-    assert_eq!((shard.clock(), shard.census().rows_of(UserKey::of(b"vans"))), (clock, 1));
-    let (checkpoint, chunk) = (shard.copy_ledger().encode(), handed_over(&shard));
-    check_sample(
-        "shard/checkpoint-with-producer-table",
-        &format::decode::<Ledger>(&checkpoint).unwrap(),
-    );
-    check_sample("shard/producer-chunk", &format::decode::<Chunk>(&chunk).unwrap());
-    let (partition, chunks) = (partition(0), vec![chunk]);
-    check_sample(
-        "shard/take-chunks",
-        &ShardCommand::TakeChunks { partition, moves: 2, awaited: 1, chunks },
-    );
-}
-
-#[test]
 fn entries_and_checkpoints_are_read_as_they_were_written() {
     let commands = [
         ("cut", cut(61_250)),
-        ("adopt", adopt(40, 4, 3)),
+        ("adopt-at-version-6", adopt(40, 4, 3)),
         ("group", tick()),
-        ("freeze", ShardCommand::Freeze { most_producers: None }),
+        ("freeze", ShardCommand::Freeze),
         ("thaw", ShardCommand::Thaw),
-        ("evict-producers", evict(3, 0)),
     ];
     let commands = commands.map(|(name, command)| {
         let read: ShardCommand = format::decode(&format::encode(&command)).unwrap();
@@ -211,34 +159,117 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
 
     let shard = shard();
     let checkpoint = shard.copy_ledger().encode();
-    check_sample("shard/checkpoint", &format::decode::<Ledger>(&checkpoint).unwrap());
-    check_sample_bytes("shard/checkpoint", &checkpoint);
-    let producers = handed_over(&shard);
-    check_sample("shard/producers", &format::decode::<Producers>(&producers).unwrap());
+    check_sample("shard/checkpoint-at-version-6", &format::decode::<Ledger>(&checkpoint).unwrap());
+    check_sample_bytes("shard/checkpoint-at-version-6", &checkpoint);
+    check_sample(
+        "shard/chunk-at-version-6",
+        &format::decode::<Chunk>(&handed_over(&shard)).unwrap(),
+    );
 }
 
 #[test]
-fn evicted_producers_keep_their_encoding() {
-    let (mut shard, entry) = (shard(), evict_keeping(1, 9, 5).encode());
-    check_sample_bytes("shard/evict-and-keep-producers", &entry);
-    apply(&mut shard, 15, entry);
-    let producers = handed_over(&shard);
-    let producers = format::decode::<Producers>(&producers).unwrap();
-    assert_eq!(producers.evicted.0.len(), 1);
-    check_sample("shard/evicted-producers", &producers);
+fn a_producers_table_and_its_entries_keep_their_encoding() {
+    let mut packer = Packer::with_fingerprints(0, false);
+    packer.set_uptime(Uptime(300));
+    let sequence = Sequence { producer: ProducerId(40), epoch: 0, first: 0 };
+    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"scan").build();
+    let arrived = Timestamp(1_800_000_000_000);
+    let batch = Batch::validate(batch.bytes().clone(), BatchRules::LAX, arrived).unwrap();
+    packer.push(partition(0), &batch.sent_by(UserKey::of(b"vans")));
+    let clock = Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450 };
+    let entries = [
+        ("batches-with-uptime", pack(packer, 0, &[(9, 3, 1, 2), (20, 2, 7, 1)])),
+        ("set-clock", ShardCommand::SetClock(clock).encode()),
+    ];
+    let mut shard = shard();
+    for (index, (name, entry)) in (15..).zip(entries) {
+        for stored in check_sample_bytes(&format!("shard/{name}"), &entry) {
+            apply(&mut empty_shard(), 1, stored.into());
+        }
+        apply(&mut shard, index, entry);
+    }
+    apply(&mut shard, 17, cut(2000).encode());
+    assert_eq!((shard.clock(), shard.census().rows_of(UserKey::of(b"vans"))), (clock, 1));
+    check_sample_bytes("shard/checkpoint-with-clock", &shard.copy_ledger().encode());
+
+    let chunk = stored_samples("shard/producer-chunk").remove(0);
+    check_sample("shard/producer-chunk", &format::decode::<Chunk>(&chunk).unwrap());
+    let (partition, chunks) = (partition(0), vec![chunk.into()]);
+    let take = ShardCommand::TakeChunks { partition, moves: 2, awaited: 1, chunks };
+    check_sample("shard/take-chunks", &take);
+}
+
+fn refusal(shard: &mut Shard, data: Bytes) -> Option<format::Undecodable> {
+    let position = Position { term: Term(1), index: LogIndex(99) };
+    shard.follow(&Entry::new(position, EntryKind::Command, data), |_, _, _| {}).err()
+}
+
+#[test]
+fn a_checkpoint_from_before_version_6_is_read_whole_but_no_log_goes_on_from_it() {
+    let names = ["checkpoint", "checkpoint-with-digest", "checkpoint-with-producer-table"];
+    for stored in names.iter().flat_map(|name| stored_samples(&format!("shard/{name}"))) {
+        assert!(crate::is_too_old(&stored, &[]));
+        assert_eq!(
+            Shard::first_checkpoint_after(&stored, &Default::default()),
+            Err(format::Undecodable::TooOld)
+        );
+        let mut shard = Shard::restore(LogIndex(98), stored.into()).unwrap();
+        assert!(shard.bounds(partition(0)).unwrap().end > Offset(900));
+        assert!(!shard.lacks_row(partition(0), ProducerId(22)));
+        assert_eq!(
+            refusal(&mut shard, adopt(99, 0, 0).encode()),
+            Some(format::Undecodable::TooOld)
+        );
+        assert_eq!(refusal(&mut shard, Bytes::new()), Some(format::Undecodable::TooOld));
+    }
+    assert!(!crate::is_too_old(&shard().copy_ledger().encode(), &[]));
+}
+
+#[test]
+fn no_log_begins_with_an_assignment_from_before_version_6() {
+    let is_too_old = |data: Bytes| {
+        let entry = Entry::new(Position::default(), EntryKind::Command, data);
+        crate::is_too_old(&Shard::first_checkpoint(), &[entry])
+    };
+    for name in ["shard/adopt", "shard/adopt-producer-table"] {
+        for stored in stored_samples(name).into_iter().map(Bytes::from) {
+            assert!(is_too_old(stored.clone()));
+            assert_eq!(
+                refusal(&mut empty_shard(), stored.clone()),
+                Some(format::Undecodable::TooOld)
+            );
+            assert_eq!(
+                refusal(&mut shard(), stored),
+                None,
+                "a revived catalog may have lost the upgrade"
+            );
+        }
+    }
+    assert!(!is_too_old(adopt(40, 0, 0).encode()));
+}
+
+#[test]
+fn a_hand_over_and_a_freeze_from_before_version_5_are_still_read() {
+    for name in ["producers", "evicted-producers", "fingerprinted-producers"] {
+        for stored in stored_samples(&format!("shard/{name}")) {
+            let mut census = crate::Census::default();
+            let rows =
+                format::decode::<Producers>(&stored).unwrap().convert(Uptime(9), &mut census);
+            assert!(rows.table.get(ProducerId(22)).is_some(), "{name}");
+        }
+    }
+    for stored in stored_samples("shard/freeze-for-many-producers") {
+        apply(&mut empty_shard(), 1, stored.into());
+    }
 }
 
 #[test]
 fn the_digest_of_a_log_is_worked_out_as_it_was() {
-    let ShardCommand::Adopt(assignment) = adopt(43, 4, 0) else { unreachable!() };
-    let begin = ShardCommand::Adopt(ShardAssignment { keeps_log_digest: true, ..assignment });
     let mut shard = shard();
-    assert_eq!(shard.log_digest(), None);
-    apply(&mut shard, 15, begin.encode());
     apply(&mut shard, 16, batches(0, &[(9, 3, 1, 2)]));
     apply(&mut shard, 17, cut(2000).encode());
     let checkpoint = shard.copy_ledger().encode();
-    check_sample_bytes("shard/checkpoint-with-digest", &checkpoint);
+    check_sample_bytes("shard/checkpoint-with-later-digest", &checkpoint);
 
     let digest_in = |checkpoint| Shard::restore(LogIndex(17), checkpoint).unwrap().log_digest();
     assert_eq!(
@@ -247,14 +278,6 @@ fn the_digest_of_a_log_is_worked_out_as_it_was() {
     );
     assert_eq!(digest_in(checkpoint), shard.range(LogIndex(17)).unwrap().log_digest);
     assert!(shard.log_digest().is_some());
-}
-
-#[test]
-fn a_freeze_for_many_producers_keeps_its_encoding() {
-    let entry = ShardCommand::Freeze { most_producers: Some(40_000) }.encode();
-    for stored in check_sample_bytes("shard/freeze-for-many-producers", &entry) {
-        apply(&mut empty_shard(), 1, stored.into());
-    }
 }
 
 #[test]
@@ -270,10 +293,6 @@ fn entries_and_checkpoints_with_fingerprints_are_read_as_they_were_written() {
     assert_eq!(outcomes[2], unknown);
     let again = apply(&mut shard, 16, pack(Packer::with_fingerprints(0, true), 0, &sent));
     assert_eq!(again[2], unknown, "its attempts were forgotten");
-    apply(&mut shard, 17, cut(2000).encode());
-    let producers = handed_over(&shard);
-    let producers = format::decode::<Producers>(&producers).unwrap();
-    check_sample("shard/fingerprinted-producers", &producers);
 }
 
 #[test]
@@ -284,11 +303,7 @@ fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_nev
         let entry = match dice.random_range(0..100) {
             _ if index == 1 => adopt(1, 0, 0).encode(),
             0..2 => Bytes::new(),
-            2 => {
-                evict_keeping(dice.random_range(0..12), dice.random_range(0..12), (index % 3) as u8)
-                    .encode()
-            }
-            3..10 => cut(dice.random_range(0..300_000)).encode(),
+            2..10 => cut(dice.random_range(0..300_000)).encode(),
             _ => {
                 let producer = dice.random_range(0..next.len());
                 let first = (next[producer]
@@ -334,7 +349,8 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
         |it| *table(it) = rows(&[[1, 0, 1, 0, 0, 0, 0]]),
         |it| *table(it) = rows(&[[1, 0, 1, 1, 0, 1, 0]]),
     ];
-    let sound = format::decode::<Ledger>(&shard().copy_ledger().encode()).unwrap().to_proto();
+    let stored = stored_samples("shard/checkpoint").remove(0);
+    let sound = format::decode::<crate::delta::Layer>(&stored).unwrap().0;
     for (at, flaw) in flaws.into_iter().enumerate() {
         let mut flawed = sound.clone();
         flaw(&mut flawed);

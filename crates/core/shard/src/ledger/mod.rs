@@ -5,7 +5,6 @@
 
 pub(crate) mod allowance;
 mod arrivals;
-mod eviction;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 mod sweep;
@@ -28,17 +27,17 @@ use weir_types::{
 };
 
 use self::allowance::Allowance;
-use self::partition::{Partition, Span, last_chunk};
+use self::partition::{Partition, Span};
 use self::sweep::Sweep;
 use crate::packing::Row;
 use crate::producers::producer::Content;
 use crate::producers::{SequenceCheck, Uptime};
-use crate::{
-    AppendOutcome, Appended, Bounds, Census, Clock, Departure, OutgoingMoves, Refusal, Rows,
-};
+use crate::{AppendOutcome, Appended, Bounds, Census, Clock, Departure, OutgoingMoves, Refusal};
 
 /// A restore that recalls producers reads one part in so many more than their window.
 const DATED_CUTS_IN_A_WINDOW: u32 = 8;
+/// Until its first assignment, a ledger keeps time by the ages of its ranges. None counts for more than this.
+const LONGEST_AGE: Duration = Duration::from_secs(3600);
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
@@ -49,10 +48,10 @@ pub(crate) struct Ledger {
     pub writable: bool,
     pub groups: Groups,
     pub transactions: Transactions,
-    /// From the first assignment that says so. Until then, `version_4` has the producers.
-    pub has_producer_table: bool,
-    /// Likewise. Until then a replica of an older build may apply the same log, so its rules hold.
+    /// From the first assignment on. A cluster that has never had a topic may have made none.
     pub is_at_version_6: bool,
+    /// It was decoded from a checkpoint of an earlier version. It may be read, but takes no entry.
+    pub is_too_old: bool,
     /// From the first assignment that says so. Until then version 6's rules hold, as at an older build.
     pub is_at_version_7: bool,
     pub clock: Clock,
@@ -60,10 +59,6 @@ pub(crate) struct Ledger {
     pub dated_cuts: VecDeque<(LogIndex, Uptime)>,
     pub census: Census,
     pub sweep: Sweep,
-    /// At version 4, summed over the partitions.
-    pub producer_rows: Rows,
-    /// Likewise. These are kept only for retries, and have a bound of their own.
-    pub evicted_rows: usize,
     pub outgoing_moves: OutgoingMoves,
     /// The partitions that await chunks of their producers.
     pub arriving: BTreeSet<PartitionId>,
@@ -78,7 +73,7 @@ pub(crate) struct Ledger {
     /// Likewise, with the producers that came with each.
     pub unarchived_arrivals: UnarchivedArrivals,
     pub partitions: FxHashMap<PartitionId, Partition>,
-    /// At version 4, what the ranges' ages have come to beyond whole seconds.
+    /// Until the first assignment, what the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
     pub allowance: Allowance,
     /// `None` until an assignment asks for it, so that it begins at the same entry on every replica.
@@ -86,6 +81,10 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    pub fn check_goes_on(&self) -> format::Decoded<()> {
+        if self.is_too_old { Err(format::Undecodable::TooOld) } else { Ok(()) }
+    }
+
     /// Notes a range that has just been cut. Returns an entry up to which no batch can be retried any more,
     /// unless it was taken before the ledger had a producers' table, or before a restore made it up.
     pub fn date_range(&mut self, from: LogIndex, to: LogIndex) -> LogIndex {
@@ -180,29 +179,17 @@ impl Ledger {
             (!self.allowance.covers(count, self.transactions.parts.count()))
                 .then_some(Refusal::LogFull)
         };
-        let (rows, census, clock) = (&mut self.producer_rows, &mut self.census, self.clock);
+        let (census, clock) = (&mut self.census, self.clock);
         if let Some(refusal) = unjudged {
             if let Some(sequence) = batch.sequence() {
-                match &mut partition.version_4 {
-                    Some(old) => old.passed_over(sequence.producer, rows),
-                    None => partition.producers.passed_over(sequence.producer, clock, census),
-                }
+                partition.producers.passed_over(sequence.producer, clock, census);
             }
             return AppendOutcome::Refused(refusal);
         }
         let content = Content::new(count, fingerprint, batch.append_time());
-        let may_drift = !self.is_at_version_6;
-        let continues =
-            |it| partition.producers.continue_steadily((it, content), base, clock, may_drift);
+        let continues = |it| partition.producers.continue_steadily((it, content), base, clock);
         if !batch.sequence().is_none_or(continues) {
-            match partition.admit(
-                batch,
-                (fingerprint, user),
-                clock,
-                self.is_at_version_6,
-                rows,
-                census,
-            ) {
+            match partition.admit(batch, (fingerprint, user), clock, census) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });
@@ -220,17 +207,15 @@ impl Ledger {
 
     pub fn leader_changed(&mut self) {
         for partition in self.partitions.values_mut() {
-            partition.leader_changed(partition.open.end, self.clock.now);
+            partition.producers.leader_changed(partition.open.end, self.clock.now);
         }
-        self.count_producers();
     }
 
     /// If the leader has lost track of batches that it refused, any may lie before one that seemed
     /// to be its producer's oldest.
     pub fn forget_attempts_if(&mut self, leader_forgot_refusals: bool) {
         if leader_forgot_refusals {
-            self.partitions.values_mut().for_each(Partition::forget_attempts);
-            self.count_producers();
+            self.partitions.values_mut().for_each(|it| it.producers.forget_attempts());
         }
     }
 
@@ -243,20 +228,12 @@ impl Ledger {
     }
 
     pub fn next_past(&self, id: PartitionId, batch: Sequence) -> Option<i32> {
-        let partition = self.partitions.get(&id)?;
-        match &partition.version_4 {
-            Some(old) => old.next_past(batch),
-            None => partition.producers.next_past(batch, self.clock),
-        }
+        self.partitions.get(&id)?.producers.next_past(batch, self.clock)
     }
 
     pub fn depart(&self, id: PartitionId, sent: &[Bytes], most_bytes: usize) -> Option<Departure> {
         let partition = self.partitions.get(&id)?;
-        let departure = match &partition.version_4 {
-            Some(old) => Departure::Last(old.to_hand_over()),
-            None => partition.producers.depart(sent, most_bytes, self.clock),
-        };
-        Some(match departure {
+        Some(match partition.producers.depart(sent, most_bytes, self.clock) {
             Departure::Last(last) => Departure::Last(self.with_parts(id, last)),
             chunks => chunks,
         })
@@ -288,18 +265,18 @@ impl Ledger {
         self.arriving = self.arriving.iter().copied().chain(new).filter(awaits).collect();
     }
 
-    pub fn freeze(&mut self, cut: LogIndex, most_producers: Option<u32>) {
-        let mut outgoing_moves = std::mem::take(&mut self.outgoing_moves);
-        outgoing_moves.freeze(cut, |id| self.can_move(id, most_producers));
-        self.outgoing_moves = outgoing_moves;
+    pub fn freeze(&mut self, cut: LogIndex) {
+        self.outgoing_moves.freeze(cut, |id| self.partitions.contains_key(&id));
     }
 
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
-        self.transactions.fallbacks.retain(&self.groups, self.is_at_version_6);
-        if !self.has_producer_table {
-            self.age_by_a_range(age);
+        self.transactions.fallbacks.retain(&self.groups);
+        if !self.is_at_version_6 {
+            let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
+            self.clock.now = Uptime(self.clock.now.0.saturating_add(millis / 1000));
+            self.odd_millis = (millis % 1000) as u16;
         }
 
         let written = self.partitions.iter_mut().filter(|(_, p)| p.open.end > p.open.base);
@@ -319,12 +296,7 @@ impl Ledger {
         if assignment.keeps_log_digest {
             self.log_digest.get_or_insert_default();
         }
-        // A revived catalog may have lost the upgrade, though the shard that a partition comes from had it.
-        let mut roles = assignment.move_roles.values();
-        if assignment.has_producer_table || roles.any(|it| last_chunk(Some(it)).is_some()) {
-            self.leave_version_4();
-        }
-        self.is_at_version_6 |= assignment.is_at_version_6;
+        (self.is_at_version_6, self.odd_millis) = (true, 0);
         self.is_at_version_7 |= assignment.is_at_version_7;
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves
@@ -342,20 +314,15 @@ impl Ledger {
             if let Some(partition) = self.partitions.get_mut(&id) {
                 partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
                 self.transactions.parts.records_moved(id, from, UNSEALED_OFFSET_LIMIT);
-                if let Some(old) = &mut partition.version_4 {
-                    old.records_moved(from, partition.open.end);
-                } else {
-                    partition.producers.records_lost(partition.open.end, self.clock.now);
-                    partition.producers.records_moved(from, self.clock.now, &mut self.census);
-                }
+
+                partition.producers.records_lost(partition.open.end, self.clock.now);
+                partition.producers.records_moved(from, self.clock.now, &mut self.census);
             }
         }
-        self.count_producers();
     }
 
     /// Nearly every assignment leaves the partitions as they were, and then this is one pass.
     fn adopt_partitions(&mut self, assignment: &ShardAssignment) {
-        let mut rows_changed = false;
         for told in &assignment.partitions {
             if assignment.may_shift_epochs
                 && let Some(Partition { placement_epoch: own, .. }) =
@@ -372,26 +339,22 @@ impl Ledger {
                 }
                 entry => {
                     let role = assignment.move_roles.get(&told.id);
-                    rows_changed |= role.is_some() || matches!(entry, Entry::Occupied(_));
                     if let Entry::Occupied(gone) = &entry {
                         self.sweep.abandon(gone.get().producers.table.clone());
                     }
                     self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
-                    let census = self.has_producer_table.then_some(&mut self.census);
-                    let new = Partition::new(told, role, self.clock, census);
+                    let new = Partition::new(told, role, self.clock, &mut self.census);
                     entry.insert_entry(new).into_mut()
                 }
             };
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
-                rows_changed = true;
                 partition.open = Span::empty(told.floor);
-                partition.records_lost(told.floor, self.clock.now);
+                partition.producers.records_lost(told.floor, self.clock.now);
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
-        let had = self.partitions.len();
-        if assignment.amends.is_some() || had > assignment.partitions.len() {
+        if assignment.amends.is_some() || self.partitions.len() > assignment.partitions.len() {
             let is_gone = |&id: &PartitionId, _: &mut Partition| match &assignment.amends {
                 Some(amendment) => !amendment.keeps_partition(id),
                 None => assignment.partition(id).is_none(),
@@ -401,9 +364,6 @@ impl Ledger {
                 .for_each(|(_, it)| self.sweep.abandon(it.producers.table));
             let parts = &mut self.transactions.parts;
             parts.retain(|it| it.partition().is_none_or(|id| self.partitions.contains_key(&id)));
-        }
-        if rows_changed || self.partitions.len() < had {
-            self.count_producers();
         }
     }
 }

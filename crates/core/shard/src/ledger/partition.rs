@@ -7,8 +7,8 @@ use crate::producers::ageing::Clock;
 use crate::producers::census::Census;
 use crate::producers::moving::Chunk;
 use crate::producers::producer::Content;
-use crate::producers::{Producers, SequenceCheck, Uptime};
-use crate::{Rows, version_4};
+use crate::producers::{Producers, SequenceCheck};
+use crate::version_4;
 
 #[derive(Clone)]
 pub(crate) struct Partition {
@@ -16,20 +16,18 @@ pub(crate) struct Partition {
     /// Its share of the open range. That ends at its next offset.
     pub open: Span,
     pub producers: Producers,
-    /// These take the place of `producers` until the ledger has a producers' table.
-    pub version_4: Option<Box<version_4::Producers>>,
     pub placement_epoch: PlacementEpoch,
     /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
     pub bytes_taken: u64,
 }
 
 impl Partition {
-    /// A partition that is new, or has just moved here. There is no `census` at version 4.
+    /// A partition that is new, or has just moved here.  
     pub fn new(
         told: &PartitionAssignment,
         role: Option<&MoveRole>,
         clock: Clock,
-        census: Option<&mut Census>,
+        census: &mut Census,
     ) -> Self {
         let PlacementEpoch { from, moves, .. } = told.placement_epoch;
         let mut partition = Self {
@@ -37,15 +35,14 @@ impl Partition {
             // A hole since it began here is left to `adopt`, which then forgets the producers.
             open: Span::empty(from),
             producers: Producers::default(),
-            version_4: None,
             placement_epoch: told.placement_epoch,
             bytes_taken: 0,
         };
+        // A move may have been handed over before cluster version 5.
         let mut old: version_4::Producers = format::decode(handed_over(role)).unwrap_or_default();
         if moves > 0 {
-            old.arrived(from, clock.now);
+            old.arrived(from);
         }
-        let Some(census) = census else { return Self { version_4: Some(old.into()), ..partition } };
         partition.producers = old.convert(clock.now, census);
         if let Some(last) = last_chunk(role) {
             partition.producers.awaited_chunks = last.number;
@@ -62,48 +59,16 @@ impl Partition {
         batch: &Header,
         (fingerprint, user): (Option<Fingerprint>, UserKey),
         clock: Clock,
-        is_at_version_6: bool,
-        rows: &mut Rows,
         census: &mut Census,
     ) -> SequenceCheck {
         let (sequence, base) = (batch.sequence().expect("it is idempotent"), self.open.end);
         let content = Content::new(batch.record_count, fingerprint, batch.append_time());
-        match &mut self.version_4 {
-            Some(old) => old.admit(sequence, content, base, clock.now, rows),
-            None => self.producers.admit(
-                (sequence, content, user),
-                base,
-                clock,
-                is_at_version_6,
-                census,
-            ),
-        }
-    }
-
-    pub fn leader_changed(&mut self, end: Offset, now: Uptime) {
-        match &mut self.version_4 {
-            Some(old) => old.leader_changed(end),
-            None => self.producers.leader_changed(end, now),
-        }
-    }
-
-    pub fn forget_attempts(&mut self) {
-        match &mut self.version_4 {
-            Some(old) => old.gaps.clear(),
-            None => self.producers.forget_attempts(),
-        }
-    }
-
-    pub fn records_lost(&mut self, end: Offset, now: Uptime) {
-        match &mut self.version_4 {
-            Some(old) => old.records_lost(end),
-            None => self.producers.records_lost(end, now),
-        }
+        self.producers.admit((sequence, content, user), base, clock, census)
     }
 }
 
 /// `None` unless the partition comes from a ledger that has a producers' table.
-pub(super) fn last_chunk(role: Option<&MoveRole>) -> Option<Chunk> {
+fn last_chunk(role: Option<&MoveRole>) -> Option<Chunk> {
     format::decode(handed_over(role)).ok()
 }
 

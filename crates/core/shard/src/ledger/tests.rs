@@ -5,7 +5,6 @@ mod offsets;
 mod rewinds;
 mod stand_ins;
 mod table;
-mod version_4;
 
 use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};
@@ -169,13 +168,7 @@ fn handed_over(source: &Ledger, mut target: Ledger) -> (Ledger, Vec<Bytes>) {
         placement_epoch,
     }];
     let move_roles = [(SCANS, MoveRole::Arriving(producers))].into();
-    target.adopt(ShardAssignment {
-        writable: true,
-        partitions,
-        move_roles,
-        has_producer_table: false,
-        ..assignment(1, &[0])
-    });
+    target.adopt(ShardAssignment { writable: true, partitions, move_roles, ..assignment(1, &[0]) });
     (target, chunks)
 }
 

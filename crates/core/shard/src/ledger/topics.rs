@@ -4,7 +4,7 @@
 //! offsets again from the very entry that brings a topic back.
 
 use weir_catalog::ShardAssignment;
-use weir_group::{GroupChange, GroupOutcome, GroupRefusal, LowerCommits};
+use weir_group::{GroupChange, GroupOutcome, GroupRefusal, LowerCommits, Rules};
 use weir_types::TopicId;
 
 use super::Ledger;
@@ -29,16 +29,9 @@ impl Ledger {
         let outcome = match change {
             // It has come back since the leader looked.
             GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
-            GroupChange::CommitInTransaction { group, charge, instance, lower, offsets } => {
-                self.transactions.hold_offsets(
-                    (group, *instance),
-                    charge,
-                    *lower,
-                    offsets,
-                    &self.groups,
-                    self.is_at_version_6,
-                )
-            }
+            GroupChange::CommitInTransaction { group, charge, instance, lower, offsets } => self
+                .transactions
+                .hold_offsets((group, *instance), charge, *lower, offsets, &self.groups),
             // Its marker would undo the rewind.
             GroupChange::Rewind { group, .. } if self.transactions.parts.has_group(group) => {
                 GroupOutcome::Refused(GroupRefusal::InTransaction)
@@ -47,7 +40,8 @@ impl Ledger {
                 self.groups.split_keeping(shard, shards, self.transactions.names());
                 GroupOutcome::Done
             }
-            _ => self.groups.apply_by(self.transactions.parts.rules(self.is_at_version_6), change),
+            _ if !self.is_at_version_6 => self.groups.apply_by(Rules::Generous, change),
+            _ => self.groups.apply_by(self.transactions.parts.rules(), change),
         };
         if let GroupChange::Commit { group, lower: LowerCommits::Taken, offsets, .. } = change
             && let GroupOutcome::Each(results) = &outcome
@@ -82,9 +76,7 @@ impl Ledger {
             }
         }
         self.follow_with_offsets(&live, &deleted);
-        if self.is_at_version_6 {
-            self.doubt_sequences_in_undeleted(&live);
-        }
+        self.doubt_sequences_in_undeleted(&live);
         (self.topics, self.deleted_topics) = (live, deleted);
     }
 
@@ -95,7 +87,7 @@ impl Ledger {
         if !back.is_empty() {
             for (_, partition) in self.partitions.iter_mut().filter(|(id, _)| has(&back, id.topic))
             {
-                partition.records_lost(partition.open.end, self.clock.now);
+                partition.producers.records_lost(partition.open.end, self.clock.now);
             }
         }
     }
@@ -109,12 +101,10 @@ impl Ledger {
         let is_stored = |topic| Some(topic) > newest || has(live, topic) || has(deleted, topic);
         if !self.topics.iter().chain(&self.deleted_topics).copied().all(is_stored) {
             self.groups.retain_topics(is_stored);
-            if self.is_at_version_6 {
-                self.transactions.parts.retain_topics(is_stored);
-            }
+            self.transactions.parts.retain_topics(is_stored);
         }
         if !deleted.iter().all(|&topic| self.is_deleted(topic)) {
-            self.groups.set_topics_aside(self.is_at_version_6, |topic| has(deleted, topic));
+            self.groups.set_topics_aside(|topic| has(deleted, topic));
         }
         for &topic in self.deleted_topics.iter().filter(|&&topic| !has(deleted, topic)) {
             match has(live, topic) {

@@ -50,10 +50,8 @@ impl Ledger {
 
     /// A deleted topic takes them too, since it may be brought back.
     pub fn takes_markers(&self, id: PartitionId) -> bool {
-        // Since version 6 the leader decides whether a log that takes no records takes markers.
-        let is_open = (self.writable || self.is_at_version_6)
-            && !self.outgoing_moves.is_frozen(id)
-            && self.allowance.covers_a_marker();
+        // The leader decides whether a log that takes no records takes markers.
+        let is_open = !self.outgoing_moves.is_frozen(id) && self.allowance.covers_a_marker();
         // A producer's row may be among the chunks that are awaited.
         is_open && self.partitions.get(&id).is_some_and(|it| it.producers.awaited_chunks == 0)
     }
@@ -99,7 +97,7 @@ impl Ledger {
     pub fn start_transactions_again(&mut self, Disaster { is_a_restore, ends }: &Disaster) {
         let (mut transactions, mut groups) =
             (std::mem::take(&mut self.transactions), std::mem::take(&mut self.groups));
-        transactions.start_again(ends, *is_a_restore, &mut groups, self.is_at_version_6);
+        transactions.start_again(ends, *is_a_restore, &mut groups);
         if !ends.is_empty() {
             transactions.keep_places(&mut groups, self);
         }

@@ -90,14 +90,12 @@ impl Producers {
         (batch, content): (Sequence, Content),
         base: Offset,
         clock: Clock,
-        may_drift: bool,
     ) -> bool {
         let at = self.circumstances(base, clock.now);
         let steady = Steady {
             base: self.known_from.max(at.leader_began.unwrap_or_default()),
             changed: clock.horizon,
             earlier: clock.earliest_retry(),
-            may_drift,
         };
         let Some(words) = self.table.get_mut(batch.producer) else { return false };
         row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
@@ -109,12 +107,11 @@ impl Producers {
         (batch, content, user): (Sequence, Content, UserKey),
         base: Offset,
         clock: Clock,
-        is_at_version_6: bool,
         census: &mut Census,
     ) -> SequenceCheck {
-        let at = Circumstances { is_at_version_6, ..self.circumstances(base, clock.now) };
+        let at = self.circumstances(base, clock.now);
         // Each user who bears an old id goes on from where that id stood, and leaves its row as it is.
-        let old_id = batch.producer.before_adoption().filter(|_| is_at_version_6);
+        let old_id = batch.producer.before_adoption();
         let first =
             || Row { user, ..old_id.and_then(|it| self.row(it, clock)).unwrap_or_default() };
         let mut row = self.row(batch.producer, clock).unwrap_or_else(first);
@@ -136,14 +133,7 @@ impl Producers {
     fn circumstances(&self, end: Offset, now: Uptime) -> Circumstances {
         let (leader_began, since) = self.leader_began.unzip();
         let is_leader_new = since.is_some_and(|it| it.is_recent(now));
-        Circumstances {
-            end,
-            now,
-            leader_began,
-            is_leader_new,
-            round: self.round,
-            is_at_version_6: false,
-        }
+        Circumstances { end, now, leader_began, is_leader_new, round: self.round }
     }
 
     /// Without whatever has lapsed since it was written.

@@ -161,9 +161,6 @@ pub(super) struct Steady {
     pub changed: Uptime,
     /// It holds no batches of an earlier leader from before this.
     pub earlier: Uptime,
-    /// Those may share its time, and so grow younger with it. That is a fault of cluster version 5, which
-    /// every replica must repeat while some may run that build.
-    pub may_drift: bool,
 }
 
 /// Remembers a batch that continues five others, as nearly all do. Returns false, and changes nothing,
@@ -183,7 +180,7 @@ pub(super) fn continue_in_place(
         && *producer & !WIDE == expected
         && *last_base >= steady.base.0
         && *head as u32 >= steady.changed.0
-        && (*head & SHARES_TIME == 0 || *head as u32 == now.0 || steady.may_drift)
+        && (*head & SHARES_TIME == 0 || *head as u32 == now.0)
         && (*head & HAS_EARLIER == 0 || rest[rest.len() - 1] >= steady.earlier.0.into());
     let (true, Ok(step)) = (is_steady, u32::try_from(base.0.wrapping_sub(*last_base))) else {
         return false;

@@ -31,8 +31,6 @@ pub(super) struct Circumstances {
     /// A client may still have requests with an earlier leader.
     pub is_leader_new: bool,
     pub round: u32,
-    /// Before cluster version 6, a row keeps a batch once for each leader under which it was among the last five.
-    pub is_at_version_6: bool,
 }
 
 impl Circumstances {
@@ -94,9 +92,7 @@ impl Row {
         let under_old_leader = (Some(producer.base) < at.leader_began).then(|| producer.clone());
         producer.remember(content, at.end, at.now);
         if let Some(mut kept) = under_old_leader {
-            if at.is_at_version_6 {
-                kept.leave_to(&self.earlier);
-            }
+            kept.leave_to(&self.earlier);
             self.keep_for_retries(kept);
         }
         self.gap = None;

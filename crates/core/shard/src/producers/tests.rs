@@ -25,7 +25,6 @@ struct Partition {
     census: Census,
     id: u64,
     epoch: i16,
-    is_at_version_5: bool,
 }
 
 impl Partition {
@@ -36,20 +35,9 @@ impl Partition {
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let sent = (batch, content, UserKey::default());
-        let check = match self.producers.continue_steadily(
-            (batch, content),
-            self.end,
-            self.clock,
-            self.is_at_version_5,
-        ) {
+        let check = match self.producers.continue_steadily((batch, content), self.end, self.clock) {
             true => New,
-            false => self.producers.admit(
-                sent,
-                self.end,
-                self.clock,
-                !self.is_at_version_5,
-                &mut self.census,
-            ),
+            false => self.producers.admit(sent, self.end, self.clock, &mut self.census),
         };
         self.end = self.end + if check == New { content.count.into() } else { 0 };
         check
@@ -149,8 +137,8 @@ fn the_last_five_under_each_of_several_leaders_are_duplicates_for_ten_minutes() 
 }
 
 /// A producer writes once a second under a new leader, whose first batch comes so many seconds after the old one's last.
-fn check_that_restarts_change_no_row(is_at_version_5: bool, failover: u32) {
-    let mut replicas = [(); 2].map(|()| Partition { is_at_version_5, ..Partition::default() });
+fn check_that_restarts_change_no_row(failover: u32) {
+    let mut replicas = [(); 2].map(|()| Partition::default());
     for replica in &mut replicas {
         replica.write(0..10);
         replica.change_leader();
@@ -171,15 +159,7 @@ fn check_that_restarts_change_no_row(is_at_version_5: bool, failover: u32) {
 
 #[test]
 fn a_replica_that_restarts_forgets_an_earlier_leaders_batches_when_the_others_do() {
-    check_that_restarts_change_no_row(false, 0);
-}
-
-#[test]
-fn at_version_5_a_new_leader_dates_its_batches_so_that_restarts_change_no_row() {
-    let shard =
-        crate::Shard::restore(Default::default(), crate::Shard::first_checkpoint()).unwrap();
-    let new_leader = crate::Timekeeper::new(weir_types::Moment::START, &shard);
-    check_that_restarts_change_no_row(true, new_leader.now().0);
+    check_that_restarts_change_no_row(0);
 }
 
 #[test]

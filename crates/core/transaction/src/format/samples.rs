@@ -108,7 +108,6 @@ fn changes_and_state_encode_as_their_samples_do() {
                 Default::default(),
                 &offsets,
                 &groups,
-                false,
             );
             state.parts.wrote(SCANS, key.instance.producer, Offset(900));
         }
@@ -160,7 +159,6 @@ fn what_disasters_need_encodes_as_its_samples_do() {
                 Default::default(),
                 &offsets,
                 &groups,
-                false,
             );
         }
     }

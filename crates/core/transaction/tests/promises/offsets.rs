@@ -10,7 +10,6 @@ const KEPT: PartitionId = PartitionId::new(TopicId(1), 0);
 const DELETED: PartitionId = PartitionId::new(TopicId(2), 0);
 
 struct Shard {
-    is_at_version_6: bool,
     looks: Cell<usize>,
 }
 
@@ -29,47 +28,38 @@ impl Partitions for Shard {
     }
 
     fn is_at_version_6(&self) -> bool {
-        self.is_at_version_6
+        true
     }
 }
 
 #[test]
 fn a_commit_in_a_deleted_topic_looks_at_each_of_its_groups_only_a_few_times() {
-    for is_at_version_6 in [false, true] {
-        let shard = Shard { is_at_version_6, looks: Cell::new(0) };
-        let (mut state, mut groups) = (Transactions::default(), Groups::default());
-        let (instance, names) =
-            (ProducerEpoch::default(), Vec::from_iter((0..500).map(|it| it.to_string())));
-        let key = TransactionKey { id: "copier".into(), number: TransactionNumber(1), instance };
-        let participants = Vec::from_iter(names.iter().map(|it| Participant::Group(it[..].into())));
-        let (at, charge) = ((Timestamp(1), 1 << 30), Charge { user: "".into(), limit: 1 << 30 });
-        state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &shard);
-        let offsets = [KEPT, DELETED].map(|it| (it, Committed::default()));
-        for name in &names {
-            state.hold_offsets(
-                (name, instance),
-                &charge,
-                Default::default(),
-                &offsets,
-                &groups,
-                is_at_version_6,
-            );
-        }
-        let marker = Marker { key, decision: Decision::Commit, participants, proof: None };
-        state.apply(&Change::Mark(marker), at, &mut groups, &shard);
+    let shard = Shard { looks: Cell::new(0) };
+    let (mut state, mut groups) = (Transactions::default(), Groups::default());
+    let (instance, names) =
+        (ProducerEpoch::default(), Vec::from_iter((0..500).map(|it| it.to_string())));
+    let key = TransactionKey { id: "copier".into(), number: TransactionNumber(1), instance };
+    let participants = Vec::from_iter(names.iter().map(|it| Participant::Group(it[..].into())));
+    let (at, charge) = ((Timestamp(1), 1 << 30), Charge { user: "".into(), limit: 1 << 30 });
+    state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &shard);
+    let offsets = [KEPT, DELETED].map(|it| (it, Committed::default()));
+    for name in &names {
+        state.hold_offsets((name, instance), &charge, Default::default(), &offsets, &groups);
+    }
+    let marker = Marker { key, decision: Decision::Commit, participants, proof: None };
+    state.apply(&Change::Mark(marker), at, &mut groups, &shard);
 
-        assert!(shard.looks.get() < 10 * names.len(), "{} looks", shard.looks.get());
-        for name in &names {
-            assert!(groups.offsets(name).map(|(it, _)| it).eq([KEPT]));
-            assert!(groups.position(name, DELETED).is_some());
-        }
+    assert!(shard.looks.get() < 10 * names.len(), "{} looks", shard.looks.get());
+    for name in &names {
+        assert!(groups.offsets(name).map(|(it, _)| it).eq([KEPT]));
+        assert!(groups.position(name, DELETED).is_some());
     }
 }
 
 #[test]
 fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
     for (kept, offset) in [(7, 10), (6, 0)] {
-        let here = Shard { is_at_version_6: false, looks: Cell::new(0) };
+        let here = Shard { looks: Cell::new(0) };
         let (mut state, mut groups) = (Transactions::default(), Groups::default());
         let (instance, at) = (ProducerEpoch::default(), (Timestamp(1), 1 << 20));
         let key = TransactionKey { id: "copier".into(), number: TransactionNumber(1), instance };
@@ -82,7 +72,6 @@ fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
             Default::default(),
             &offsets,
             &groups,
-            false,
         );
         let (shard, incarnation, kept) = (ShardId(1), Incarnation(0), LogIndex(kept));
         for change in [
@@ -98,7 +87,7 @@ fn a_group_of_version_5_goes_back_only_if_a_log_ends_before_its_last_write() {
 
 #[test]
 fn a_later_producers_commit_does_not_leave_the_group_past_an_earlier_ones_lost_output() {
-    let here = Shard { is_at_version_6: true, looks: Cell::new(0) };
+    let here = Shard { looks: Cell::new(0) };
     let (at, incarnation) = ((Timestamp(1), 1 << 20), Incarnation(0));
     let participants = || vec![Participant::Group("copiers".into())];
     let key = |nth: u16| {
@@ -135,7 +124,6 @@ fn a_later_producers_commit_does_not_leave_the_group_past_an_earlier_ones_lost_o
                 Default::default(),
                 &offsets,
                 &groups,
-                true,
             );
         }
         story.iter().for_each(|change| _ = state.apply(change, at, &mut groups, &here));

@@ -19,7 +19,6 @@ mod lineage;
 mod link;
 mod receipts;
 mod trust;
-mod version_4;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -159,8 +158,7 @@ impl Peers {
     fn learn(&self, View { catalog, lineage, .. }: &View) {
         self.shared.lineage.update(|met| lineage.or(met));
         if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
-            for (&broker, info) in catalog.brokers().iter().chain(version_4::predecessors(catalog))
-            {
+            for (&broker, info) in catalog.brokers() {
                 self.meet(broker, &info.peer, Source::Catalog);
             }
         }
@@ -183,8 +181,7 @@ impl Peers {
     fn is_switched_off(&self, broker: BrokerId) -> bool {
         let is_calling = || Rc::strong_count(&self.shared.known.borrow()[&broker].callers) > 1;
         let catalog = &self.shared.node.view().catalog;
-        let is_predecessor = version_4::predecessors(catalog).any(|(&it, _)| it == broker);
-        catalog.is_retired(broker) && !is_predecessor && !is_calling()
+        catalog.is_retired(broker) && !is_calling()
     }
 
     /// Dials an address from `join` until it answers. Its greeting names the other brokers.
@@ -222,7 +219,6 @@ impl Peers {
             return Err(io::Error::other("this broker has dialled itself, by another name"));
         }
         self.admit(&theirs).await?;
-        self.refuse_unreleased_build(&theirs)?;
         self.spare_an_older_build(&theirs)?;
         self.refuse_duplicates(&ours, &theirs)?;
 
@@ -263,7 +259,7 @@ impl Peers {
     /// revival gave up, and the upgrade with it. So it says nothing until it has caught up with its cluster.
     fn spare_an_older_build(&self, theirs: &Greeting) -> io::Result<()> {
         let view = self.shared.node.view();
-        if view.caught_up || theirs.knows.unwrap_or(ClusterVersion::OLDEST) >= view.own.version {
+        if view.caught_up || theirs.knows.unwrap_or_default() >= view.own.version {
             return Ok(());
         }
         Err(self.refuse(format!(

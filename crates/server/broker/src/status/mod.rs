@@ -198,7 +198,7 @@ impl Status {
     /// Every log has a leader, enough replicas for a write, and all of them in sync and in touch.
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
-        let needs_three = self.cluster_version.demands_three_voters() && self.brokers.len() > 1;
+        let needs_three = self.brokers.len() > 1;
         self.caught_up
             && logs.all(|log| {
                 log.leader.is_some()

@@ -106,7 +106,6 @@ pub async fn create<B: Backend>(
     let create_one = async |creation| {
         secured(call, Operation::Alter)?;
         let acl = acl(creation)?;
-        check_kind(call, Some(acl.kind))?;
         change(call, Command::Access(AccessChange::AddAcl(acl)), deadline).await
     };
     let results = request.creations.into_iter().map(async |creation| {
@@ -124,7 +123,6 @@ pub async fn delete<B: Backend>(
     let delete_some = async |asked| {
         secured(call, Operation::Alter)?;
         let filter = filter(asked)?;
-        check_kind(call, filter.kind)?;
         let filters = for_each_user(call, filter, deadline).await?;
         let removed = each(filters.map(|filter| remove(call, filter, deadline))).await;
         let removed = removed.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -139,15 +137,6 @@ pub async fn delete<B: Backend>(
             .with_matching_acls(removed.unwrap_or_default())
     });
     DeleteAclsResponse::default().with_filter_results(each(results).await)
-}
-
-/// A broker of an older release could not read the command.
-fn check_kind<B: Backend>(call: &Call<B>, kind: Option<ResourceKind>) -> Result<(), Failure> {
-    let is_known = call.view().catalog.cluster_version().has_transactions();
-    match kind == Some(ResourceKind::TransactionalId) && !is_known {
-        true => Err(invalid("ACLs on transactional ids need `weir upgrade finish` first")),
-        false => Ok(()),
-    }
 }
 
 /// The same selection, as filters that each name a user. Every broker applies a filter between

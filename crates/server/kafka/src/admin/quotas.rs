@@ -54,10 +54,6 @@ pub async fn alter<B: Backend>(
 
 fn change<B: Backend>(call: &Call<'_, B>, entry: &Alteration) -> Result<Command, Failure> {
     authorize(call, Operation::AlterConfigs, Resource::Cluster)?;
-    if !call.view().catalog.cluster_version().has_client_quotas() {
-        let why = "quotas can be set after `weir upgrade finish`";
-        return Err(Failure::new(Code::UnsupportedVersion, why).unless_in_doubt(&call.view()));
-    }
     let mut entity = QuotaEntity { user: None, client_id: None };
     for part in &entry.entity {
         let place = match part.entity_type.as_str() {

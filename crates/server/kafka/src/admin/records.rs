@@ -109,7 +109,7 @@ async fn still_needed<B: Backend>(
     starts: &BTreeMap<PartitionId, Offset>,
 ) -> Option<BTreeMap<PartitionId, Offset>> {
     let (view, mut needed) = (call.view(), BTreeMap::new());
-    if starts.is_empty() || call.client.listener.refuses_transactions(&view).is_some() {
+    if starts.is_empty() || call.client.listener.refuses_transactions().is_some() {
         return Some(needed);
     }
     let until = Instant::now() + ASK_SHARDS_FOR;

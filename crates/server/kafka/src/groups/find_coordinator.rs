@@ -53,7 +53,7 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
             Err((forbidden, "no ACL lets this user describe the group"))
         }
-        TRANSACTION if let Some(why) = call.client.listener.refuses_transactions(view) => {
+        TRANSACTION if let Some(why) = call.client.listener.refuses_transactions() => {
             Err((codes::transaction_coordinator(call.version()), why))
         }
         TRANSACTION

@@ -64,8 +64,7 @@ async fn fetch_groups<B: Backend>(
 ) -> OffsetFetchResponse {
     let size = ResponseSize::default();
     // Whether or not this broker offers transactions, another may.
-    let only_stable =
-        request.require_stable && call.view().catalog.cluster_version().has_transactions();
+    let only_stable = request.require_stable;
     if call.version() < 8 {
         let asked = request.topics.map(|all| {
             all.into_iter()
@@ -319,9 +318,7 @@ fn rests_on_a_deletion<'a, B: Backend>(
     if asked.is_none() {
         return held.any(is_gone);
     }
-    let has_heard_of_deletions = view.catalog.cluster_version().tracks_topic_names();
-    unknown_names(call, view, asked).any(|(_, indexes)| !indexes.is_empty())
-        && held.any(|it| !has_heard_of_deletions || is_gone(it))
+    unknown_names(call, view, asked).any(|(_, indexes)| !indexes.is_empty()) && held.any(is_gone)
 }
 
 /// Without `partitions` it reads all, a page at a time.
@@ -384,7 +381,6 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
 fn may_forward<B: Backend>(call: &Call<B>) -> bool {
     call.client.profile.get().may_crash_if_its_coordinator_moves()
         && !call.client.member.held_commits.has_session()
-        && call.view().catalog.cluster_version().forwards_offset_fetches()
 }
 
 async fn forward<B: Backend>(

@@ -30,8 +30,8 @@ use weir_group::KnownTopics;
 use weir_node::{Appended, Refusal, Reply, Request, View, WriteTimes};
 use weir_types::timing::clients;
 use weir_types::{
-    BadBatch, Batch, BatchRules, BatchView, ClusterVersion, Flow, PartitionId, ProducerEpoch,
-    Sequence, Timestamp, TopicId, TransactionProtocol, prefetch, prefetch_whole,
+    BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, ProducerEpoch, Sequence, Timestamp,
+    TopicId, TransactionProtocol, prefetch, prefetch_whole,
 };
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
@@ -314,7 +314,6 @@ impl Checking {
         let rules = BatchRules {
             in_transaction: transactional.is_some(),
             knows_time: !view.time.is_unknown,
-            dates_the_undated: view.catalog.cluster_version() < ClusterVersion::SIXTH,
             most_before: of_topic.most_before.saturating_add(view.time.held_ahead_by()),
             ..of_topic
         };
@@ -325,7 +324,6 @@ impl Checking {
             pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
         let has_an_old_id = client.pass.is_some()
             && transactional.is_none()
-            && view.catalog.cluster_version() >= ClusterVersion::SIXTH
             && part.sequence.is_some_and(|it| view.catalog.is_old_producer(it.producer));
         match validate_here(&frame.bytes, range.clone(), rules, wall) {
             Some(Ok(batch)) => {

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use weir_bucket::{find_upload, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Command};
 use weir_index::{BucketError, ObjectKey, Seal};
-use weir_types::{ClusterVersion, format};
+use weir_types::format;
 
 use super::Maintenance;
 use crate::home::make_home;
@@ -64,11 +64,6 @@ pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
 
 pub(super) async fn note_home(maintenance: &Maintenance<'_>) {
     let Some(home) = &maintenance.config.home else { return };
-    while let catalog = maintenance.broker.catalog()
-        && catalog.cluster_version() < ClusterVersion::WITH_ERAS
-    {
-        maintenance.broker.changed(catalog.version()).await;
-    }
     // Replication may bring an earlier home's note at any time.
     loop {
         // Archiving raises the alarm for a bucket that fails.

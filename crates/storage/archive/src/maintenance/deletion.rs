@@ -120,13 +120,12 @@ async fn step(
     let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
     let finished = if scope == Scope::All { Step::Finished } else { Step::More(Scope::All) };
-    let mut found = match found.await {
+    let found = match found.await {
         Ok(Some(found)) => found,
         // A step with every topic comes last, and meets whatever one without did.
         Err(failure) if scope == Scope::All => return Err(failure.into()),
         Ok(None) | Err(_) => return Ok(finished),
     };
-    found.swept.left.take_if(|_| !archived.cluster_version().has_erasure());
     maintenance.delete(archived, &found.doomed, pace).await?;
     Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
         Some(Ok(_)) if !found.more => match found.obstacle {

@@ -34,14 +34,14 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
 impl Maintenance<'_> {
     /// `None` if no catalog is known to be old enough, and so all that was ever named must stay.
     pub(super) fn horizon(&self, archived: &Arc<Catalog>) -> Option<Arc<Catalog>> {
-        match self.has_window(archived) {
+        match self.has_window() {
             true => self.horizon.lock().expect("no holder panics").clone(),
             false => Some(archived.clone()),
         }
     }
 
-    fn has_window(&self, catalog: &Catalog) -> bool {
-        !self.config.backup_window.is_zero() && catalog.cluster_version().has_backup_window()
+    fn has_window(&self) -> bool {
+        !self.config.backup_window.is_zero()
     }
 }
 
@@ -89,7 +89,7 @@ async fn advance(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
     let (bucket, broker) = (maintenance.bucket, maintenance.broker);
     let archived = maintenance.archived_catalog().await;
     let walls = broker.wall().zip(broker.latest_wall());
-    let Some((now, latest)) = walls.filter(|_| maintenance.has_window(&archived)) else {
+    let Some((now, latest)) = walls.filter(|_| maintenance.has_window()) else {
         return Ok(false);
     };
     let (window, generation) = (maintenance.config.backup_window, archived.generation());

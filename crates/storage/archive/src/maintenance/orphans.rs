@@ -105,7 +105,7 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
         yield_now().await;
     }
     // No earlier generation deletes a revision of this one's.
-    for (shard, spans) in at_risk.into_iter().filter(|_| archived.cluster_version().has_erasure()) {
+    for (shard, spans) in at_risk {
         let (reached, deleted, roots, checkpoints_through) = Default::default();
         let swept =
             Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(spans) };

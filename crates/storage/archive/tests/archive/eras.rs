@@ -212,7 +212,7 @@ async fn moved_between_revivals(
 
 #[tokio::test(start_paused = true)]
 async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_after_a_restore() {
-    for version in [ClusterVersion::NEWEST, ClusterVersion::FOURTH] {
+    for version in [ClusterVersion::NEWEST, ClusterVersion::OLDEST] {
         let ([old, new], scans) = moved_between_revivals(version, 2).await;
         let (used, next) = (old.now().history().sealed_end(scans), floor(&new, 0));
         assert!(next >= used, "{next} is below {used}");
@@ -221,7 +221,7 @@ async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_aft
 
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
-    for version in [ClusterVersion::FOURTH, ClusterVersion::NEWEST] {
+    for version in [ClusterVersion::OLDEST, ClusterVersion::NEWEST] {
         for shards in 2..=8 {
             let ([old, new], scans) = moved_between_revivals(version, shards).await;
             assert!(new.first_epoch(scans) > old.first_epoch(scans), "{version}, {shards} shards");
@@ -231,14 +231,17 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
 
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_through_24_revived_shards() {
-    let ([old, new], scans) = moved_between_revivals(ClusterVersion::FOURTH, 24).await;
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::OLDEST, 24).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans));
 }
 
 /// Its archive's keys name no cluster.
-async fn sealed_at_version_4(records: usize) -> (Cluster, PartitionId) {
+async fn founded_at_version_4(records: usize) -> (Cluster, PartitionId) {
     let founding = Founding { version: ClusterVersion::FOURTH, ..founding(1, 3, 1) };
     let cluster = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    cluster.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
+    archive(&cluster).await;
+    assert_eq!(cluster.keys("snapshots/").len(), 1, "an upgrade takes a snapshot");
     let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
     cluster.seal(SHARD, records).await;
     archive(&cluster).await;
@@ -277,12 +280,14 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
     snapshot(&mut earlier).await;
     let late = earlier.keys("snapshots/").pop().unwrap();
 
-    let (mut own, scans) = sealed_at_version_4(0).await;
+    let (mut own, scans) = founded_at_version_4(0).await;
     own.config.segments_per_snapshot = 1000;
     for _ in 0..3 {
         own.seal(SHARD, 1).await;
         archive(&own).await;
     }
+    let of_the_upgrade = own.keys("snapshots/").remove(0);
+    own.bucket.replace(&of_the_upgrade, None);
     snapshot(&mut own).await;
     own.bucket.replace(&late, earlier.bucket.peek(&late));
     assert!(matches!(&own.keys("snapshots/")[..], [first, _] if *first == late));
@@ -307,6 +312,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
             2,
         );
         earlier.config.segments_per_snapshot = 1000;
+        earlier.apply(Command::Upgrade { to: ClusterVersion::OLDEST }).unwrap();
         earlier.topic("scans", 1, &[]);
         for _ in 0..30 {
             apply_and_archive(&earlier, Command::ReserveProducerIds).await;
@@ -318,7 +324,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
             late = earlier.keys(part).pop().unwrap();
         }
 
-        let (own, scans) = sealed_at_version_4(3).await;
+        let (own, scans) = founded_at_version_4(3).await;
         own.bucket.replace(&late, earlier.bucket.peek(&late));
         let error = Arrived::find(&own.bucket, NO_WINDOW).await.err().expect("it is refused");
         assert!(error.to_string().contains(&late), "{error}");
@@ -474,10 +480,10 @@ async fn either_of_a_new_eras_snapshots_is_enough_for_a_restore() {
 
 /// The operator reads what an old cluster has not sealed from the latest offset on.
 #[tokio::test(start_paused = true)]
-async fn a_copy_of_version_4_is_upgraded_and_ends_where_its_records_do_until_it_is_resumed() {
-    let (old, _) = sealed_at_version_4(2).await;
+async fn a_copy_that_was_founded_at_version_4_ends_where_its_records_do_until_it_is_resumed() {
+    let (old, _) = founded_at_version_4(2).await;
     let new = restored(&old).await;
-    assert_eq!((floor(&new, 0), new.now().cluster_version()), (Offset(0), ClusterVersion::FIFTH));
+    assert_eq!((floor(&new, 0), new.now().cluster_version()), (Offset(0), ClusterVersion::NEWEST));
     assert_eq!(floor(&resumed(new).await, 0), Era(1).first_offset());
 }
 

@@ -13,13 +13,9 @@ use weir_archive::{
     restore_what_has_arrived, verify,
 };
 use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
-use weir_catalog::{
-    ArchiveSegmentNumber, BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection,
-};
+use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Era, Outcome, Rejection};
 use weir_index::{BucketError, Extent, ObjectKey, ObjectRef, Parts};
-use weir_types::{
-    BootId, BrokerId, CatalogVersion, ClusterVersion, Offset, PartitionId, Timestamp,
-};
+use weir_types::{BootId, CatalogVersion, Offset, PartitionId, Timestamp};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 
@@ -112,31 +108,6 @@ async fn six_hundred_topics_expire_beside_one_whose_retention_was_lengthened() {
     assert_tidy(&cluster).await;
     assert_eq!(cluster.keys(".data-").len(), 4);
     assert!(read(&cluster, &kept).await == before);
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_was_purged_at_version_5_is_erased_after_the_upgrade_and_not_before() {
-    let founding = Founding { version: ClusterVersion::FIFTH, ..founding(1, 3, 1) };
-    let cluster = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
-    let (sharing, _maintenance) = (crowd(&cluster), cluster.maintenance());
-    cluster.seal(SHARD, 5).await;
-    purge(&cluster, "t67");
-    settle().await;
-    // These folds leave no trace of the topic in the index.
-    cluster.seal(SHARD, 5).await;
-    settle().await;
-    assert_eq!((leaked(&cluster).len(), cluster.keys(REVISED)), (5, vec![]));
-    assert_eq!(*cluster.now().history().erasure(SHARD), Default::default());
-
-    let before = read(&cluster, &sharing[..3]).await;
-    for broker in (0..3).map(BrokerId) {
-        let info = BrokerInfo { knows: ClusterVersion::SIXTH, ..BrokerInfo::default() };
-        cluster.apply(Command::Register { broker, info }).unwrap();
-    }
-    cluster.apply(Command::Upgrade { to: ClusterVersion::SIXTH }).unwrap();
-    settle().await;
-    assert_tidy(&cluster).await;
-    assert!(read(&cluster, &sharing[..3]).await == before);
 }
 
 #[tokio::test(start_paused = true)]

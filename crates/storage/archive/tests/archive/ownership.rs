@@ -129,8 +129,9 @@ async fn a_later_cluster_version_is_refused_in_a_founding_a_segment_and_a_snapsh
     }
     cluster.apply(Command::Upgrade { to: later }).unwrap();
     settle().await;
-    assert!(cluster.keys("snapshots/").is_empty());
-    is_refused(&copy_of(&cluster.bucket)).await;
+    let without_snapshots = copy_of(&cluster.bucket);
+    cluster.keys("snapshots/").iter().for_each(|key| without_snapshots.replace(key, None));
+    is_refused(&without_snapshots).await;
 
     cluster.seal(SHARD, 30).await;
     settle().await;

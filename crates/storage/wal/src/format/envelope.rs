@@ -27,6 +27,7 @@ pub fn intact<T>(disk: &dyn Disk, decoded: Decoded<T>) -> Result<Option<T>, LogE
     match decoded {
         Ok(value) => Ok(Some(value)),
         Err(Undecodable::Malformed) => Ok(None),
+        Err(Undecodable::TooOld) => unreachable!("the log decodes no command or checkpoint"),
         Err(Undecodable::OtherFormat(format)) => {
             Err(LogError::OtherFormat { dir: disk.location().to_owned(), format })
         }

@@ -33,7 +33,8 @@ impl Target for Batches {
         stamp(&mut stored, Offset(100), LeaderEpoch(1));
         let stored = BatchView::first_of(&stored).expect("a valid batch is whole");
         assert!(stored.checksum_holds());
-        assert!(stored.find_time(Offset(0), stored.max_timestamp()).is_some());
+        let newest = stored.max_timestamp();
+        assert!(newest == Timestamp(-1) || stored.find_time(Offset(0), newest).is_some());
         stored.newest_among(Offset(101)..Offset(u64::MAX));
         true
     }

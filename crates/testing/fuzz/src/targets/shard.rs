@@ -79,17 +79,11 @@ pub fn start(_: u64) -> Box<dyn Target> {
         ),
         change(consumer_joins(&sealed.past[4].0)),
         change(GroupChange::KeepDeletedTopics),
-        ShardCommand::Freeze { most_producers: Some(9000) }.encode().to_vec(),
+        ShardCommand::Freeze.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
         ShardCommand::SetClock(Clock { now: Uptime(90), horizon: Uptime(9), retry_window: 60 })
             .encode()
             .to_vec(),
-        ShardCommand::EvictProducers {
-            plan: vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })],
-            evicted_per_known: 2,
-        }
-        .encode()
-        .to_vec(),
         change(GroupChange::Tick(Duration::from_secs(1))),
         change(GroupChange::Expire { group: group(), as_of: Default::default(), partitions: None }),
         change(GroupChange::Delete { group: group() }),

@@ -154,10 +154,7 @@ impl Passing {
 
     async fn go(&mut self, world: &Rc<World>, id: TopicId) {
         let (era, asked_at) = (world.oracle.borrow().era(), world.wall());
-        let keeper = world
-            .cluster()
-            .catalog()
-            .filter(|it| it.cluster_version().can_undelete() && it.topic_by_id(id).is_some());
+        let keeper = world.cluster().catalog().filter(|it| it.topic_by_id(id).is_some());
         world.oracle.borrow_mut().topics.may_be_deleted(id);
         // A revived catalog gives a topic back under another name, if its own has been taken.
         let named = world.cluster().catalog().and_then(|it| Some(it.topic(&self.name())?.id));

@@ -92,7 +92,7 @@ async fn write_some(world: &Rc<World>, cluster: &Cluster, era: Option<Era>) -> O
 /// One producer id's writes to one partition.
 async fn session(world: &Rc<World>) -> Option<()> {
     let (cluster, era) = (world.cluster(), world.oracle.borrow().era());
-    // Version 4 must never evict it, so it keeps out of the partitions that are flooded.
+    // It keeps out of the partitions that are flooded.
     let is_calm = |id: &PartitionId| world.plan.max_producers.is_none() || id.index > 0;
     let partition = some_partitions(world, &cluster, 1)?.into_iter().find(is_calm)?;
     let producer = producer_id(world, &cluster).await?;

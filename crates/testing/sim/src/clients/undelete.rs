@@ -24,10 +24,7 @@ pub async fn run(world: Rc<World>) {
         match own(&catalog).next() {
             None => _ = create(&world, TOPIC.into(), world.plan.shards.into(), Vec::new()).await,
             Some(topic) if topic.deletion().is_some() => _ = bring_topics_back(&world).await,
-            Some(topic) if catalog.cluster_version().can_undelete() => {
-                _ = blunder(&world, topic).await
-            }
-            Some(_) => {}
+            Some(topic) => _ = blunder(&world, topic).await,
         }
     }
 }

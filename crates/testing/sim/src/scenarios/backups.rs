@@ -23,7 +23,7 @@ pub async fn keep_making(world: Rc<World>, window: Duration) {
         let archived = archived_catalog(&copy_of(&listed)).await;
         // The brokers know each other's clocks only so well.
         sleep(window.mul_f64(0.75)).await;
-        if archived.is_ok_and(|it| it.cluster_version().has_backup_window()) {
+        if archived.is_ok() {
             let copy = copy_of(&listed);
             assert_eq!(check_has_checkpoints(&copy).await, Ok(()), "P2: a backup is not whole");
             assert_eq!(verify(&copy).await.problems, [""; 0], "P2: a backup is not whole");

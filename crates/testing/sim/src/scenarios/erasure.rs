@@ -10,9 +10,6 @@ use crate::world::World;
 
 pub async fn check_released_records_are_erased(world: &World) {
     let catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
-    if !catalog.cluster_version().has_erasure() {
-        return;
-    }
     let is_released = |it: Extent| catalog.start(it.partition).is_none_or(|start| it.end <= start);
     let count = || stored_extents(world, &catalog).filter(|&it| is_released(it)).count();
     // Erasure keeps to a rate, so thousands of ranges take minutes. It must never stand still.

@@ -49,8 +49,7 @@ async fn grow_offline(world: &Rc<World>, machine: &Rc<Machine>) {
         let process = machine.process()?;
         let view = process.node_client.view();
         let is_archived = view.catalog.archive_end().next_segment.previous().is_some();
-        (view.caught_up && is_archived && view.catalog.cluster_version().demands_three_voters())
-            .then_some(())?;
+        (view.caught_up && is_archived).then_some(())?;
         view.brokers[&machine.id].catching_up.is_empty().then_some(())?;
         faults::identity::publish(world, machine, &process).await
     };

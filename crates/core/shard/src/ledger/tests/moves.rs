@@ -9,7 +9,6 @@ pub(super) fn tell_to_leave(ledger: &mut Ledger, version: u64, sealed: u64) {
     let (start, floor, placement_epoch) = Default::default();
     ledger.adopt(ShardAssignment {
         writable: true,
-        has_producer_table: ledger.has_producer_table,
         partitions: vec![PartitionAssignment { id: SCANS, start, floor, placement_epoch }],
         move_roles: [(SCANS, MoveRole::Leaving(MoveId(CatalogVersion(2))))].into(),
         sealed: LogIndex(sealed),
@@ -21,12 +20,12 @@ pub(super) fn tell_to_leave(ledger: &mut Ledger, version: u64, sealed: u64) {
 fn a_thaw_opens_a_frozen_partition_but_never_one_that_may_have_been_handed_over() {
     let mut ledger = with_scans();
     tell_to_leave(&mut ledger, 2, 0);
-    ledger.freeze(LogIndex(5), None);
+    ledger.freeze(LogIndex(5));
     assert!(!takes(&mut ledger, 7, 0));
     ledger.outgoing_moves.thaw();
     assert!(takes(&mut ledger, 7, 0));
 
-    ledger.freeze(LogIndex(9), None);
+    ledger.freeze(LogIndex(9));
     tell_to_leave(&mut ledger, 3, 9);
     ledger.outgoing_moves.thaw();
     assert!(ledger.outgoing_moves.stages().eq([MoveStage::Final]));

@@ -1,6 +1,4 @@
 //! A group's offset on its way between pending, committed, deleted and fallen back.
-//!
-//! Each story also runs by the rules of version 5, which must stay as they were.
 
 use weir_group::{Charge, DeletionId, GroupOutcome};
 use weir_transaction::{Change, Changes, Marker, Participant, TransactionKey};
@@ -11,13 +9,11 @@ use super::*;
 const LIMIT: usize = 1 << 20;
 
 #[track_caller]
-fn check<T: PartialEq + std::fmt::Debug>(at_5: T, at_6: T, story: impl Fn(&mut Ledger) -> T) {
-    for (is_at_version_6, expected) in [(false, at_5), (true, at_6)] {
-        let mut ledger = Ledger { is_at_version_6, ..with_scans() };
-        assert_eq!(story(&mut ledger), expected, "at version 6: {is_at_version_6}");
-        assert_eq!(read_back(&ledger).transactions, ledger.transactions);
-        assert_eq!(read_back(&ledger).groups, ledger.groups);
-    }
+fn check<T: PartialEq + std::fmt::Debug>(expected: T, story: impl Fn(&mut Ledger) -> T) {
+    let mut ledger = with_scans();
+    assert_eq!(story(&mut ledger), expected);
+    assert_eq!(read_back(&ledger).transactions, ledger.transactions);
+    assert_eq!(read_back(&ledger).groups, ledger.groups);
 }
 
 fn at(offset: u64) -> Vec<(PartitionId, Committed)> {
@@ -100,7 +96,7 @@ fn set_topic(ledger: &mut Ledger, is_live: bool) {
 
 fn restore(ledger: &mut Ledger) {
     ledger.cut(LogIndex(9), Duration::ZERO);
-    ledger.transactions.start_again(&[], true, &mut ledger.groups, ledger.is_at_version_6);
+    ledger.transactions.start_again(&[], true, &mut ledger.groups);
 }
 
 fn offset(ledger: &Ledger) -> Option<u64> {
@@ -109,7 +105,7 @@ fn offset(ledger: &Ledger) -> Option<u64> {
 
 #[test]
 fn the_last_offset_that_a_transaction_sends_counts() {
-    check(Some(8), Some(5), |ledger| {
+    check(Some(5), |ledger| {
         assert!(send(ledger, "g", 8) && send(ledger, "g", 5));
         end(ledger, "g");
         offset(ledger)
@@ -118,7 +114,7 @@ fn the_last_offset_that_a_transaction_sends_counts() {
 
 #[test]
 fn a_pending_offset_goes_when_its_topic_is_purged() {
-    check(1, 0, |ledger| {
+    check(0, |ledger| {
         send(ledger, "g", 7);
         set_topic(ledger, false);
         ledger.adopt(assignment(9, &[]));
@@ -129,7 +125,7 @@ fn a_pending_offset_goes_when_its_topic_is_purged() {
 
 #[test]
 fn a_deleted_group_does_not_come_back_with_a_topic_but_only_by_itself() {
-    check((Some(7), Some(7)), (None, Some(7)), |ledger| {
+    check((None, Some(7)), |ledger| {
         commit(ledger, "g", at(7));
         set_topic(ledger, false);
         delete_group(ledger);
@@ -142,7 +138,7 @@ fn a_deleted_group_does_not_come_back_with_a_topic_but_only_by_itself() {
 
 #[test]
 fn a_groups_first_offset_falls_back_to_the_log_start() {
-    check(None, Some(Committed::log_start()), |ledger| {
+    check(Some(Committed::log_start()), |ledger| {
         send(ledger, "g", 40);
         end(ledger, "g");
         restore(ledger);
@@ -153,7 +149,7 @@ fn a_groups_first_offset_falls_back_to_the_log_start() {
 #[test]
 fn an_offset_that_is_deleted_during_a_restore_falls_back_and_is_reported() {
     for with_its_topic in [false, true] {
-        check((0, Some(10)), (1, Some(2)), |ledger| {
+        check((1, Some(2)), |ledger| {
             commit(ledger, "g", at(2));
             send(ledger, "g", 10);
             end(ledger, "g");
@@ -174,7 +170,7 @@ fn an_offset_that_is_deleted_during_a_restore_falls_back_and_is_reported() {
 
 #[test]
 fn a_group_that_was_rewound_falls_back_to_where_it_began_again() {
-    check(Some(20), Some(10), |ledger| {
+    check(Some(10), |ledger| {
         for (from, to) in [(50, 60), (10, 20)] {
             delete_group(ledger);
             commit(ledger, "g", at(from));
@@ -189,7 +185,7 @@ fn a_group_that_was_rewound_falls_back_to_where_it_began_again() {
 
 #[test]
 fn fallbacks_do_not_keep_the_room_of_the_offsets_that_they_replaced() {
-    check(false, true, |ledger| {
+    check(true, |ledger| {
         for group in (0..400).map(|it| it.to_string()) {
             let long = Committed { metadata: "m".repeat(4096), ..Committed::default() };
             assert!(commit(ledger, &group, vec![(SCANS, long)]) && send(ledger, &group, 1));
@@ -201,7 +197,7 @@ fn fallbacks_do_not_keep_the_room_of_the_offsets_that_they_replaced() {
 
 #[test]
 fn pending_offsets_count_against_their_users_share() {
-    check(false, true, |ledger| {
+    check(true, |ledger| {
         let mut names = (0..).map(|it| format!("{it:-<240}"));
         let pending = Vec::from_iter(names.by_ref().take(1000).filter(|it| send(ledger, it, 1)));
         names.find(|it| !commit(ledger, it, at(1)));
@@ -212,7 +208,7 @@ fn pending_offsets_count_against_their_users_share() {
 
 #[test]
 fn a_producer_whose_sequence_went_on_carries_on_in_an_undeleted_topic() {
-    check(false, true, |ledger| {
+    check(true, |ledger| {
         assert!(takes(ledger, 7, 0) && takes(ledger, 8, 0));
         set_topic(ledger, false);
         set_topic(ledger, true);

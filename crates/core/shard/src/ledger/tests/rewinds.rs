@@ -60,7 +60,7 @@ fn end(ledger: &mut Ledger, producer: u64) {
 
 fn restore(ledger: &mut Ledger) {
     ledger.cut(LogIndex(9), Duration::ZERO);
-    ledger.transactions.start_again(&[], true, &mut ledger.groups, true);
+    ledger.transactions.start_again(&[], true, &mut ledger.groups);
 }
 
 fn offset(ledger: &Ledger) -> u64 {

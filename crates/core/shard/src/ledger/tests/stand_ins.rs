@@ -38,19 +38,15 @@ fn first_copy(ledger: &Ledger, producer: u64, first: i32) -> Option<u64> {
 
 #[test]
 fn a_retry_is_a_duplicate_just_if_the_restore_kept_its_batch() {
-    // Two producers take turns, and a donor of version 4 has evicted one.
+    // Two producers take turns.
     let batches = Vec::from_iter((0..5).flat_map(|first| [(7, first), (8, first)]));
-    for (new_leader_at, evicts) in [(0, false), (4, false), (7, false), (0, true), (4, true)] {
-        let mut donor = if evicts { version_4::with_scans() } else { with_scans() };
+    for new_leader_at in [0, 4, 7] {
+        let mut donor = with_scans();
         for (at, &(producer, first)) in batches.iter().enumerate() {
             if at == new_leader_at {
                 donor.leader_changed();
             }
             assert!(takes(&mut donor, producer, first));
-        }
-        if evicts {
-            donor.evict_producers(&[(SCANS, Rows { known: 1, temporary: 8 })], 4);
-            assert_eq!(donor.evicted_rows, 1);
         }
         for end in 0..=11 {
             let ledger = resumed(&donor, end, 0..0);
