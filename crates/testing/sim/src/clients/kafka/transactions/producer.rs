@@ -54,7 +54,7 @@ pub struct Instance {
     sequences: BTreeMap<PartitionId, i32>,
     /// With the transaction that took it there.
     position: Option<(Offset, TransactionId)>,
-    /// The positions that it has committed, to which the replayer seeks back.
+    /// The positions that it has committed. The replayer seeks back to these, or to the start.
     history: Vec<(Offset, TransactionId)>,
     /// By the kind of key.
     coordinators: [Option<Connection>; 2],
@@ -68,6 +68,13 @@ pub async fn run(world: Rc<World>, application: Application) {
             allow_rewinds(&world).await;
         }
         if let Some(mut instance) = Instance::start(&world, application).await {
+            // The replayer hardly rests, so that a disaster is likely to find a seek that is not sealed.
+            if instance.is_replayer() {
+                while !world.is_closing.get() && instance.replay().await.is_some() {
+                    world.rest(0..=100).await;
+                }
+                continue;
+            }
             while next_turn(&world).await && instance.transact().await.is_some() {}
             world.rest(0..=3000).await;
         }
@@ -133,9 +140,6 @@ impl Instance {
     async fn transact(&mut self) -> Option<()> {
         let (world, id, from) = (self.client.world.clone(), self.begin(), self.position);
         let mut is_whole = true;
-        if self.is_replayer() && !self.history.is_empty() && world.dice.chance(0.3) {
-            self.position = Some(world.dice.pick(&self.history));
-        }
         for _ in 0..world.dice.within(1..=2) {
             let mut some = world.dice.shuffled(self.partitions.clone());
             some.truncate(world.dice.within(1..=some.len()));
@@ -149,11 +153,6 @@ impl Instance {
         if is_whole && world.dice.chance(0.75) {
             self.is_in_doubt = false;
             self.end(id, Decision::Commit).await?;
-            if let Some(to) = self.position.filter(|it| it.1 == id && self.is_replayer()) {
-                let is_lower = self.history.last().is_some_and(|last| to.0 < last.0);
-                world.counts.borrow_mut().rewinds_in_transactions += u64::from(is_lower);
-                self.history.push(to);
-            }
         } else {
             self.position = from;
             self.end(id, Decision::Abort).await?;
@@ -165,6 +164,31 @@ impl Instance {
             self.fetch_position().await?;
         }
         Some(())
+    }
+
+    /// One transaction, which as often as not takes its group back.
+    async fn replay(&mut self) -> Option<()> {
+        let (world, id) = (self.client.world.clone(), self.begin());
+        let output = world.dice.pick(&self.partitions[1..]);
+        self.write(id, vec![self.partitions[0], output]).await?;
+        match self.position.filter(|it| it.0 > Offset(1) && world.dice.chance(0.5)) {
+            Some((was, _)) => {
+                let earlier = self.history.iter().filter(|it| it.0.next() < was).copied().map(Some);
+                self.position = world.dice.pick(&Vec::from_iter(earlier.chain([None])));
+                let from = self.position.map_or(0, |it| it.0.0);
+                self.commit_offset_of(id, Offset(world.dice.within(from + 1..was.0))).await?;
+                self.end(id, Decision::Commit).await?;
+                world.counts.borrow_mut().rewinds_in_transactions += 1;
+            }
+            None => {
+                self.commit_offset(id).await?;
+                self.end(id, Decision::Commit).await?;
+            }
+        }
+        self.history.extend(self.position);
+        // Its next seek may leave all of this behind.
+        world.oracle.borrow_mut().transactions.owe_all_output_up_to(self.position.map(|it| it.1));
+        if world.dice.chance(0.2) { self.fetch_position().await } else { Some(()) }
     }
 
     fn begin(&mut self) -> TransactionId {
@@ -278,15 +302,16 @@ impl Instance {
 
     /// It has consumed its input as far as that is known to reach.
     async fn commit_offset(&mut self, of: TransactionId) -> Option<()> {
+        let to = self.client.world.oracle.borrow().transactions.reached(self.partitions[0]);
+        self.commit_offset_of(of, to).await
+    }
+
+    async fn commit_offset_of(&mut self, of: TransactionId, to: Offset) -> Option<()> {
         let (world, (producer, epoch)) = (self.client.world.clone(), self.on_the_wire());
-        let (from, to) = (
-            self.position.map_or(Offset(0), |it| it.0),
-            world.oracle.borrow().transactions.reached(self.partitions[0]),
-        );
+        let from = self.position.map_or(Offset(0), |it| it.0);
         if to <= from {
             return Some(());
         }
-        let to = if self.is_replayer() { to.min(from + world.dice.within(1..=20)) } else { to };
         if self.is_classic() {
             let request = AddOffsetsToTxnRequest::default()
                 .with_transactional_id(self.name())
