@@ -143,6 +143,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Verifying a bucket of petabytes](verifying-petabytes.md). Listings in place of reads, pieces for workers, and progress that survives folds.
 - [Measuring latency and lag without slowing the broker](observability.md).
 - [Metrics for each API, topic and connection](metrics-for-apis-and-topics.md). In memory that each thread keeps to itself.
+- [Holding exactly-once applications after a disaster](holding-transactions-after-a-disaster.md). Only the operator knows that they have stopped.
 - [The status page](the-status-page.md). Searching one shared survey, saying a trouble once, and what looking at it found.
 - [A lease on users and ACLs](a-lease-on-access-rules.md). Why a broker that is cut off reads the archive, and closes its port in place of denying.
 

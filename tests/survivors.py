@@ -73,6 +73,8 @@ def follow_the_advice(asked):
 
     wait_until(lambda: asked.status()["catalog"]["leader"] is None, "the catalog to stop")
     wait_until(is_mended, "every log to have a leader")
+    if "`weir resume`" in str(asked.status()["troubles"]):
+        weir("resume", f"--admin={asked.admin}")
     return commands
 
 

@@ -35,7 +35,7 @@ def lose_every_broker(stage, while_read_only, era=0):
     with Router(stage.target, stage.recorder, "restored") as router:
         for probe in router.probes.values():
             probe.produce(SCANS[0], new_records(1, 9), op="too_soon")
-    stage.administer(0, "resume", seconds=PATIENCE_SECONDS)
+    stage.administer(0, "resume", "--exactly-once-apps-stopped", seconds=PATIENCE_SECONDS)
     carry_on(stage, "resumed")
     if stage.settle(unsealed_bytes=0):
         see_all_well(stage, stage.brokers[0], "the restore")

@@ -23,6 +23,8 @@ from cluster import WEIR
 # By then a follower has noted on its disk that a batch is committed.
 SURVIVOR_KNOWS_SECONDS = 2.5
 STATUS_LAGS_SECONDS = 5
+# No client of the load commits offsets in a transaction.
+RESUME = "resume", "--exactly-once-apps-stopped"
 
 
 def fill_the_logs(tempest: Tempest) -> bool:
@@ -157,7 +159,7 @@ def resume(tempest: Tempest) -> bool:
     tempest.storm_of(tempest.random.choice([0, 0, 2]))
     tempest.recorder.record("resume", generation=tempest.stage.generation)
     with tempest.interference(1):
-        comes_true(lambda: tempest.command("resume", seconds=60), 120, every=1)
+        comes_true(lambda: tempest.command(*RESUME, seconds=60), 120, every=1)
     return True
 
 
@@ -290,6 +292,7 @@ def follow_the_advice(tempest: Tempest, asked: Broker) -> None:
                 with tempest.interference(0.7):
                     tempest.command(*command, seconds=90)
         time.sleep(3)
+    comes_true(lambda: tempest.command(*RESUME, seconds=60), 120, every=1)
 
 
 def vouch_falsely(tempest: Tempest) -> bool:

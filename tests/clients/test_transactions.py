@@ -673,7 +673,7 @@ def test_a_restore_names_and_aborts_the_open_transaction_and_no_group_skips_inpu
         report = weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
         assert re.search(r'may be torn.*\n(  .*\n)*  "stuck"', report), report
         lose_every_disk_and_restore(cluster)
-        weir("resume", f"--dir={cluster.dir}")
+        weir("resume", "--exactly-once-apps-stopped", f"--dir={cluster.dir}")
         check_that_it_goes_on(topic, output, committed)
 
 
@@ -693,6 +693,7 @@ def test_a_revival_names_and_aborts_the_open_transaction(start_cluster):
         revive(survivor, "--catalog")
         wait_until(dry_run, "the dry run to name the transaction")
         revive(survivor, "--shard=0,1,2")
+        weir("resume", "--exactly-once-apps-stopped", f"--admin={survivor.admin}")
         check_that_it_goes_on(topic, output, committed)
         stuck.tell({"end": "commit"})
         assert stuck.exit_code() != 0

@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shlex
 import time
 from contextlib import closing, suppress
 
@@ -21,6 +23,7 @@ from survivors import replace_disks, revive
 
 ON = SMALL_LOG | {"producers.transactions": "true"}
 NO_SEAL = ON | {"seal.interval": "1h"}
+APPS_STOPPED = "--exactly-once-apps-stopped"
 
 
 def begin(cluster, id, *values, **settings):
@@ -167,6 +170,7 @@ def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_b
 
 
 def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster):
+    """Even though the operator wrongly says that it has been stopped."""
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
@@ -199,60 +203,119 @@ def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_out
         pause_all(cluster.brokers)
         cluster.bucket.restart()
         lose_every_disk_and_restore(cluster)
-        weir("resume", f"--dir={cluster.dir}")
+        weir("resume", APPS_STOPPED, f"--dir={cluster.dir}")
         order("third")
         wait_until(lambda: copy_one() == b"third", "the last copy")
     wait_until(lambda: "third" in read(cluster), "its marker")
     assert set(read(cluster)) == {"first", "second", "third"}
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="input was skipped"),
-    reason="it keeps its position if its join, and not its heartbeat, tells it that it was put out",
-)
+def run_the_printed_command(said):
+    (command,) = re.findall(f"`weir (resume {APPS_STOPPED} .*?)`", said)
+    weir(*shlex.split(command))
+
+
+def lose_the_second_copy(cluster, order, copy_one):
+    """Returns what `weir resume` says."""
+    order("first")
+    assert copy_one() == b"first"
+    order("second")
+    cluster.wait_sealed()
+    cluster.bucket.kill()
+    assert copy_one() == b"second"
+    pause_all(cluster.brokers)
+    cluster.bucket.restart()
+    lose_every_disk_and_restore(cluster)
+    return weir("resume", f"--dir={cluster.dir}")
+
+
 def test_kafka_python_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
     settings = {"bootstrap_servers": cluster.bootstrap, "group_id": "copiers", "session_timeout_ms": 300_000}
-    with closing(KafkaConsumer("orders", **settings, enable_auto_commit=False, auto_offset_reset="earliest")) as member:
 
-        def order(value):
-            weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
+    def start():
+        return closing(KafkaConsumer("orders", **settings, enable_auto_commit=False, auto_offset_reset="earliest"))
 
-        def copy_one():
-            ((partition, (record,)),) = wait_until(lambda: member.poll(5000, max_records=1), "an order").items()
-            with closing(KafkaProducer(bootstrap_servers=cluster.bootstrap, transactional_id="copier")) as producer:
-                producer.init_transactions()
-                producer.begin_transaction()
-                producer.send("payments", record.value).get(120)
-                try:
-                    producer.send_offsets_to_transaction({partition: OffsetAndMetadata(record.offset + 1, "", -1)}, member.group_metadata())
-                except kafka_python.KafkaError:
-                    producer.abort_transaction()
-                    return None
-                producer.commit_transaction()
-            return record.value
+    def order(value):
+        weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
 
-        order("first")
-        assert copy_one() == b"first"
-        order("second")
-        cluster.wait_sealed()
-        cluster.bucket.kill()
-        assert copy_one() == b"second"
-        pause_all(cluster.brokers)
-        cluster.bucket.restart()
-        lose_every_disk_and_restore(cluster)
-        weir("resume", f"--dir={cluster.dir}")
+    def copy_one():
+        ((partition, (record,)),) = wait_until(lambda: member.poll(5000, max_records=1), "an order").items()
+        with closing(KafkaProducer(bootstrap_servers=cluster.bootstrap, transactional_id="copier")) as producer:
+            producer.init_transactions()
+            producer.begin_transaction()
+            producer.send("payments", record.value).get(120)
+            try:
+                producer.send_offsets_to_transaction({partition: OffsetAndMetadata(record.offset + 1, "", -1)}, member.group_metadata())
+            except kafka_python.KafkaError:
+                producer.abort_transaction()
+                return None
+            producer.commit_transaction()
+        return record.value
+
+    with start() as member:
+        said = lose_the_second_copy(cluster, order, copy_one)
         order("third")
-        copy_one()
-        # As if a rebalance had begun just before that transaction was refused.
+        assert copy_one() is None
+        # As if a rebalance had begun just before that transaction was refused. It then keeps its position.
         member._coordinator.request_rejoin()
         order("fourth")
+        assert copy_one() is None
+    run_the_printed_command(said)
+    with start() as member:
         wait_until(lambda: copy_one() == b"fourth", "the last copy")
     wait_until(lambda: "fourth" in read(cluster), "its marker")
     assert set(read(cluster)) == {"first", "second", "third", "fourth"}, "input was skipped"
+
+
+@pytest.mark.parametrize("then", ["nothing", "a restart", "another restore"])
+def test_a_copier_that_assigns_itself_partitions_skips_nothing_after_a_restore(start_cluster, then):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "enable.auto.commit": False}
+
+    def start():
+        consumer = Consumer(settings | {"auto.offset.reset": "earliest"})
+        consumer.assign([TopicPartition("orders", 0)])
+        return closing(consumer)
+
+    def order(value):
+        weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input=value)
+
+    def copy_one():
+        record = wait_until(lambda: (it := reader.poll(0.1)) and not it.error() and it, "an order")
+        producer = begin(cluster, "copier", record.value())
+        try:
+            position = TopicPartition("orders", 0, record.offset() + 1)
+            producer.send_offsets_to_transaction([position], reader.consumer_group_metadata(), 120)
+        except KafkaException:
+            producer.abort_transaction(120)
+            return None
+        producer.commit_transaction(120)
+        return record.value()
+
+    with start() as reader:
+        said = lose_the_second_copy(cluster, order, copy_one)
+        if then == "a restart":
+            cluster.stop()
+            cluster.start()
+        elif then == "another restore":
+            lose_every_disk_and_restore(cluster)
+            said = weir("resume", f"--dir={cluster.dir}")
+        for value in "third", "fourth":
+            order(value)
+            assert copy_one() is None
+        cluster.wait_for_trouble(f"`weir resume {APPS_STOPPED}`")
+    begin(cluster, "writer", "unrelated").commit_transaction(120)
+    run_the_printed_command(said)
+    assert APPS_STOPPED not in str(cluster.status())
+    with start() as reader:
+        wait_until(lambda: copy_one() == b"fourth", "the last copy")
+    wait_until(lambda: "fourth" in read(cluster), "its marker")
+    assert set(read(cluster)) == {"first", "second", "third", "fourth", "unrelated"}, "input was skipped"
 
 
 def coordinator_of(cluster, key, is_transactional_id=False):
@@ -310,8 +373,9 @@ def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_
         cluster.wait_sealed()
         time.sleep(10)  # Nothing shows when the group's shard has forgotten the transaction.
         replace_disks(*[it for it in cluster.brokers if it.id not in sound][1:])
-        wait_until(revived, "the revival")
+        said = wait_until(revived, "the revival")
         cluster.wait_in_sync()
+        run_the_printed_command(said)  # Wrongly, since the copier runs on.
         copy_one(producer)
         order("third")
         wait_until(lambda: copy_one(begin(cluster, "copier")) == b"third", "the last copy")
@@ -382,8 +446,9 @@ def trim_orders(address, offset, partition=0):
     return result["ErrorCode"], result["LowWatermark"]
 
 
-def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_read_again(start_cluster):
-    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+@pytest.mark.parametrize("version", [6, 7])
+def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_read_again(start_cluster, version):
+    cluster = start_cluster(f"--set=tuning.newest_version={version}", brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
     weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
@@ -419,13 +484,44 @@ def test_a_trim_up_to_a_commit_that_a_restore_has_lost_takes_no_input_that_is_re
     wait_until(lambda: ask(cluster.brokers[0].kafka, "LeaveGroup", 1, **leave)["ErrorCode"] == KafkaError.UNKNOWN_MEMBER_ID, "it to go")
     assert start_after_a_trim() <= 1, "Java repeats a trim after its member has left"
 
+    weir("resume", APPS_STOPPED, f"--dir={cluster.dir}")
     with closing(Consumer(settings)) as outsider:
         copy(outsider, "second", 2)
     wait_until(lambda: start_after_a_trim() == 2, "the trim to pass what was copied again")
 
 
-def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluster):
-    cluster = start_cluster(brokers=6, shards=6, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+def commit_in_a_transaction(cluster, topic, offset):
+    copier = begin(cluster, "copier", "output")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as outsider:
+        copier.send_offsets_to_transaction([TopicPartition(topic, 0, offset)], outsider.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+
+
+def test_no_trim_takes_the_input_of_a_group_of_which_a_restore_has_lost_every_trace(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
+    for topic in "orders", "payments", "filler":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    filler = Producer({"bootstrap.servers": cluster.bootstrap})
+    for _ in range(4):
+        filler.produce("filler", os.urandom(300_000))
+        assert filler.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"], "the input's seal")
+    commit_in_a_transaction(cluster, "orders", 1)
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    said = weir("resume", f"--dir={cluster.dir}")
+    trim = "topic", "trim", "orders", "--before=1", "--yes", f"--bootstrap={cluster.bootstrap}"
+    assert "weir status" in weir(*trim, succeeds=False)
+    assert weir("consume", "orders", f"--bootstrap={cluster.bootstrap}").split() == ["first", "second"]
+    run_the_printed_command(said)
+    weir(*trim)
+
+
+@pytest.mark.parametrize("commits_at_version", [6, 7])
+def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluster, commits_at_version):
+    settings = NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"}
+    cluster = start_cluster(f"--set=tuning.newest_version={commits_at_version}", brokers=6, shards=6, settings=settings)
     cluster.wait_in_sync()
     status = cluster.status()
     sound = replicas_beside_the_catalog(status)
@@ -439,6 +535,13 @@ def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluste
     with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as member:
         copier.send_offsets_to_transaction([TopicPartition("orders", partition, 1)], member.consumer_group_metadata(), 120)
     copier.commit_transaction(120)
+    if commits_at_version == 6:
+        for broker in cluster.brokers:
+            broker.kill()
+            broker.command.append("--set=tuning.newest_version=7")
+            broker.restart()
+        cluster.wait_in_sync()
+        weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}")
     for broker in stricken:
         broker.kill()
 
@@ -451,7 +554,6 @@ def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluste
         wait_until(lambda: any(trim_orders(cluster.brokers[id].kafka, offset, partition) == (0, start) for id in sound), f"start {start}")
 
 
-@pytest.mark.xfail(strict=False, reason="with transactions on, a trim to an offset needs the leader of every shard")
 def test_a_shard_without_a_majority_stops_no_trim_of_a_topic_that_no_group_reads(start_cluster):
     cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "balance.partitions": "false"})
     cluster.wait_in_sync()
@@ -460,6 +562,11 @@ def test_a_shard_without_a_majority_stops_no_trim_of_a_topic_that_no_group_reads
     wire.create_topic(cluster.bootstrap, "orders", 6)
     partition = next(index for index, it in enumerate(shards_of(cluster, "orders")) if set(status["shards"][it]["replicas"]) == sound)
     weir("produce", "orders", f"--partition={partition}", f"--bootstrap={cluster.bootstrap}", input="first")
+    wire.create_topic(cluster.bootstrap, "payments")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group_led_by(cluster, set(range(6)) - sound)})) as member:
+        copier = begin(cluster, "copier", "of another topic")
+        copier.send_offsets_to_transaction([TopicPartition("payments", 0, 0)], member.consumer_group_metadata(), 120)
+        copier.commit_transaction(120)
     for broker in cluster.brokers:
         if broker.id not in sound:
             broker.kill()
@@ -481,10 +588,9 @@ def test_a_trim_that_is_held_back_names_its_cause(start_cluster):
     copier.commit_transaction(120)
     said = weir("topic", "trim", "orders", "--before=1", "--yes", f"--bootstrap={cluster.bootstrap}", succeeds=False)
     assert "transaction is not yet sealed" in said
-    assert "restart the consumers" in said
+    assert "weir status" in said
 
 
-@pytest.mark.xfail(strict=False, reason="it is not told from a group whose transactional commits are all lost")
 def test_a_group_that_never_used_a_transaction_holds_no_trim_after_a_disaster(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "orders")

@@ -49,6 +49,8 @@ def follow_the_status(stage, brokers, replaced, interrupt=None):
     while time.monotonic() < deadline:
         time.sleep(2)
         if (status := asked.status()) and all(log["leader"] in [it.id for it in brokers] for log in [status["catalog"], *status["shards"]]):
+            if "`weir resume`" in str(status["troubles"]) and not stage.administer(asked.id, "resume", seconds=60):
+                continue
             return step(stage, "mend the cluster as the status says", True)
         said, commands = troubles(stage, asked), {}
         for line in said:

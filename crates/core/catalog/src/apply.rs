@@ -172,6 +172,12 @@ impl Catalog {
                 self.record_seal(seal).inspect(|_| self.tell_source_of_seal(shard, version))
             }
             Command::Resume => Ok(self.resume(version)),
+            Command::ResumeTransactions { held_since } => {
+                Ok(self.resume_transactions(held_since, version))
+            }
+            Command::ListTransactionalInputs { shard, topics, completes } => {
+                Ok(self.list_transactional_inputs(shard, topics, completes, version))
+            }
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
             }

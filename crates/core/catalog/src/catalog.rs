@@ -20,10 +20,12 @@ use weir_types::{
 use crate::Place;
 use crate::backlog::Backlog;
 use crate::broker::Roles;
+use crate::holds::Holds;
 use crate::numbering::Numbering;
 use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
+use crate::transactional_inputs::TransactionalInputs;
 use crate::unarchived::Revival;
 use crate::{ArchiveSegmentNumber, BrokerInfo, Move, Retention, Revocations, ShardInfo, Topic};
 
@@ -65,6 +67,8 @@ pub struct Catalog {
     /// When something last changed that is in every shard's assignment.
     pub(crate) assignments_version: CatalogVersion,
     pub(crate) writes: Writes,
+    pub(crate) holds: Holds,
+    pub(crate) transactional_inputs: Arc<TransactionalInputs>,
     pub(crate) archive: ArchiveEnd,
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
@@ -142,6 +146,8 @@ impl Catalog {
             old_producers_end: ProducerId(0),
             assignments_version: CatalogVersion(0),
             writes: Writes::Allowed(CatalogVersion(0)),
+            holds: Holds::default(),
+            transactional_inputs: Arc::default(),
             archive: ArchiveEnd::default(),
             backlog: Arc::default(),
             access: Arc::default(),

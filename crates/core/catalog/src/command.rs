@@ -71,8 +71,20 @@ pub enum Command {
     ReserveProducerIds,
     /// Records an uploaded range, if it starts where its shard's history ends.
     Seal(Seal),
-    /// Lets a restored cluster take records, past a hole in every partition.
+    /// Lets a restored cluster take records, past a hole in every partition, and a revived catalog
+    /// expire them.
     Resume,
+    /// The operator has stopped the transactional applications that ran through that disaster.
+    ResumeTransactions {
+        held_since: CatalogVersion,
+    },
+    /// The shard's groups commit offsets in these topics within transactions.
+    ListTransactionalInputs {
+        shard: ShardId,
+        topics: BTreeSet<TopicId>,
+        /// With these, it has listed all from before that version.
+        completes: Option<CatalogVersion>,
+    },
     /// Gives up on a shard's log, and starts a new one from what was sealed, past a hole in each of
     /// its partitions.
     Revive {
@@ -293,6 +305,7 @@ impl Command {
             | Self::Place { .. }
             | Self::Seal(_)
             | Self::Resume
+            | Self::ResumeTransactions { .. }
             | Self::Revive { .. }
             | Self::CloseShard { .. }
             | Self::ReopenShard { .. }

@@ -66,6 +66,7 @@ impl Catalog {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
+        self.hold_transactions_if_used();
     }
 
     /// A number that rises whenever a shard is revived or restored, and at no other time.
@@ -145,7 +146,10 @@ impl Catalog {
     }
 
     pub(crate) fn resume(&mut self, version: CatalogVersion) -> Accepted {
-        let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
+        let held_expiry = std::mem::take(&mut self.holds.expiry);
+        let Writes::AwaitResume { first_new } = self.writes else {
+            return if held_expiry { Accepted::DONE } else { Accepted::Unchanged };
+        };
         let disasters = 1 + std::mem::take(&mut self.unseen_disasters);
         self.make_holes(|partition, _| partition.topic < first_new, disasters, version);
         self.end_epochs_at_holes(version);
@@ -229,6 +233,7 @@ impl Catalog {
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
         self.note_loss(shard);
+        self.hold_transactions_if_used();
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();

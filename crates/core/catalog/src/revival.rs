@@ -13,6 +13,8 @@
 //! | cancelled a move | Every move that is not handed over is cancelled, or in doubt. |
 //! | granted a seed | No seed that was outstanding is granted. |
 //! | closed or reopened a shard | Every shard is reopened, which voids any `Revive` on its way. |
+//! | lengthened a retention | Nothing expires until the operator resumes the cluster (`holds`). |
+//! | listed a transaction's input | Every shard lists its own again. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
 
 use std::collections::BTreeSet;
@@ -144,6 +146,10 @@ impl Catalog {
             info.closed = None;
         });
         self.doubt_moves(version);
+        self.hold_expiry();
+        if self.may_have_transactional_groups() {
+            self.ask_for_transactional_inputs(version);
+        }
 
         let first_lost = self.topics.next_id;
         let deleted = BTreeSet::new();
@@ -319,6 +325,7 @@ fn is_repeated(command: &Command) -> bool {
         | Upgrade { .. }
         | NoteClockStepBack(_)
         | Resume
+        | ResumeTransactions { .. }
         | AddShards { .. } => true,
         // Their results are carried over.
         CreateTopic { .. }
@@ -360,6 +367,7 @@ fn is_repeated(command: &Command) -> bool {
         | DeletionsAnswered(_)
         | FreeNames { .. }
         | SearchedForOrphans { .. }
+        | ListTransactionalInputs { .. }
         | SplitGroups { .. } => false,
         Requested { .. } => false,
     }

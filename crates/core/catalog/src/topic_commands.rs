@@ -105,6 +105,9 @@ impl Catalog {
         mut starts: Vec<(PartitionId, Offset, Retention)>,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        if self.holds_expiry() {
+            return Ok(Accepted::Unchanged);
+        }
         starts.retain(|&(partition, _, assumed)| self.retention(partition) == Some(assumed));
         self.raise_starts(starts.into_iter().map(|(id, start, _)| (id, start)).collect(), version)
     }

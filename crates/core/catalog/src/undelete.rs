@@ -42,7 +42,7 @@ impl Catalog {
 
     /// The leader's next purges of the topics that were deleted before `expired`.
     pub fn topics_to_purge(&self, expired: Option<Timestamp>) -> Vec<Command> {
-        if !self.takes_chores() || self.revival.is_some() {
+        if !self.takes_chores() || self.revival.is_some() || self.holds_expiry() {
             return Vec::new();
         }
         let is_expired =

@@ -33,6 +33,9 @@ impl Catalog {
         }
         // Each shard must hear of it.
         self.assignments_version = version;
+        if to.holds_after_disasters() && !self.cluster_version.holds_after_disasters() {
+            self.ask_for_transactional_inputs(version);
+        }
         self.cluster_version = to;
         self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)

@@ -16,7 +16,7 @@ use weir_types::{Moment, PartitionId};
 
 use crate::outbox::{Awaited, Outbox};
 use crate::stored_group::Group;
-use crate::trims::HOLD_STEP;
+use crate::version_6::HOLD_STEP;
 use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, UnansweredSweep, limits};
 
 /// A step ends once it has looked at this many offsets, counting 64 for each group.

@@ -51,9 +51,9 @@ mod stored_consumers;
 mod stored_group;
 mod subscription;
 mod topic_id_fence;
-mod trims;
 mod unanswered;
 mod undelete;
+mod version_6;
 
 pub use assignor::{AssignmentJob, Targets};
 pub use change::{

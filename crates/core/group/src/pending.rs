@@ -9,7 +9,7 @@ use weir_types::{Offset, PartitionId};
 
 use crate::stored_group::Group;
 use crate::{
-    Charge, Committed, DeletedOffsets, GroupRefusal, Groups, LowerCommits, Rules, limits, trims,
+    Charge, Committed, DeletedOffsets, GroupRefusal, Groups, LowerCommits, Rules, limits,
 };
 
 impl Groups {
@@ -88,7 +88,6 @@ impl Groups {
         if let Some(group) = self.groups.get_mut_cow(name) {
             let group = Arc::make_mut(group);
             group.past_lost_output = group.member_ids().map(Arc::from).collect();
-            group.holds_trims_for = trims::HOLD;
         }
     }
 

@@ -34,6 +34,8 @@ pub trait Partitions {
 
     /// False only until the log's first assignment. Until then, ids are judged as version 5 judged them.
     fn is_at_version_6(&self) -> bool;
+
+    fn is_at_version_7(&self) -> bool;
 }
 
 impl Transactions {
@@ -63,6 +65,9 @@ impl Transactions {
                 if self.ids.outlive(ends) {
                     // Spring drops what it has polled when its producer is fenced.
                     doubt_all_members(groups);
+                    if !partitions.is_at_version_7() {
+                        groups.hold_all_trims();
+                    }
                     self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
                     self.fall_back(&torn, groups);
@@ -147,6 +152,13 @@ impl Transactions {
                 Ok(results)
             });
         held.map_or_else(GroupOutcome::Refused, GroupOutcome::Each)
+    }
+
+    /// The topics in which a disaster could take a group back, or drop a pending offset. Some come twice.
+    pub fn inputs(&self) -> impl Iterator<Item = TopicId> {
+        let pending = self.parts.all().flat_map(|(_, part)| part.offsets.keys().copied());
+        let committed = self.fallbacks.offsets().into_keys().map(|(_, partition)| partition);
+        pending.chain(committed).map(|it| it.topic)
     }
 
     /// The names that a split must keep on this shard.

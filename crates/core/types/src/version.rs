@@ -94,6 +94,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether transactions wait for the operator after a disaster, and expiry after the catalog's revival.
+    pub fn holds_after_disasters(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether the catalog notes how far the clocks have stepped back, and heartbeats carry the agreed time.
     pub fn notes_clock_steps(self) -> bool {
         self >= Self::SEVENTH

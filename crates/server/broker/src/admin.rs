@@ -56,6 +56,12 @@ pub struct Revive {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct ResumeTransactions {
+    /// As the status shows it.
+    pub held_since: weir_types::CatalogVersion,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Drain {
     pub broker: BrokerId,
     #[serde(default)]
@@ -90,6 +96,7 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
         .route("/v1/status", get(status))
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
+        .route("/v1/resume-transactions", post(resume_transactions))
         .route("/v1/drain", post(drain))
         .route("/v1/upgrade", post(move |orders, order| upgrade(orders, order, bucket)))
         .route("/v1/shards", post(add_shards))
@@ -166,6 +173,22 @@ async fn status(
 
 async fn resume(State(orders): State<Orders>) -> Answer {
     orders.propose(|_| Ok(Command::Resume)).await
+}
+
+async fn resume_transactions(
+    State(orders): State<Orders>,
+    Json(ResumeTransactions { held_since }): Json<ResumeTransactions>,
+) -> Answer {
+    let resume = |catalog: &weir_catalog::Catalog| {
+        if catalog.transactions_held_since().is_some_and(|it| it != held_since) {
+            let why = "there has been another restore or revival meanwhile; see `weir status`";
+            return Err((StatusCode::CONFLICT, why.into()));
+        }
+        // An earlier build could not read the command, and there is nothing to end.
+        let is_held = catalog.transactions_held_since().is_some();
+        Ok(if is_held { Command::ResumeTransactions { held_since } } else { Command::BARRIER })
+    };
+    orders.propose_once_current(resume).await
 }
 
 async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {

@@ -69,7 +69,7 @@ mod too_old;
 mod versions;
 mod waiting_users;
 
-pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
+pub use admin::{AddShards, Drain, MovePartition, ResumeTransactions, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;
 pub use broker::run;
 pub use founding::{
@@ -79,6 +79,8 @@ pub use founding::{
 pub use observe::{Busiest, Slowdown, Top, TopicUse, Use};
 pub use security::read_secret;
 pub use settings::{Overrides, Settings, settings_reference};
-pub use status::{BrokerStatus, CopyStatus, LogStatus, MoveStatus, ShardStatus, Status, Survivors};
+pub use status::{
+    BrokerStatus, CopyStatus, Holds, LogStatus, MoveStatus, ShardStatus, Status, Survivors,
+};
 pub use weir_jobs::BatchFate;
 pub use weir_jobs::GrowthError;

@@ -140,9 +140,9 @@ enum Command {
         after_help = "Example:\n  weir read-out scans --config broker.toml --partition 7 --from 1200"
     )]
     ReadOut(read_out::Args),
-    /// Let a restored cluster take writes, past a hole in every partition
+    /// End what waits for you after a restore or a revival: writes, expiry and transactions
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
-    Resume(admin_client::AdminArgs),
+    Resume(recover::ResumeArgs),
     /// Let a shard or the catalog that has lost its majority go on from its best survivor
     #[command(
         after_help = "Example:\n  weir revive --shard 4 --dry-run",

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
-use weir_broker::{Status, Vouch};
+use weir_broker::{Holds, ResumeTransactions, Status, Vouch};
 use weir_types::{BrokerId, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
@@ -22,14 +22,42 @@ pub struct VouchArgs {
     shard: Option<u16>,
 }
 
-pub async fn resume(args: AdminArgs) -> Result<()> {
-    let (admin, _) = args.reach().await?;
-    if !admin.current_status().await?.writable {
+#[derive(clap::Args)]
+pub struct ResumeArgs {
+    #[command(flatten)]
+    admin: AdminArgs,
+    /// Confirms that every application which commits offsets in transactions is stopped, and lets
+    /// such commits and trims through again. One that is still running can skip input
+    #[arg(long)]
+    exactly_once_apps_stopped: bool,
+}
+
+pub async fn resume(args: ResumeArgs) -> Result<()> {
+    let (admin, _) = args.admin.reach().await?;
+    let Status { writable, holds, .. } = admin.current_status().await?;
+    if !writable || holds.expiry_is_held {
         admin.post("resume", &()).await?;
-        wait_until(&admin, |status| status.writable).await?;
+        wait_until(&admin, |status| status.writable && !status.holds.expiry_is_held).await?;
     }
     println!("The cluster takes writes.");
+    if holds.expiry_is_held {
+        println!("Records expire again.");
+    }
+    match holds.transactions_held_since {
+        Some(held_since) if args.exactly_once_apps_stopped => {
+            admin.post("resume-transactions", &ResumeTransactions { held_since }).await?;
+            wait_until(&admin, |status| status.holds.transactions_held_since.is_none()).await?;
+            println!("Transactions and trims work again. Start the exactly-once applications.");
+        }
+        _ => print_holds(Holds { expiry_is_held: false, ..holds }, &admin.flags()?),
+    }
     Ok(())
+}
+
+pub fn print_holds(holds: Holds, flags: &str) {
+    for advice in holds.expiry_advice(flags).into_iter().chain(holds.transactions_advice(flags)) {
+        println!("Note: {advice}.");
+    }
 }
 
 pub async fn vouch(args: VouchArgs) -> Result<()> {

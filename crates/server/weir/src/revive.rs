@@ -94,6 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
             print_transactions(report, &admin, &[target]).await;
         }
     }
+    if !args.dry_run {
+        crate::recover::print_holds(admin.status().await?.holds, &admin.flags()?);
+    }
     Ok(())
 }
 

@@ -161,6 +161,8 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     for change in &status.changes {
         println!("> {change}");
     }
+    let held = status.holds.transactions_advice("").filter(|it| !status.troubles.contains(it));
+    held.iter().for_each(|it| println!("> {it}"));
     slowdowns.iter().for_each(|it| println!("~ {}", printable(&it.words)));
     if status.troubles.is_empty() {
         match status.is_whole() {

@@ -203,9 +203,9 @@ impl Client {
     /// Deletes each partition's records before its offset.
     pub async fn delete_records(&self, starts: &Offsets) -> Result<()> {
         const HELD_BACK: &str = "a group may have to read some of these records again, since its \
-            transaction is not yet sealed, or since a restore or a revival; ask again in a few minutes. \
-            After a restore or a revival, first restart the consumers of each group that is behind \
-            this offset (`weir group describe`), and allow twenty minutes";
+            transaction is not yet sealed; ask again in a few minutes. After a restore or a revival, \
+            first do what `weir status` says. At cluster version 6, restart the consumers of that \
+            topic instead, and allow twenty minutes";
         let entry = |index, &offset| {
             DeleteRecordsPartition::default().with_partition_index(index).with_offset(offset)
         };

@@ -52,6 +52,8 @@ impl Format for Catalog {
             old_producers_end,
             assignments_version,
             writes,
+            holds,
+            transactional_inputs,
             archive,
             backlog,
             access,
@@ -79,6 +81,8 @@ impl Format for Catalog {
             unseen_disasters: *unseen_disasters,
             generation_broker_count: founding.brokers.to_proto(),
             writes: Some(writes.to_proto()),
+            holds: unless_empty(holds.to_proto()),
+            transactional_inputs: unless_empty(transactional_inputs.to_proto()),
             incarnation: incarnation.to_proto(),
             is_superseded: *is_superseded,
             revival: revival.to_proto(),
@@ -144,6 +148,8 @@ impl Format for Catalog {
             old_producers_end: live(proto.old_producer_ids_end)?,
             assignments_version: live(proto.assignments_version)?,
             writes: required(proto.writes)?,
+            holds: live(proto.holds.unwrap_or_default())?,
+            transactional_inputs: live(proto.transactional_inputs.unwrap_or_default())?,
             archive: required(proto.archive_end)?,
             backlog: live(proto.backlog)?,
             access: required(proto.access)?,
@@ -158,9 +164,9 @@ impl Format for Catalog {
     }
 }
 
-/// Before cluster version 4 there are none, and they take no bytes.
-fn unless_empty(recent: proto::RecentChanges) -> Option<proto::RecentChanges> {
-    Some(recent).filter(|it| *it != Default::default())
+/// What an earlier cluster version did not have takes no bytes there.
+fn unless_empty<T: Default + PartialEq>(part: T) -> Option<T> {
+    Some(part).filter(|it| *it != T::default())
 }
 
 fn pack_shard(

@@ -170,6 +170,16 @@ impl Format for Command {
             }
 
             Self::Resume => Kind::Resume(Resume {}),
+            Self::ResumeTransactions { held_since } => {
+                Kind::ResumeTransactionsHeldSinceVersion(held_since.to_proto())
+            }
+            Self::ListTransactionalInputs { shard, topics, completes } => {
+                Kind::ListTransactionalInputs(ListTransactionalInputs {
+                    shard: shard.to_proto(),
+                    topics: topics.to_proto(),
+                    completes_version: completes.to_proto(),
+                })
+            }
             Self::Revive { shard, incarnation, among, salvage } => {
                 let FinalSeals { committed, uncertain, closed_at } = &**salvage;
                 Kind::ReviveShard(ReviveShard {
@@ -330,6 +340,14 @@ impl Format for Command {
             }
 
             Kind::Resume(Resume {}) => Self::Resume,
+            Kind::ResumeTransactionsHeldSinceVersion(it) => {
+                Self::ResumeTransactions { held_since: live(it)? }
+            }
+            Kind::ListTransactionalInputs(it) => Self::ListTransactionalInputs {
+                shard: live(it.shard)?,
+                topics: live(it.topics)?,
+                completes: live(it.completes_version)?,
+            },
             Kind::ReviveShard(it) => Self::Revive {
                 shard: live(it.shard)?,
                 incarnation: live(it.incarnation)?,

@@ -10,6 +10,7 @@ mod catalog;
 mod client_quotas;
 mod command;
 mod group_settings;
+mod holds;
 #[cfg(test)]
 pub(crate) mod samples;
 mod topics;

@@ -202,6 +202,8 @@ fn catalog() -> Catalog {
         progress: Arc::new(vec![progress; 2]),
         losses: Arc::new([(SHARD, [Timestamp(1_700_000_000_000)].into())].into()),
         log_ends: Arc::default(),
+        holds: Default::default(),
+        transactional_inputs: Arc::default(),
         topics: Arc::new(topics()),
         deleted_names: Arc::new([("old".into(), CatalogVersion(45))].into()),
         moves: Arc::new([(PartitionId::new(TOPIC, 0), leaving), (PARTITION, handed_over)].into()),
@@ -342,6 +344,31 @@ fn the_catalog_keeps_its_encoding() {
     {
         check_sample(&format!("catalog/{name}"), &Catalog { writes, ..Catalog::found(FOUNDING) });
     }
+}
+
+#[test]
+fn what_waits_for_the_operator_keeps_its_encoding() {
+    let [first, held, resumed] = [41, 42, 43].map(|it| Some(CatalogVersion(it)));
+    let holds = crate::holds::Holds {
+        transactions_since: held,
+        transactions_resumed_at: resumed,
+        expiry: true,
+    };
+    let transactional_inputs = Arc::new(crate::transactional_inputs::TransactionalInputs {
+        first_listed_at: first,
+        by_shard: [(SHARD, [TOPIC].into())].into(),
+        incomplete: [(ShardId(0), CatalogVersion(40))].into(),
+    });
+    let catalog = Catalog { holds, transactional_inputs, ..Catalog::found(FOUNDING) };
+    check_sample("catalog/holds", &catalog);
+    let read = Catalog::decode(&catalog.encode()).unwrap();
+    assert_eq!((read.holds, read.transactional_inputs), (holds, catalog.transactional_inputs));
+
+    let resume = Command::ResumeTransactions { held_since: CatalogVersion(42) };
+    check_sample("catalog/commands/resume-transactions", &resume);
+    let list =
+        Command::ListTransactionalInputs { shard: SHARD, topics: [TOPIC].into(), completes: first };
+    check_sample("catalog/commands/list-transactional-inputs", &list);
 }
 
 #[test]

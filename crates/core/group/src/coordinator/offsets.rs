@@ -173,6 +173,7 @@ impl Coordinator {
             None => Vec::from_iter(&group.past_lost_output),
         };
         let may_be_unaware = commit.caller.is_none()
+            && !self.version.holds_after_disasters()
             && matches!(self.live.get(&commit.group), Some(LiveGroup::Classic(it))
                 if it.may_have_an_unaware_outcast());
         if meant.is_empty() && !may_be_unaware {

@@ -309,6 +309,7 @@ fn a_lacking_topic_is_read_as_it_was_written() {
 fn what_a_disaster_leaves_in_a_group_is_read_as_it_was_written() {
     let mut groups = groups();
     groups.doubt_members("billing");
+    groups.hold_trims("billing");
     check_sample("group/groups-after-a-disaster", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
 }

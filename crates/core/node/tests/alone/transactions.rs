@@ -162,6 +162,12 @@ async fn commit_offset(
 ) -> GroupReply {
     let offsets = vec![(SCANS, Committed { offset: Offset(offset), ..Committed::default() })];
     let commit = Commit { group: GROUP.into(), transactor, offsets, ..Commit::default() };
+    let reply = ask_group(broker, GroupRequest::Commit(commit.clone())).await;
+    if reply != GroupReply::Refused(GroupRefusal::Busy) {
+        return reply;
+    }
+    // The cluster's first one waits for the archive.
+    broker.archive().await;
     ask_group(broker, GroupRequest::Commit(commit)).await
 }
 

@@ -18,6 +18,7 @@ use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
+use super::transactional_commits::TransactionalCommits;
 use crate::turn::Turn;
 
 /// Shorter ones add up first, so that small changes still share a write.
@@ -36,6 +37,7 @@ pub(crate) struct Coordination {
     proposed: VecDeque<ChangeId>,
     /// The unanswered requests to delete a group or its offsets.
     deletions: BTreeSet<Ticket>,
+    transactional_commits: TransactionalCommits,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
@@ -44,17 +46,23 @@ pub(crate) struct Coordination {
 }
 
 impl Coordination {
-    pub fn new(turn: &Turn, log: LogId, term: Term, shard: &Shard) -> Self {
+    pub fn new(
+        turn: &Turn,
+        (id, incarnation): (ShardId, Incarnation),
+        term: Term,
+        shard: &Shard,
+    ) -> Self {
         let coordinator =
             Coordinator::new(shard.groups(), term, turn.config.group_expiry, turn.now);
         Self {
-            log,
+            log: LogId::Shard(id, incarnation),
             term,
             coordinator,
             effects: Vec::new(),
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
             deletions: BTreeSet::new(),
+            transactional_commits: TransactionalCommits::new(id),
             keep_house_at: turn.now,
             paced_until: turn.now,
             slowed_until: turn.now,
@@ -79,6 +87,11 @@ impl Coordination {
         if let GroupRequest::StillNeeded(starts) = &call.request {
             let (state, ends) = (shard.transactions(), turn.catalog.log_ends());
             return self.reply(ticket, state.still_needed(shard.groups(), ends, starts));
+        }
+        if let GroupRequest::Commit(commit) = &call.request
+            && let Err(why) = self.transactional_commits.admit(turn.catalog, shard, ticket, commit)
+        {
+            return self.reply(ticket, GroupReply::Refused(why));
         }
         if deletes_what_is_pending(&call.request, shard) {
             let refusal = GroupReply::Refused(GroupRefusal::NotEmpty);
@@ -128,6 +141,7 @@ impl Coordination {
         incarnation: Incarnation,
         shard: &Shard,
     ) {
+        self.transactional_commits.tell_the_catalog(turn, shard);
         if turn.now < self.keep_house_at {
             return;
         }
@@ -180,6 +194,7 @@ impl Coordination {
             match effect {
                 GroupEffect::Reply(ticket, reply) => {
                     self.deletions.remove(&ticket);
+                    self.transactional_commits.answered(ticket);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
                 // A restored cluster deletes nothing until it is resumed.

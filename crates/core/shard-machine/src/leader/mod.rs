@@ -21,6 +21,7 @@ pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
 pub(crate) mod traffic;
+mod transactional_commits;
 pub(crate) mod transactions;
 
 use std::time::Duration;
@@ -99,7 +100,7 @@ impl ShardLeader {
                 .succeeding(turn.view.shard(id)),
             is_seal_overdue: false,
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
-            coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
+            coordination: Coordination::new(turn, (id, incarnation), term, shard),
         }
     }
 

@@ -99,6 +99,9 @@ impl Ledger {
             (std::mem::take(&mut self.transactions), std::mem::take(&mut self.groups));
         transactions.start_again(ends, *is_a_restore, &mut groups);
         if !ends.is_empty() {
+            if !self.is_at_version_7 {
+                groups.hold_all_trims();
+            }
             transactions.keep_places(&mut groups, self);
         }
         (self.transactions, self.groups) = (transactions, groups);
@@ -134,6 +137,10 @@ impl Partitions for Ledger {
 
     fn is_deleted(&self, topic: TopicId) -> bool {
         Ledger::is_deleted(self, topic)
+    }
+
+    fn is_at_version_7(&self) -> bool {
+        self.is_at_version_7
     }
 
     fn is_at_version_6(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
+mod holds;
 pub(crate) mod summary;
 mod survivors;
 pub(crate) mod troubles;
@@ -13,6 +14,7 @@ use weir_types::{
 };
 
 pub use changes::MoveStatus;
+pub use holds::Holds;
 pub use survivors::{CopyStatus, Survivors};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub struct Status {
     /// The furthest that most clocks have stepped back. Retention and purges are late by that much.
     #[serde(default)]
     pub clock_step_back_ms: u64,
+    #[serde(flatten)]
+    pub holds: Holds,
     pub catalog: LogStatus,
     /// How often the catalog has been revived.
     pub catalog_incarnation: Incarnation,
@@ -163,6 +167,7 @@ impl Status {
             cluster_version: catalog.cluster_version(),
             writable: catalog.cluster() != ClusterId(0) && catalog.is_writable(),
             clock_step_back_ms: catalog.clock_step_back().as_millis() as u64,
+            holds: Holds::of(catalog),
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
             catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),
@@ -228,6 +233,7 @@ impl Status {
         } else if !view.catalog.is_writable() {
             troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
         }
+        troubles.extend(holds::troubles(&view.catalog));
         if let left @ ..3 = view.catalog.disasters_left() {
             troubles.push(format!(
                 "era {} has room for only {left} more revivals or restores; stop every broker once all \

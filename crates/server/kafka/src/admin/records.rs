@@ -5,6 +5,8 @@
 //! served what was deleted.
 //!
 //! A trim behind a transaction's offset goes only as far as no disaster can take that group back.
+//! After a disaster, no trim to an offset goes anywhere until the operator has resumed transactions:
+//! Kafka Streams trims up to the commit that it remembers, even if that is lost.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,13 +22,14 @@ use weir_access::{Operation, Resource};
 use weir_catalog::Command;
 use weir_group::{GroupReply, GroupRequest, OffsetQuery};
 use weir_node::{Found, Lookup};
-use weir_types::{Offset, PartitionId};
+use weir_types::{Offset, PartitionId, ShardId};
 
 use super::submit::submit;
 use super::{RETRY_PAUSE, authorize, deadline};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
+use crate::groups::offset_fetch::current_view;
 use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
@@ -71,11 +74,11 @@ pub async fn delete<B: Backend>(
     let needed = still_needed(call, &exact).await;
     let safe = raises.iter().map(|&raise| {
         let (id, old, start) = raise?;
-        match needed.as_ref().map(|all| all.get(&id)) {
-            None if exact.contains_key(&id) => Err(Code::RequestTimedOut),
+        match needed.get(&id).copied() {
+            Some(None) => Err(Code::RequestTimedOut),
             // Its client repeats this, which must not cost an entry of the catalog's each time.
-            Some(Some(&needed)) if needed <= old => Err(Code::RequestTimedOut),
-            Some(Some(&needed)) => Ok((id, start.min(needed))),
+            Some(Some(needed)) if needed <= old => Err(Code::RequestTimedOut),
+            Some(Some(needed)) => Ok((id, start.min(needed))),
             _ => Ok((id, start)),
         }
     });
@@ -83,7 +86,7 @@ pub async fn delete<B: Backend>(
     // The rest is not waited for: that takes seals, and Streams' rebalances queue behind this request.
     // Only a trim that is held back has both an error and a start, by which `weir` can name the cause.
     let mut starts = raises.iter().zip(starts).map(|(asked, start)| match asked {
-        Ok((id, old, _)) if needed.as_ref().is_some_and(|all| all.contains_key(id)) => {
+        Ok((id, old, _)) if matches!(needed.get(id), Some(Some(_))) => {
             (Some(start.unwrap_or(*old)), start.and(Err(Code::RequestTimedOut)))
         }
         _ => (start.ok(), start),
@@ -103,31 +106,64 @@ pub async fn delete<B: Backend>(
     DeleteRecordsResponse::default().with_topics(topics.collect())
 }
 
-/// The offsets below these starts that a group may have to read again. `None` if some shard does not say.
+/// The offsets below these starts that a group may have to read again. `None` where that is not known.
 async fn still_needed<B: Backend>(
     call: &Call<'_, B>,
     starts: &BTreeMap<PartitionId, Offset>,
-) -> Option<BTreeMap<PartitionId, Offset>> {
-    let (view, mut needed) = (call.view(), BTreeMap::new());
-    if starts.is_empty() || call.client.listener.refuses_transactions().is_some() {
-        return Some(needed);
+) -> BTreeMap<PartitionId, Option<Offset>> {
+    let unknown = || starts.keys().map(|&id| (id, None)).collect();
+    let mut view = call.view();
+    let has_holds = view.catalog.cluster_version().holds_after_disasters();
+    if starts.is_empty()
+        || (!has_holds && call.client.listener.refuses_transactions().is_some())
+    {
+        return BTreeMap::new();
     }
+    if has_holds {
+        let Ok(current) = current_view(call).await else { return unknown() };
+        view = current;
+    }
+    let questions = view.catalog.shards().keys().map(|&shard| {
+        let mut starts = starts.clone();
+        starts.retain(|id, _| view.catalog.may_be_transactional_input(id.topic, shard));
+        (shard, starts)
+    });
+    let questions = Vec::from_iter(questions.filter(|(_, starts)| !starts.is_empty()));
+    let answers = join_all(questions.iter().map(|(shard, starts)| ask(call, *shard, starts)));
+    let mut needed = BTreeMap::new();
+    for (id, offset) in answers.await.into_iter().flatten() {
+        let lowest = needed.entry(id).or_insert(offset);
+        *lowest = offset.min(*lowest);
+    }
+    // A shard may have answered after a disaster, which has taken its groups back already.
+    if has_holds && !questions.is_empty() && current_view(call).await.is_err() {
+        return unknown();
+    }
+    if call.view().catalog.transactions_held_since().is_some() {
+        needed.extend(starts.keys().map(|&id| (id, Some(Offset(0)))));
+    }
+    needed
+}
+
+async fn ask<B: Backend>(
+    call: &Call<'_, B>,
+    shard: ShardId,
+    starts: &BTreeMap<PartitionId, Offset>,
+) -> Vec<(PartitionId, Option<Offset>)> {
     let until = Instant::now() + ASK_SHARDS_FOR;
-    let ask = async |shard| loop {
+    loop {
         let query = OffsetQuery { trim: Some(starts.clone()), ..OffsetQuery::default() };
         match call.ask_shard(shard, GroupRequest::Forward(query)).await {
-            Ok(GroupReply::Offsets(offsets)) => return Some(offsets),
-            _ if Instant::now() >= until => return None,
+            Ok(GroupReply::Offsets(all)) => {
+                return all
+                    .into_iter()
+                    .filter_map(|(id, it)| Some((id, Some(it?.offset))))
+                    .collect();
+            }
+            _ if Instant::now() >= until => return starts.keys().map(|&id| (id, None)).collect(),
             _ => sleep(RETRY_PAUSE).await,
         }
-    };
-    for offsets in join_all(view.catalog.shards().keys().copied().map(ask)).await {
-        for (id, offset) in offsets?.into_iter().filter_map(|(id, it)| Some((id, it?.offset))) {
-            let lowest = needed.entry(id).or_insert(offset);
-            *lowest = offset.min(*lowest);
-        }
     }
-    Some(needed)
 }
 
 fn new_start(offset: i64, found: Found) -> Result<Offset, Code> {

@@ -234,7 +234,7 @@ fn unknown_names<'a, B: Backend>(
 }
 
 /// A view that has every change of the catalog which was answered before now.
-pub(super) async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
+pub(crate) async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
     let deadline = Instant::now() + CATALOG_ANSWERS_WITHIN;
     let barrier = timeout_at(deadline, call.ask_catalog(Command::BARRIER, call.seen(), deadline));
     // A rejection has been through the log too.

@@ -1,5 +1,7 @@
 //! TxnOffsetCommit: a group's offsets, which count only once their transaction has committed.
 
+use std::time::Duration;
+
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -8,15 +10,20 @@ use kafka_protocol::messages::txn_offset_commit_response::{
     TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
 };
 use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
-use weir_group::Commit;
+use tokio::time::{Instant, sleep};
+use weir_group::{Commit, GroupRefusal};
 
 use super::newest_connections::{Purpose, admit};
 use super::transactor;
+use crate::admin::LOOK_AGAIN_AFTER;
 use crate::call::Call;
 use crate::groups::commits::commit_topics;
 use crate::groups::membership::caller;
 use crate::response::Response;
 use crate::{Backend, Closed, codes};
+
+/// After that, the client is told to try again.
+const LISTED_WITHIN: Duration = Duration::from_secs(2);
 
 pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     // Before it is decoded, when it takes ten times as much memory.
@@ -65,13 +72,28 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
         sent_since: Some(call.wire.backend.moment(last_heard.at())),
         ..Commit::default()
     };
-    let codes =
-        commit_topics(call, &head, &Vec::from_iter(request.topics.iter().map(as_in_a_commit)))
-            .await;
+    let topics = Vec::from_iter(request.topics.iter().map(as_in_a_commit));
+    let was_admitted = is_admitted(call, request);
+    let mut codes = commit_topics(call, &head, &topics).await;
+    if !was_admitted && codes.contains(&codes::group(&GroupRefusal::Busy).code()) {
+        let until = Instant::now() + LISTED_WITHIN;
+        while !is_admitted(call, request) && Instant::now() < until {
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+        codes = commit_topics(call, &head, &topics).await;
+    }
     if codes.iter().any(|&it| it != 0) {
         last_heard.note_refused(write);
     }
     codes
+}
+
+/// A shard refuses its first commit in a topic, and has the catalog list that topic.
+fn is_admitted<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRequest) -> bool {
+    let catalog = &call.view().catalog;
+    let topics = request.topics.iter().filter_map(|it| Some(catalog.topic(&it.name)?.id));
+    let shard = catalog.shard_of_group(&request.group_id);
+    shard.is_none_or(|shard| catalog.admits_transactional_inputs(topics, shard))
 }
 
 fn as_in_a_commit(topic: &TxnOffsetCommitRequestTopic) -> OffsetCommitRequestTopic {

@@ -237,5 +237,6 @@ fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
     if !status.writable && status.has_catalog() {
         println!("It is read-only until: weir resume {this}\n");
     }
+    crate::recover::print_holds(status.holds, &this);
     println!("Topics are created on first use. Ctrl-C stops it, and keeps the data.");
 }

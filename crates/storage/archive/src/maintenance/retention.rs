@@ -227,7 +227,7 @@ impl Trimmer<'_> {
                     starts.push((partition, look.front.start, look.retention));
                 }
             }
-            if starts.is_empty() {
+            if starts.is_empty() || catalog.holds_expiry() {
                 return;
             }
             self.maintenance.broker.propose(Command::Expire(starts)).await;

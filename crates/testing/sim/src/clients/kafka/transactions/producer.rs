@@ -450,6 +450,8 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
+        // The operator has yet to resume transactions.
+        Code::UnknownMemberId if had_a_disaster => {}
         Code::InvalidTimestamp
             if world.oracle.borrow().records.skews.may_be_believed_when_behind() => {}
         _ => panic!("a stock producer would end at {code:?}"),

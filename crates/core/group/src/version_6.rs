@@ -1,23 +1,43 @@
-//! What groups still need of the records that a trim would take, after a disaster.
+//! The guards that only cluster version 6 needs.
+//!
+//! # Trims after a disaster
 //!
 //! Kafka Streams trims up to the commit that it remembers, even if that is lost. So a group holds trims at its
 //! offsets while it has a member from before the disaster, and for as long afterwards as a trim may be repeated.
+//! At version 7 the catalog holds trims instead, and a hold from before the upgrade only runs out.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{Offset, PartitionId};
+use weir_types::{Offset, PartitionId, TopicId};
 
 use crate::Groups;
 
 /// At least half of this passes, since the first tick may come at once. Java repeats a trim for a minute.
-pub(crate) const HOLD: Duration = Duration::from_secs(300);
+const HOLD: Duration = Duration::from_secs(300);
 /// The most that one tick takes off.
 pub(crate) const HOLD_STEP: Duration = Duration::from_secs(150);
 
 impl Groups {
+    pub fn hold_trims(&mut self, name: &str) {
+        if let Some(group) = self.groups.get_mut_cow(name) {
+            Arc::make_mut(group).holds_trims_for = HOLD;
+        }
+    }
+
+    pub fn hold_all_trims(&mut self) {
+        for name in Vec::from_iter(self.names().map(String::from)) {
+            self.hold_trims(&name);
+        }
+    }
+
+    pub fn topics_with_holds(&self) -> impl Iterator<Item = TopicId> {
+        let holding = self.from(Bound::Unbounded).filter(|it| !it.1.holds_trims_for.is_zero());
+        holding.flat_map(|(_, group)| group.topics())
+    }
+
     /// The offsets at which groups hold trims of these partitions.
     pub fn holds(&self, starts: &BTreeMap<PartitionId, Offset>) -> BTreeMap<PartitionId, Offset> {
         let mut lowest = BTreeMap::new();

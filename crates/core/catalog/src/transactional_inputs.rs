@@ -1,0 +1,94 @@
+//! The topics in which each shard's groups commit offsets within transactions.
+//!
+//! A trim of such a topic must ask that shard what a disaster could make its groups read again. It need
+//! not ask any other, so a shard that is down stops no other trim.
+//!
+//! Invariant: a shard takes such a commit only once its topics are listed here, and once the archive
+//! shows that the cluster has had any. So a restore knows whether it must hold transactions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use weir_group::KnownTopics;
+use weir_types::{CatalogVersion, ShardId, TopicId};
+
+use crate::Catalog;
+use crate::command::Accepted;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct TransactionalInputs {
+    /// The command that listed the cluster's first one.
+    pub first_listed_at: Option<CatalogVersion>,
+    pub by_shard: BTreeMap<ShardId, BTreeSet<TopicId>>,
+    /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
+    pub incomplete: BTreeMap<ShardId, CatalogVersion>,
+}
+
+impl Catalog {
+    pub fn may_have_transactional_groups(&self) -> bool {
+        let inputs = &self.transactional_inputs;
+        inputs.first_listed_at.is_some() || !inputs.incomplete.is_empty()
+    }
+
+    /// Whether a trim of the topic must ask that shard.
+    pub fn may_be_transactional_input(&self, topic: TopicId, of: ShardId) -> bool {
+        !self.cluster_version.holds_after_disasters()
+            || self.transactional_inputs.incomplete.contains_key(&of)
+            || self.lists_transactional_input(topic, of)
+    }
+
+    pub fn lists_transactional_input(&self, topic: TopicId, of: ShardId) -> bool {
+        self.transactional_inputs.by_shard.get(&of).is_some_and(|it| it.contains(&topic))
+    }
+
+    /// Whether the shard may take a transaction's offsets in these topics, as far as this list goes.
+    pub fn admits_transactional_inputs(
+        &self,
+        mut topics: impl Iterator<Item = TopicId>,
+        of: ShardId,
+    ) -> bool {
+        let first = self.transactional_inputs.first_listed_at;
+        let is_open = first.is_some_and(|at| at <= self.archive.through)
+            && self.transactional_inputs_incomplete_since(of).is_none();
+        !self.cluster_version.holds_after_disasters()
+            || topics.all(|it| is_open && self.lists_transactional_input(it, of))
+    }
+
+    /// The shard must list all that its log had taken by this version.
+    pub fn transactional_inputs_incomplete_since(&self, of: ShardId) -> Option<CatalogVersion> {
+        self.transactional_inputs.incomplete.get(&of).copied()
+    }
+
+    pub(crate) fn ask_for_transactional_inputs(&mut self, since: CatalogVersion) {
+        let shards = (0..self.progress.len() as u16).map(|shard| (ShardId(shard), since));
+        Arc::make_mut(&mut self.transactional_inputs).incomplete = shards.collect();
+    }
+
+    pub(crate) fn list_transactional_inputs(
+        &mut self,
+        shard: ShardId,
+        mut topics: BTreeSet<TopicId>,
+        completes: Option<CatalogVersion>,
+        version: CatalogVersion,
+    ) -> Accepted {
+        topics.retain(|&it| !self.is_purged(it) && !self.lists_transactional_input(it, shard));
+        let completes =
+            completes.is_some() && completes == self.transactional_inputs_incomplete_since(shard);
+        // A revival can lose the upgrade that the shard had seen.
+        if (topics.is_empty() && !completes) || !self.cluster_version.holds_after_disasters() {
+            return Accepted::Unchanged;
+        }
+        let mut inputs = (*self.transactional_inputs).clone();
+        if completes {
+            inputs.incomplete.remove(&shard);
+        }
+        if !topics.is_empty() {
+            inputs.first_listed_at.get_or_insert(version);
+            let listed = inputs.by_shard.entry(shard).or_default();
+            listed.retain(|&it| !self.is_purged(it));
+            listed.extend(topics);
+        }
+        self.transactional_inputs = Arc::new(inputs);
+        Accepted::DONE
+    }
+}

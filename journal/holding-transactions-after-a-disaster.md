@@ -1,0 +1,54 @@
+# Holding exactly-once applications after a disaster
+
+**The problem.** A restore or a revival takes a group back to before its lost output, but a running consumer keeps its position. Its next transaction commits that position, and the input between is skipped.
+Kafka Streams also trims up to the commit that it remembers. Version 6 marked members, refused unnamed commits for a while, and held trims by timers. Four holes remained, each with a failing test:
+a consumer that uses `assign`, kafka-python's rejoin, the retry of a client that names no member, and a group whose commits were all lost.
+
+Two more faults came from the guard on trims. A plain group held trims for as long as an old member lived. And every trim asked every shard, so one dead shard stopped them all.
+
+## Who ends the hold
+
+| option | verdict |
+|---|---|
+| More marks and timers | A stale application and a restarted one send the same bytes. Three rounds of this each left a corner. |
+| The operator says that the applications were *restarted* | An application that starts during the hold has its first batch refused. One that does not seek back, as Spring does not, is then past that batch when the hold ends. |
+| **The operator says that they are *stopped*** | Chosen. No process lives across the end of the hold. |
+
+The members' marks stay, since they save most applications from a false word. The command names the disaster that its operator saw, so a late one ends no later hold.
+
+A held commit gets UNKNOWN_MEMBER_ID, at which every tested client aborts. A retriable code would keep each transaction open until its timeout, and readers at `read_committed` waiting behind it.
+
+## Which clusters are held
+
+| option | verdict |
+|---|---|
+| Those whose broker has `producers.transactions` | Brokers can differ, and replicas must apply the catalog alike. |
+| All | Safe and simplest. But a cluster without transactions would refuse trims after `weir resume`, which its runbook does not expect. |
+| Those whose checkpoints show a transaction | The disaster may have taken every trace. |
+| **Those whose archive shows that a transaction has committed an offset** | Chosen. The cluster's first such commit waits for that to be archived, once in its life. A copy of the bucket may lack it, so a restore from one always holds. |
+
+## Which shards a trim asks
+
+A dead shard may hold an unsealed commit whose output it can lose, and then nobody else knows of that commit. So something outside the shard must learn of it beforehand.
+
+| option | verdict |
+|---|---|
+| Ignore a silent shard, or ask its surviving replica | That replica may lag, so input could be trimmed whose output is lost. |
+| The input's own shard logs its readers | That must travel with moves, and be rebuilt after revivals. |
+| **The catalog lists the pairs of shard and topic** | Chosen. It costs one command for each pair, and the same command tells a restore to hold. |
+
+A listing that is not archived can be lost in the catalog's revival, and version 6 made none. In both cases each shard counts as a reader of every topic until it has listed what its ledger holds.
+
+**The cost.** A shard's first transactional commit in a topic needs the catalog's leader. A listing is never taken back while its topic lasts.
+
+## What it meets
+
+| feature | what happens |
+|---|---|
+| a restore, a shard's revival | The hold is set by the same claim or command, so a leader that knows of the disaster knows of the hold. One that does not is treated as before the disaster, and its groups fall back later. |
+| a second disaster | It begins a new hold. |
+| the catalog's revival | The hold is in the archive or the survivor's copy. The listings are completed again. |
+| a move, a split | Groups stay on their shard, so the listings stay true. |
+| undeletion | A topic keeps its id, and its listing goes only after its purge. |
+| a slow bucket | The cluster's first commit, and the end of a hold, each wait for one segment. |
+| the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold. |
