@@ -16,7 +16,7 @@ import time
 import pytest
 from confluent_kafka.admin import NewPartitions
 
-from cluster import WEIR, pause_all, wait_until, weir
+from cluster import SMALL_LOG, WEIR, pause_all, wait_until, weir
 from kits.any_request import Link, ask
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, holds_within, kill_at_once, spoil_the_catalogs_checkpoint, status_of, troubles_of
 from survivors import HOLE, assert_keeps, replace_disks, revival_command, revive
@@ -356,7 +356,6 @@ def test_a_revival_keeps_a_change_that_its_survivor_confirmed_just_before_a_cras
     assert retention_after_a_crash_and_a_revival(cluster, survivor) == "-1"
 
 
-@pytest.mark.xfail(strict=False, reason="a revival drops the entries that its survivor does not know to be committed")
 def test_a_revival_keeps_a_change_that_was_confirmed_after_its_survivor_stored_it_and_crashed(start_cluster):
     cluster = start_cluster(shards=1, settings=MEDIUM_LOGS_ALONE)
     Topic(cluster, partitions=1, config={"retention.ms": "86400000"})
@@ -374,6 +373,33 @@ def test_a_revival_keeps_a_change_that_was_confirmed_after_its_survivor_stored_i
         leader.resume()
         assert link.receive()["Responses"][0]["ErrorCode"] == 0
     assert retention_after_a_crash_and_a_revival(cluster, survivor) == "-1"
+
+
+def test_a_revived_catalog_that_has_lost_a_longer_retention_expires_nothing_until_it_is_resumed(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG | {"seal.interval": "300ms", "tuning.chore_interval": "200ms"})
+    topic = Topic(cluster, partitions=1, config={"retention.ms": "-1"})
+    topic.write(10)
+    cluster.wait_sealed()
+    survivor, *lost = cluster.brokers
+    replace_disks(*lost)
+    wait_until(lambda: is_advised(survivor, "--catalog"), "advice")
+    assert "run `weir resume --admin" in revive(survivor, "--catalog")
+    wait_until(lambda: is_advised(survivor, "--shard"), "advice")
+    revive(survivor, "--shard=0")
+    cluster.wait_in_sync()
+    cluster.wait_for_trouble("no record expires")
+
+    def count():
+        return sum(map(len, topic.read().values()))
+
+    before = count()
+    assert before >= 10
+    # As if the revival had brought that back.
+    weir("topic", "alter", topic.name, "--set=retention.ms=1", f"--bootstrap={cluster.bootstrap}")
+    time.sleep(3)  # Nothing shows that a turn of retention has passed.
+    assert count() == before
+    weir("resume", f"--admin={survivor.admin}")
+    wait_until(lambda: count() == 0, "the records to expire")
 
 
 def test_the_target_of_a_move_in_doubt_is_advised_before_its_source(start_cluster):

@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from confluent_kafka import KafkaError
 from confluent_kafka.admin import AdminClient
 
 from cluster import SMALL_LOG, pause_all, wait_until, weir
@@ -40,7 +41,6 @@ def test_a_restored_cluster_neither_expires_nor_purges_a_group_before_it_is_resu
     wait_until(lambda: any_request.committed(broker.kafka, "idle", "scans", 0) != 1, "the group to expire")
 
 
-@pytest.mark.xfail(strict=False, reason="all but a shard's first deletion need a second seal, which outlasts their wait of 9 s")
 def test_a_restore_brings_back_no_group_of_those_deleted_together_over_a_slow_bucket(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "60s"})
     groups = [f"readers-{number}" for number in range(20)]
@@ -54,13 +54,14 @@ def test_a_restore_brings_back_no_group_of_those_deleted_together_over_a_slow_bu
     cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
     first = admin.delete_consumer_groups(groups[:1])
     time.sleep(0.5)  # Its seal begins. Within one call, that is a race.
-    for deleted in (first | other.delete_consumer_groups(groups[1:])).values():
-        deleted.result(120)
+    failures = {name: it.exception(120) for name, it in (first | other.delete_consumer_groups(groups[1:])).items()}
     pause_all(cluster.brokers)
     cluster.bucket.kill()
     cluster.bucket.restart()
+    assert {it.args[0].code() for it in failures.values() if it} <= {KafkaError.REQUEST_TIMED_OUT}
     lose_every_disk_and_restore(cluster)
-    assert json.loads(weir("group", "list", "--json", f"--bootstrap={cluster.bootstrap}")) == []
+    back = [it["name"] for it in json.loads(weir("group", "list", "--json", f"--bootstrap={cluster.bootstrap}"))]
+    assert [name for name in back if not failures[name]] == [], "confirmed deletions were undone"
 
 
 @pytest.mark.parametrize("before", [2, 1])

@@ -25,7 +25,7 @@ use weir_types::{
     UNSEALED_OFFSET_LIMIT, format,
 };
 
-use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
+use crate::backlog::{Applied, MAX_UNARCHIVED_COMMANDS, Reveals};
 use crate::catalog::ArchiveEnd;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::limits::MAX_NAME_LENGTH;
@@ -83,6 +83,41 @@ impl Catalog {
             self.carry_over_settings(topic, old.version);
             let starts = topic.partitions().filter_map(|id| Some((id, old.start(id)?)));
             let _ = self.apply(Command::RaiseStart(starts.collect()));
+        }
+    }
+
+    /// Makes the changes of settings, users, ACLs and quotas again that `uncertain` would have made to
+    /// `survivor`, after version `through` and after what is `archived`. The shards give back the rest.
+    pub fn repeat_uncertain(
+        &mut self,
+        survivor: &Self,
+        uncertain: Vec<Command>,
+        archived: &[Applied],
+        through: CatalogVersion,
+    ) {
+        let (mut old, mut made) = (survivor.clone(), Vec::new());
+        for command in uncertain {
+            let before = old.version;
+            let _ = old.apply(command.clone());
+            let is_setting = match command.bare() {
+                Command::AlterTopic { name, .. } => {
+                    self.topic(name).map(|it| it.id) == old.topic(name).map(|it| it.id)
+                }
+                other => other.is_client_write() && is_repeated(other),
+            };
+            made.extend((old.version > before).then_some((old.version, command, is_setting)));
+        }
+        // Otherwise another leader has replaced those entries, or the archive has them all.
+        let is_among_them = |applied: &Applied| {
+            let place = made.binary_search_by_key(&applied.version, |it| it.0);
+            place.is_ok_and(|place| format::encode(&made[place].1) == applied.command)
+        };
+        if !archived.iter().filter(|it| it.version > survivor.version).all(is_among_them) {
+            return;
+        }
+        let through = archived.last().map_or(through, |it| it.version.max(through));
+        for (_, command, _) in made.iter().filter(|it| it.0 > through && it.2) {
+            let _ = self.apply(command.bare().clone());
         }
     }
 

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use weir_types::{Offset, PartitionId};
 
 use crate::stored_group::Group;
-use crate::{
-    Charge, Committed, DeletedOffsets, GroupRefusal, Groups, LowerCommits, Rules, limits,
-};
+use crate::{Charge, Committed, DeletedOffsets, GroupRefusal, Groups, LowerCommits, Rules, limits};
 
 impl Groups {
     /// Judges them as a plain commit would be judged now, and changes nothing.

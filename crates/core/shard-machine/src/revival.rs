@@ -111,7 +111,7 @@ impl Revivals {
         let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
         match done {
             ForRevival::Read(range) => revival.read(now, *range),
-            ForRevival::Catalog(_) | ForRevival::Archived(_) => {
+            ForRevival::Uncertain(_) | ForRevival::Catalog(_) | ForRevival::Archived(_) => {
                 unreachable!("that job is the node's")
             }
         }

@@ -4,9 +4,24 @@ use tokio::time::Instant;
 use weir_node::View;
 use weir_types::{CatalogVersion, Incarnation, LogIndex, ShardId};
 
+use crate::response::Response;
+
 /// What one answer waits for, and until when at most.
-#[derive(Default)]
 pub struct Awaited(pub Vec<(Goal, Instant)>);
+
+/// For an answer that waits on its connection.
+pub struct Wait {
+    pub awaited: Awaited,
+    /// What is sent in its place if the wait runs out.
+    pub timed_out: Response,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    /// The bucket has the change, or is known to be down.
+    Confirmed,
+    TimedOut,
+}
 
 pub enum Goal {
     Archived(CatalogVersion),
@@ -16,11 +31,8 @@ pub enum Goal {
 }
 
 impl Awaited {
-    pub fn is_nothing(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn is_over(&self, view: &View) -> bool {
+    /// `None` while the wait goes on.
+    pub fn end(&self, view: &View) -> Option<End> {
         let is_lacking = |goal: &Goal| match *goal {
             Goal::Archived(version) => view.catalog.archive_end().through < version,
             Goal::Sealed(shard, incarnation, index) => {
@@ -28,7 +40,10 @@ impl Awaited {
             }
             Goal::Unknown => true,
         };
-        !self.0.iter().any(|(goal, until)| is_lacking(goal) && Instant::now() < *until)
-            || !view.is_archiving()
+        let lacking = self.0.iter().filter(|(goal, _)| is_lacking(goal) && view.is_archiving());
+        match lacking.map(|&(_, until)| until).max() {
+            None => Some(End::Confirmed),
+            Some(until) => (Instant::now() >= until).then_some(End::TimedOut),
+        }
     }
 }

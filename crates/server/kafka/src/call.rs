@@ -245,7 +245,8 @@ impl<'a, B: Backend> Call<'a, B> {
         let takes_away = self.view().catalog.takes_away(&command);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
-                if takes_away && outcome.is_ok() {
+                // A repeat that has timed out before is outdated by its own first try.
+                if takes_away && matches!(outcome, Ok(_) | Err(Rejection::Outdated)) {
                     let version = self.view().catalog.newest_unarchived();
                     self.has_taken_away.set(version.map(|it| (it, deadline)));
                 }

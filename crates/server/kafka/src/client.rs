@@ -14,7 +14,7 @@ use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::answered::Answered;
-use crate::awaited::Awaited;
+use crate::awaited::Wait;
 use crate::behind_refusals::BehindRefusals;
 use crate::dating::Dating;
 use crate::fetcher::{Backlog, Redirects, Session};
@@ -111,7 +111,7 @@ pub struct AdminState {
     /// The shards in which it has deleted, lowered, purged or brought back offsets, and has not asked for a seal.
     pub has_deleted_in: RefCell<BTreeSet<ShardId>>,
     /// What must reach the bucket before the response that has just been built may leave.
-    pub awaited: Cell<Awaited>,
+    pub awaited: Cell<Option<Box<Wait>>>,
     pub moves: AdminMoves,
     pub deletions: RefCell<Answered>,
     /// It has closed the connection itself, and had read every answer. Locked until that is known.

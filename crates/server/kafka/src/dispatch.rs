@@ -5,6 +5,7 @@ use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
 
+use crate::admin::confirmation::Confirmation;
 use crate::admin::{acls, cluster, configs, quorum, quotas, records, topics, users};
 use crate::api::Api;
 use crate::api_versions::api_versions;
@@ -44,7 +45,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::FindCoordinator => find_coordinator::find(call).boxed_local(),
         Api::ListGroups => run(call, groups::admin::list),
         Api::DescribeGroups => run(call, describe::classic_groups),
-        Api::DeleteGroups => run(call, groups::admin::delete),
+        Api::DeleteGroups => run_and_archive(call, groups::admin::delete),
         Api::JoinGroup => run(call, membership::join),
         Api::SyncGroup => run(call, membership::sync),
         Api::Heartbeat => run(call, membership::heartbeat),
@@ -53,7 +54,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ConsumerGroupDescribe => run(call, describe::consumer_groups),
         Api::OffsetCommit => commits::commit(call).boxed_local(),
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
-        Api::OffsetDelete => run(call, commits::delete),
+        Api::OffsetDelete => run_and_archive(call, commits::delete),
 
         Api::AddPartitionsToTxn => {
             run_for_a_transactor(call, transactions::producer::add_partitions, |it| {
@@ -75,16 +76,16 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
 
         Api::CreateTopics => run(call, topics::create),
         Api::CreatePartitions => run(call, topics::grow),
-        Api::DeleteTopics => {
-            run(call, async |call, request| match undelete::answer(call, &request).await {
+        Api::DeleteTopics => run_and_archive(call, async |call, request| {
+            match undelete::answer(call, &request).await {
                 Some(response) => response,
                 None => topics::delete(call, request).await,
-            })
-        }
-        Api::DeleteRecords => run(call, records::delete),
+            }
+        }),
+        Api::DeleteRecords => run_and_archive(call, records::delete),
         Api::DescribeConfigs => run(call, configs::describe),
-        Api::AlterConfigs => run(call, configs::replace),
-        Api::IncrementalAlterConfigs => run(call, configs::alter),
+        Api::AlterConfigs => run_and_archive(call, configs::replace),
+        Api::IncrementalAlterConfigs => run_and_archive(call, configs::alter),
         Api::DescribeClientQuotas => run(call, quotas::describe),
         Api::AlterClientQuotas => run(call, quotas::alter),
         Api::DescribeCluster => run(call, cluster::describe),
@@ -100,10 +101,10 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::SaslHandshake => run(call, security::late_handshake),
         Api::SaslAuthenticate => run(call, security::late_authenticate),
         Api::DescribeAcls => run(call, acls::describe),
-        Api::CreateAcls => run(call, acls::create),
-        Api::DeleteAcls => run(call, acls::delete),
+        Api::CreateAcls => run_and_archive(call, acls::create),
+        Api::DeleteAcls => run_and_archive(call, acls::delete),
         Api::DescribeUserScramCredentials => run(call, users::describe),
-        Api::AlterUserScramCredentials => run(call, users::alter),
+        Api::AlterUserScramCredentials => run_and_archive(call, users::alter),
     }
 }
 
@@ -112,10 +113,22 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
 ) -> Running<'a> {
     async move {
+        let response = answer(call, call.decode().await?).await;
+        debug_assert!(call.has_taken_away.get().is_none(), "its answer must wait for the archive");
+        call.encode(&response, call.version())
+    }
+    .boxed_local()
+}
+
+/// For a request that may take something away.
+fn run_and_archive<'a, B: Backend, Asked: Decodable, Answered: Confirmation + 'a>(
+    call: &'a Call<'a, B>,
+    answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
+) -> Running<'a> {
+    async move {
         let began = tokio::time::Instant::now();
         let response = answer(call, call.decode().await?).await;
-        crate::admin::archiving::wait(call, began).await;
-        call.encode(&response, call.version())
+        crate::admin::archiving::answer(call, began, response).await
     }
     .boxed_local()
 }

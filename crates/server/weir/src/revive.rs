@@ -256,7 +256,9 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
             println!(
                 "  gives up  changes to users, ACLs, settings and empty topics that neither has"
             );
-            if let Some(copy) = copy.filter(|it| it.last > it.committed) {
+            if let Some(copy) = copy.filter(|it| {
+                it.last > it.committed && !status.cluster_version.holds_after_disasters()
+            }) {
                 println!(
                     "  and       any in its last {} entries, which it does not know to be committed",
                     copy.last.0 - copy.committed.0

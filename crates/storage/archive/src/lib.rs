@@ -55,6 +55,6 @@ pub use restore::{
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use stand_ins::check_has_checkpoints;
-pub use survivor::revive;
+pub use survivor::{repeat_uncertain, revive};
 pub use transactions::{SafeOffset, TransactionsInDoubt};
 pub use verify::{Plan, Report, Round, Skipped, Stage, Strays, Verification, verify};

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Body, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Body, Catalog, Command};
 use weir_types::{BootId, BrokerId};
 
 use crate::replay::{catch_up, read_catalog};
@@ -72,6 +72,37 @@ pub async fn revive(
             catch_up(archive, &mut catalog).await?;
         }
     }
+}
+
+/// Makes those changes again that the survivor's `uncertain` commands made beyond the archive. They may have
+/// been confirmed. It comes after the claim, since until then the old log may go on without them.
+pub async fn repeat_uncertain(
+    bucket: &dyn Bucket,
+    survivor: &Catalog,
+    uncertain: Vec<Command>,
+    revived: &mut Catalog,
+) -> Result<(), ArchiveError> {
+    if uncertain.is_empty() || !revived.holds_expiry() {
+        return Ok(());
+    }
+    let archive = Archive::of(bucket, revived.founding());
+    let (mut archived, mut through, mut is_claimed) = (Vec::new(), survivor.version(), false);
+    for number in survivor.archive_end().next_segment.0..revived.archive_end().next_segment.0 {
+        // If it is pruned, the archive has gone far beyond the survivor.
+        let Some(segment) = archive.segment(ArchiveSegmentNumber(number)).await? else {
+            return Ok(());
+        };
+        match segment.body {
+            Body::Revival { .. } => is_claimed = true,
+            Body::CarriedOver { through: carried, .. } => through = through.max(carried),
+            Body::Founding => {}
+            Body::Commands(commands) if !is_claimed => archived.extend(commands),
+            // Its changes are later than the survivor's, and must not be undone.
+            Body::Commands(_) | Body::Claim { .. } | Body::Growth { .. } => return Ok(()),
+        }
+    }
+    revived.repeat_uncertain(survivor, uncertain, &archived, through);
+    Ok(())
 }
 
 async fn ends_with_claim_by(

@@ -24,6 +24,10 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
             let range = range.run(|from| read_up_to_damage(reader, log, from, through));
             Done(log, Finished::ForRevival(ForRevival::Read(Box::new(range))))
         }
+        BlockingJob::ReadUncertain { after, through } => {
+            let entries = read_uncertain(reader, after, through);
+            Done(LogId::Catalog, Finished::ForRevival(ForRevival::Uncertain(entries)))
+        }
         BlockingJob::Scrub { log, from, bytes } => {
             Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))
         }
@@ -79,4 +83,18 @@ pub(crate) fn read_up_to_damage(
         Err(ReadError::Damaged { .. }) => Ok(Vec::new()),
         entries => Ok(entries?),
     }
+}
+
+fn read_uncertain(
+    reader: &LogReader,
+    mut after: LogIndex,
+    through: LogIndex,
+) -> Result<Vec<Entry>, ReadBackError> {
+    let mut entries = Vec::new();
+    while after < through {
+        let more = read_up_to_damage(reader, LogId::Catalog, after.next(), through)?;
+        after = more.last().map_or(through, |it| it.position.index);
+        entries.extend(more);
+    }
+    Ok(entries)
 }

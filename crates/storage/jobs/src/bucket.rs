@@ -119,8 +119,14 @@ impl AdmittedJob {
                 let missing = first_missing(bucket, seals).await;
                 Done(log, Finished::ForTail(owner, ForTail::MissingUpload(missing)))
             }
-            BucketJob::ReviveCatalog { survivor, up, by } => {
-                let revived = revive(bucket, &survivor, up, by).await.map(Box::new);
+            BucketJob::ReviveCatalog { survivor, uncertain, up, by } => {
+                let revived = async {
+                    let mut revived = revive(bucket, &survivor, up, by).await?;
+                    weir_archive::repeat_uncertain(bucket, &survivor, uncertain, &mut revived)
+                        .await?;
+                    Ok(Box::new(revived))
+                };
+                let revived = revived.await;
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
             BucketJob::ReadArchivedCatalog => {

@@ -104,6 +104,7 @@ impl Client {
         codes: impl Fn(R::Response) -> Vec<i16>,
         is_done: impl AsyncFnOnce() -> Result<bool>,
     ) -> Result<()> {
+        let mut has_timed_out = false;
         let is_answered = self.persist(async |_| {
             let coordinator = self.coordinator(group).await?;
             // This fails, or else the broker has just answered on the connection.
@@ -112,6 +113,7 @@ impl Client {
                 return Ok(false);
             };
             if codes.contains(&ResponseError::RequestTimedOut.code()) {
+                has_timed_out = true;
                 return Ok(false);
             }
             codes.into_iter().try_for_each(check)?;
@@ -119,6 +121,7 @@ impl Client {
         });
         let advice = "the answer was lost, and the outcome is unknown; see `weir group describe`";
         ensure!(is_answered.await? || is_done().await?, advice);
+        ensure!(!has_timed_out, "the deletion is in force, but a restore may still undo it");
         Ok(())
     }
 

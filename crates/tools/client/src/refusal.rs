@@ -4,6 +4,9 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::protocol::StrBytes;
 
+/// How a broker's message ends if its wait for the archive has run out.
+const NOT_ARCHIVED: &str = "the bucket lacks it so far, and a restore would undo it";
+
 #[derive(Debug, thiserror::Error)]
 #[error("{advice} ({code})")]
 pub(crate) struct Refusal {
@@ -32,7 +35,10 @@ pub(crate) fn is_final(error: &anyhow::Error) -> bool {
         |error: &std::io::Error| error.get_ref().is_some_and(|it| it.is::<rustls::Error>());
     error.is::<Final>()
         || error.downcast_ref().is_some_and(is_tls)
-        || error.downcast_ref().is_some_and(|refusal: &Refusal| !passes(refusal.code))
+        || error.downcast_ref().is_some_and(|refusal: &Refusal| {
+            // A repeat would find its work done, and report success.
+            !passes(refusal.code) || refusal.advice.ends_with(NOT_ARCHIVED)
+        })
 }
 
 fn passes(code: Code) -> bool {

@@ -47,6 +47,11 @@ pub enum BlockingJob {
         log: LogId,
         range: Salvage,
     },
+    /// The catalog's entries that its survivor does not know to be committed, up to any damage.
+    ReadUncertain {
+        after: LogIndex,
+        through: LogIndex,
+    },
     Scrub {
         log: LogId,
         from: LogIndex,
@@ -123,6 +128,8 @@ pub enum BucketJob {
     },
     ReviveCatalog {
         survivor: Box<Catalog>,
+        /// The commands in its log that follow, and may have been committed.
+        uncertain: Vec<weir_catalog::Command>,
         up: BTreeSet<BrokerId>,
         by: BootId,
     },
@@ -189,6 +196,7 @@ pub enum ForGroups {
 
 pub enum ForRevival {
     Read(Box<Result<Salvaged, ReadBackError>>),
+    Uncertain(Result<Vec<Entry>, ReadBackError>),
     Catalog(Result<Box<Catalog>, ArchiveError>),
     Archived(Result<Box<Catalog>, ArchiveError>),
 }

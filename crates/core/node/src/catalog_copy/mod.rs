@@ -459,7 +459,8 @@ impl CatalogCopy {
         Some((purpose, Ok(outcome)))
     }
 
-    /// A revival keeps only what its survivor knows to be committed, so that must outlive a crash.
+    /// A revival keeps all that its survivor knows to be committed, but only some of the rest. So that
+    /// knowledge must outlive a crash.
     /// The replica's own hint waits for some later write.
     fn write_down_commit(&self, out: &mut Output) {
         // While the entry waited for a checkpoint to be decoded, the log may have been cut or replaced.

@@ -5,11 +5,13 @@
 //! A claim cannot be taken back, so after one the old log is ended first, and the archive is claimed
 //! again with what that had gained. If the process ends halfway, the log is as it was.
 
-use weir_catalog::{ArchiveError, Catalog};
-use weir_machine::interface::job::BucketJob;
+use weir_catalog::{ArchiveError, Catalog, Command};
+use weir_log::{Entry, EntryKind};
+use weir_machine::interface::job::{BlockingJob, BucketJob, ReadBackError};
+use weir_machine::interface::message::Proposal;
 use weir_machine::output::Output;
 use weir_machine::revival_plan::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
-use weir_types::{BootId, CatalogVersion, Incarnation, LogId, Moment};
+use weir_types::{BootId, CatalogVersion, Incarnation, LogId, Moment, Position, format};
 
 use super::{CatalogCopy, lineage_of};
 use crate::bucket_check::BucketCheck;
@@ -30,6 +32,15 @@ struct Attempt {
     from: CatalogVersion,
     /// The incarnation of a claim that it has won, and could not use.
     claimed: Option<Incarnation>,
+    uncertain: Uncertain,
+}
+
+/// The commands in the log that the copy has not applied. A client may have had one confirmed.
+#[derive(Default)]
+struct Uncertain {
+    /// The copy's last entry and the log's, when they were read.
+    between: Option<(Position, Position)>,
+    commands: Vec<Command>,
 }
 
 impl CatalogRevival {
@@ -73,10 +84,42 @@ impl CatalogRevival {
             return;
         }
         let catalog = &*copy.catalog;
+        let last = copy.replica.remains().last.filter(|last| {
+            last.index > copy.applied.index
+                && copy.replica.holds(copy.applied)
+                && !copy.borrowing.is_borrowed
+        });
+        let between = last.map(|last| (copy.applied, last));
+        if between != attempt.uncertain.between {
+            attempt.uncertain = Uncertain { between, commands: Vec::new() };
+            if let Some((after, last)) = between {
+                attempt.try_at = Moment::NEVER;
+                return out
+                    .start(BlockingJob::ReadUncertain { after: after.index, through: last.index });
+            }
+        }
         (attempt.try_at, attempt.from) = (Moment::NEVER, catalog.version());
         let (survivor, up) =
             (Box::new(catalog.clone()), peer_table.brokers.keys().copied().collect());
-        out.transfer(BucketJob::ReviveCatalog { survivor, up, by: self.last_name });
+        let uncertain = attempt.uncertain.commands.clone();
+        out.transfer(BucketJob::ReviveCatalog { survivor, uncertain, up, by: self.last_name });
+    }
+
+    pub fn read(&mut self, now: Moment, entries: Result<Vec<Entry>, ReadBackError>) {
+        let attempt = self.attempt.as_mut().expect("a revival outlives its job");
+        match entries {
+            Ok(entries) => {
+                let commands = entries.iter().filter(|it| it.kind == EntryKind::Command);
+                let proposals = commands.filter_map(|it| format::decode::<Proposal>(&it.data).ok());
+                attempt.uncertain.commands = proposals.map(|it| it.command).collect();
+                attempt.try_at = now;
+            }
+            Err(error) => {
+                attempt.uncertain = Uncertain::default();
+                attempt.failure = Some(format!("its last entries cannot be read: {error}"));
+                attempt.try_at = now + TRY_AGAIN_AFTER;
+            }
+        }
     }
 
     /// Returns the catalog's next incarnation, once this broker has claimed the archive for it.

@@ -43,6 +43,10 @@ impl Node {
                 let logs = self.shards.values().filter_map(|status| status.replica.as_ref());
                 self.copy.borrow(now, archived, own, logs, &self.peer_table);
             }
+            Finished::ForRevival(ForRevival::Uncertain(entries)) => {
+                self.housekeeping_at = now;
+                self.revival.read(now, entries);
+            }
             Finished::ForRevival(ForRevival::Catalog(revived)) => {
                 self.housekeeping_at = now;
                 if let Some(revived) =

@@ -1,6 +1,7 @@
 //! A disaster undoes what the bucket lacks, so a change that takes something away is answered once it is there.
 //!
-//! It is in force already, and must work without the bucket too. So each wait has a deadline.
+//! It is in force already, and must work without the bucket too. So nothing waits for a bucket that is known
+//! to be down. Any other wait that runs out is answered with REQUEST_TIMED_OUT.
 //!
 //! Invariant: only the answer waits. The requests behind it are carried out meanwhile.
 
@@ -13,24 +14,41 @@ use weir_group::{GroupReply, GroupRequest};
 use weir_types::ShardId;
 
 use super::LOOK_AGAIN_AFTER;
-use crate::Backend;
+use super::confirmation::Confirmation;
 use crate::api::Api;
-use crate::awaited::{Awaited, Goal};
+use crate::awaited::{Awaited, End, Goal, Wait};
 use crate::call::Call;
+use crate::response::Response;
+use crate::{Backend, Closed};
 
-/// For settings and groups, whose requests name no time. A seal takes four of the bucket's answers, which
+/// The least wait, and the only one for requests that name no time. A seal takes four of the bucket's answers, which
 /// may take 2 s each, and franz-go gives up after 10 s.
 const ARCHIVED_WITHIN: Duration = Duration::from_secs(9);
 
 /// Leaves the rest of the wait to the connection as soon as another request is behind this one. librdkafka
 /// sends one for each group, all at once, and a deletion that has lain for a second is refused.
-pub(crate) async fn wait<B: Backend>(call: &Call<'_, B>, began: Instant) {
+pub(crate) async fn answer<B: Backend>(
+    call: &Call<'_, B>,
+    began: Instant,
+    mut response: impl Confirmation,
+) -> Result<Response, Closed> {
     let (admin, awaited) = (&call.client.admin, awaited_by(call, began + ARCHIVED_WITHIN).await);
-    while !awaited.is_nothing() && !awaited.is_over(&call.view()) {
-        if admin.requests.load(Relaxed) > call.frame.number {
-            return admin.awaited.set(awaited);
+    loop {
+        match awaited.end(&call.view()) {
+            Some(End::Confirmed) => return call.encode(&response, call.version()),
+            Some(End::TimedOut) => {
+                response.time_out();
+                return call.encode(&response, call.version());
+            }
+            None if admin.requests.load(Relaxed) > call.frame.number => {
+                let confirmed = call.encode(&response, call.version())?;
+                response.time_out();
+                let timed_out = call.frame.encode_response(&response, call.version())?;
+                admin.awaited.set(Some(Box::new(Wait { awaited, timed_out })));
+                return Ok(confirmed);
+            }
+            None => sleep(LOOK_AGAIN_AFTER).await,
         }
-        sleep(LOOK_AGAIN_AFTER).await;
     }
 }
 
@@ -39,7 +57,7 @@ async fn awaited_by<B: Backend>(call: &Call<'_, B>, usual_end: Instant) -> Await
     if let Some((version, deadline)) = call.has_taken_away.take() {
         let until = match call.frame.api {
             Api::AlterConfigs | Api::IncrementalAlterConfigs => usual_end,
-            _ => Instant::now() + (deadline - Instant::now()) / 2,
+            _ => deadline.max(usual_end),
         };
         goals.push((Goal::Archived(version), until));
     }

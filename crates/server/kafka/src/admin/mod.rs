@@ -7,6 +7,7 @@ pub mod archiving;
 mod broker_settings;
 pub mod cluster;
 pub mod configs;
+pub mod confirmation;
 mod group_settings;
 pub mod quorum;
 pub mod quotas;

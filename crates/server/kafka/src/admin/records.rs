@@ -114,9 +114,7 @@ async fn still_needed<B: Backend>(
     let unknown = || starts.keys().map(|&id| (id, None)).collect();
     let mut view = call.view();
     let has_holds = view.catalog.cluster_version().holds_after_disasters();
-    if starts.is_empty()
-        || (!has_holds && call.client.listener.refuses_transactions().is_some())
-    {
+    if starts.is_empty() || (!has_holds && call.client.listener.refuses_transactions().is_some()) {
         return BTreeMap::new();
     }
     if has_holds {

@@ -17,7 +17,7 @@ use tokio::time::{Sleep, sleep};
 use weir_types::prefetch;
 
 use crate::Backend;
-use crate::awaited::Awaited;
+use crate::awaited::{End, Wait};
 use crate::response::{Response, size};
 
 /// The most memory that an idle connection keeps for its next response.
@@ -32,8 +32,8 @@ const BYTES_IN_A_WRITE: usize = 256 << 10;
 /// response can keep a whole range in memory. Pieces that wait this long are copied.
 const LONGEST_LOAN: Duration = Duration::from_secs(1);
 
-/// What a [`Hold`] takes of memory.
-const HOLD_BYTES: usize = 128;
+/// What a [`Hold`] takes of memory, besides its other response.
+const HOLD_BYTES: usize = 256;
 const LOOK_AT_A_HOLD_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -48,13 +48,22 @@ pub struct ResponseQueue {
     /// How many bytes of pieces have left.
     position: u64,
     holds: VecDeque<Hold>,
+    hold_bytes: usize,
     next_look: Option<Pin<Box<Sleep>>>,
 }
 
 /// Nothing leaves from this `position` on, until the bucket has what the response there confirms.
 struct Hold {
     position: u64,
-    awaited: Awaited,
+    /// Of that response.
+    size: usize,
+    wait: Box<Wait>,
+}
+
+impl Hold {
+    fn bytes(&self) -> usize {
+        HOLD_BYTES + size(&self.wait.timed_out)
+    }
 }
 
 /// Whether the pieces may be slices of another's memory.
@@ -70,7 +79,7 @@ enum Loan {
 impl ResponseQueue {
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.piece_bytes + self.open.len() + self.holds.len() * HOLD_BYTES
+        self.piece_bytes + self.open.len() + self.hold_bytes
     }
 
     #[inline]
@@ -92,11 +101,13 @@ impl ResponseQueue {
     }
 
     /// Only a response with records `borrows` memory.
-    pub fn push(&mut self, response: Response, borrows: bool, awaited: Awaited) {
+    pub fn push(&mut self, response: Response, borrows: bool, wait: Option<Box<Wait>>) {
         self.close_open();
-        if !awaited.is_nothing() {
-            self.holds
-                .push_back(Hold { position: self.position + self.piece_bytes as u64, awaited });
+        if let Some(wait) = wait {
+            let position = self.position + self.piece_bytes as u64;
+            let hold = Hold { position, size: size(&response), wait };
+            self.hold_bytes += hold.bytes();
+            self.holds.push_back(hold);
         }
         self.piece_bytes += size(&response);
         self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
@@ -113,8 +124,12 @@ impl ResponseQueue {
     #[inline]
     pub fn release(&mut self, cx: &mut Context, backend: &impl Backend) {
         while let Some(hold) = self.holds.front() {
-            if hold.awaited.is_over(&backend.view()) {
-                self.holds.pop_front();
+            if let Some(end) = hold.wait.awaited.end(&backend.view()) {
+                let hold = self.holds.pop_front().expect("it was just seen");
+                self.hold_bytes -= hold.bytes();
+                if end == End::TimedOut {
+                    self.time_out(hold);
+                }
                 self.next_look = None;
             } else if self.next_look.as_mut().is_some_and(|it| it.poll_unpin(cx).is_pending()) {
                 return;
@@ -122,6 +137,23 @@ impl ResponseQueue {
                 self.next_look = Some(Box::pin(sleep(LOOK_AT_A_HOLD_EVERY)));
             }
         }
+    }
+
+    /// Puts the hold's other response in the place of the one that it has held.
+    fn time_out(&mut self, Hold { position, size: old, wait }: Hold) {
+        let (start, new) = ((position - self.position) as usize, size(&wait.timed_out));
+        let (mut at, mut instead) = (0, Some(wait.timed_out));
+        for piece in std::mem::take(&mut self.pieces) {
+            let is_held = (start..start + old).contains(&at);
+            at += piece.len();
+            match is_held {
+                true => self.pieces.extend(instead.take().into_iter().flatten()),
+                false => self.pieces.push_back(piece),
+            }
+        }
+        assert!(instead.is_none(), "no byte of a held response has left");
+        self.piece_bytes = self.piece_bytes - old + new;
+        self.holds.iter_mut().for_each(|it| it.position = it.position - old as u64 + new as u64);
     }
 
     fn bytes_free_to_leave(&self) -> usize {

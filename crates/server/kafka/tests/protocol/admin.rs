@@ -340,7 +340,7 @@ async fn a_creation_behind_a_change_of_settings_waits_for_the_bucket_in_its_plac
     client.send(&set("retention.ms", "777777777"), 1).await;
     client.send(&create(topic("new")).with_timeout_ms(60_000), 5).await;
     let altered = client.receive::<IncrementalAlterConfigsResponse>().await;
-    assert_eq!(altered.responses[0].error_code, 0);
+    assert_eq!(altered.responses[0].error_code, 7, "the bucket never got it");
     assert_eq!(client.receive::<CreateTopicsResponse>().await.topics[0].error_code, 0);
     assert_eq!(began.elapsed().as_secs(), 9, "a restore could undo it");
     client.call(&create(topic("newer")), 5).await;

@@ -439,7 +439,8 @@ async fn delete_three_groups() -> Vec<u64> {
     }
     let mut seconds = Vec::new();
     for _ in 0..3 {
-        assert_eq!(client.receive::<DeleteGroupsResponse>().await.results[0].error_code, 0);
+        // One that was refused for having lain too long would get 15.
+        assert_eq!(client.receive::<DeleteGroupsResponse>().await.results[0].error_code, 7);
         seconds.push(began.elapsed().as_secs());
     }
     seconds

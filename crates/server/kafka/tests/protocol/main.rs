@@ -3,6 +3,7 @@
 //! Time is paused, so a test that would hang instead jumps to its timeout and fails.
 
 mod admin;
+mod archiving;
 mod awaited_coordinators;
 mod backlogs;
 mod bad_input;

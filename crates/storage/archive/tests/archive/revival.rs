@@ -1,6 +1,6 @@
 //! The catalog goes on from a survivor, and takes back what the shards know beyond it.
 
-use weir_archive::{revive, verify};
+use weir_archive::{repeat_uncertain, revive, verify};
 use weir_catalog::{
     ArchiveError, Catalog, Command, FinalSeals, Outcome, Rejection, ShardAssignment,
 };
@@ -298,4 +298,29 @@ async fn a_revivals_hole_takes_in_the_trimmed_records_that_its_survivor_left_out
     assert_eq!(cluster.now().start(scans), Some(Offset(1)), "a consumer there is still in range");
     assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(HOLE + 1));
     assert!(weir_archive::verify(&cluster.bucket).await.is_sound());
+}
+
+fn keep_for(days: u64) -> Command {
+    let changes = vec![("retention.ms".into(), Some((days * 86_400_000).to_string()))];
+    Command::AlterTopic { name: "scans".into(), changes, replace: false, validate_only: false }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivors_uncertain_changes_are_repeated_unless_the_archive_has_later_ones() {
+    // The survivor's log ends with changes to 2 days and to 3.
+    let cases: [(&[u64], u64); 5] = [(&[], 3), (&[2], 3), (&[2, 3], 3), (&[2, 3, 4], 4), (&[5], 5)];
+    for (archived, expected) in cases {
+        let old = Cluster::found(1);
+        let scans = PartitionId::new(old.topic("scans", 1, FOR_EVER), 0);
+        let survivor = old.now();
+        archived.iter().for_each(|&days| _ = old.apply(keep_for(days)).unwrap());
+        archive(&old).await;
+        // The first try was interrupted after its claim.
+        try_revive(&old, &survivor).await.unwrap();
+        let mut new = try_revive(&old, &survivor).await.unwrap();
+        let uncertain = vec![keep_for(2), keep_for(3)];
+        repeat_uncertain(&old.bucket, &survivor, uncertain, &mut new).await.unwrap();
+        let days = new.retention(scans).unwrap().age.map(|it| it.as_secs() / 86_400);
+        assert_eq!(days, Some(expected), "after {archived:?}");
+    }
 }

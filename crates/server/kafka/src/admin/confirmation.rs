@@ -1,0 +1,81 @@
+//! The answers that can confirm a change which takes something away, and what they say if the bucket lacks it.
+
+use kafka_protocol::messages::{
+    AlterConfigsResponse, AlterUserScramCredentialsResponse, CreateAclsResponse,
+    DeleteAclsResponse, DeleteGroupsResponse, DeleteRecordsResponse, DeleteTopicsResponse,
+    IncrementalAlterConfigsResponse, OffsetDeleteResponse,
+};
+use kafka_protocol::protocol::{Encodable, StrBytes};
+
+use crate::codes::Code;
+
+pub(crate) const NOT_ARCHIVED: &str =
+    "the change may be in force, but the bucket lacks it so far, and a restore would undo it";
+
+pub(crate) trait Confirmation: Encodable {
+    /// Takes back each success.
+    fn time_out(&mut self);
+}
+
+/// Weir's commands take "outdated" for success, if their own earlier try was the cause.
+fn time_out(code: &mut i16, message: &mut Option<StrBytes>) {
+    if [0, Code::InvalidUpdateVersion.code()].contains(code) {
+        *code = Code::RequestTimedOut.code();
+        *message = Some(StrBytes::from_static_str(NOT_ARCHIVED));
+    }
+}
+
+macro_rules! with_messages {
+    ($($response:ty: $results:ident),*) => {$(
+        impl Confirmation for $response {
+            fn time_out(&mut self) {
+                for it in &mut self.$results {
+                    time_out(&mut it.error_code, &mut it.error_message);
+                }
+            }
+        }
+    )*};
+}
+
+with_messages!(
+    AlterConfigsResponse: responses,
+    IncrementalAlterConfigsResponse: responses,
+    CreateAclsResponse: results,
+    DeleteAclsResponse: filter_results,
+    AlterUserScramCredentialsResponse: results
+);
+
+impl Confirmation for DeleteTopicsResponse {
+    fn time_out(&mut self) {
+        self.responses
+            .iter_mut()
+            .for_each(|it| time_out(&mut it.error_code, &mut it.error_message));
+        crate::undelete::time_out(self);
+    }
+}
+
+impl Confirmation for DeleteRecordsResponse {
+    fn time_out(&mut self) {
+        for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {
+            // An error beside a start means that a group holds the trim back.
+            if it.error_code == 0 {
+                it.low_watermark = -1;
+            }
+            time_out(&mut it.error_code, &mut None);
+        }
+    }
+}
+
+impl Confirmation for DeleteGroupsResponse {
+    fn time_out(&mut self) {
+        self.results.iter_mut().for_each(|it| time_out(&mut it.error_code, &mut None));
+    }
+}
+
+impl Confirmation for OffsetDeleteResponse {
+    fn time_out(&mut self) {
+        for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {
+            time_out(&mut it.error_code, &mut None);
+        }
+    }
+}

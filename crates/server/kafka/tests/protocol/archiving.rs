@@ -1,0 +1,63 @@
+//! A change that takes something away is confirmed only if the bucket has it, or is known to be down.
+
+use std::time::Duration;
+
+use kafka_protocol::messages::{
+    DeleteTopicsRequest, DeleteTopicsResponse, MetadataRequest, MetadataResponse,
+};
+use tokio::time::sleep;
+use weir_catalog::Command;
+use weir_kafka::Backend;
+
+use crate::client::{Client, name};
+use crate::fake::Fake;
+
+const TIMED_OUT: i16 = 7;
+
+fn set_in_reach(fake: &Fake, is_in_reach: bool) {
+    fake.edit(|view| view.brokers.values_mut().for_each(|it| it.bucket.is_in_reach = is_in_reach));
+}
+
+async fn delete(client: &mut Client, topic: &str) {
+    let request = DeleteTopicsRequest::default().with_topic_names(vec![name(topic)]);
+    client.send(&request.with_timeout_ms(3000), 5).await;
+}
+
+async fn code(client: &mut Client) -> i16 {
+    client.receive::<DeleteTopicsResponse>().await.responses[0].error_code
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_deletion_is_confirmed_only_if_it_is_archived_or_the_bucket_is_down() {
+    let archive: fn(&Fake) = |fake| {
+        let catalog = fake.view().catalog.clone();
+        let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+        fake.apply(Command::Archived { segment, through }).unwrap();
+    };
+    for (then, expected) in [(archive, 0), (|it| set_in_reach(it, false), 0), (|_| {}, TIMED_OUT)] {
+        let fake = Fake::new();
+        set_in_reach(&fake, true);
+        let mut client = Client::of(&fake);
+        delete(&mut client, "scans").await;
+        // Beyond the request's own timeout, which a slow bucket cannot meet.
+        sleep(Duration::from_secs(8)).await;
+        then(&fake);
+        assert_eq!(code(&mut client).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn answers_that_wait_on_their_connection_time_out_and_leave_the_rest_intact() {
+    let fake = Fake::new();
+    set_in_reach(&fake, true);
+    fake.create("parcels", &[]);
+    fake.create("kept", &[]);
+    let mut client = Client::of(&fake);
+    for topic in ["scans", "parcels"] {
+        delete(&mut client, topic).await;
+    }
+    client.send(&MetadataRequest::default().with_topics(None), 9).await;
+    assert_eq!([code(&mut client).await, code(&mut client).await], [TIMED_OUT; 2]);
+    let left = client.receive::<MetadataResponse>().await.topics;
+    assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.name)), [Some(name("kept"))]);
+}

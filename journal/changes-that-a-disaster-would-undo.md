@@ -1,0 +1,38 @@
+# Changes that a disaster would undo
+
+**The problem.** Two tests showed a confirmed change undone in silence.
+A catalog's revival dropped a longer retention that its survivor had stored but not seen committed, so the shorter one could delete records.
+And over a bucket that took 2 s for each request, the wait for the archive ran out and answered "success", so a restore brought deleted groups back.
+
+## After the catalog's revival
+
+| option | verdict |
+|---|---|
+| Confirm a change only once a majority has written down its commit | That costs every change a round of writes, and fails when the survivor is the third voter. |
+| Take all the survivor's entries as committed | A seal or a hand-over that was never committed would contradict the shards. |
+| Write them to the archive before the claim | If the old log then finds a leader, it and the archive have different commands at the same versions. |
+| **Repeat the changes of settings, users, ACLs and quotas after the claim** | Chosen. The shards give back the rest, as before. |
+
+The survivor applies its uncertain entries to a spare copy, to learn their versions. They are repeated only if all that the archive has beyond the survivor is among them, so they undo no later change.
+An entry that was never committed can take effect, but its client was never told that it had failed.
+
+No survivor need have the change at all. So a revived catalog also expires and purges nothing until `weir resume`. Only those two are held, since the other chores remove nothing that a lost change could have kept.
+
+## A wait that runs out
+
+It now answers REQUEST_TIMED_OUT, unless no broker reaches the bucket. Changes must work without the bucket, and the status then says that it is down.
+
+- The wait was half of the request's timeout. With sarama's default of 3 s, every deletion over a slow bucket would now fail. So it is the whole timeout, and at least 9 s.
+- An answer that waits on its connection is already encoded. It is queued with its alternative, which takes its place. To hang up instead would fail the requests behind it.
+- Weir's own commands repeated a request that timed out, found it done, and reported success. They now stop and say what the broker said.
+
+**The cost.** At 2 s for each request, groups that are deleted during a seal need a second one, and report a timeout although they are deleted.
+
+## What it meets
+
+| feature | what happens |
+|---|---|
+| an interrupted revival | The old log is intact until the new one begins, so the next try reads the same entries. |
+| undeletion | A change of settings is repeated only for the very topic that it was made to. |
+| a damaged log | Entries are read up to the damage. A survivor that has borrowed the archive's catalog repeats none. |
+| the upgrade | The hold and the repeats need version 7. The timeout changes nothing stored, and does not wait for it. |
