@@ -3,7 +3,7 @@
 use kafka_protocol::messages::{
     AlterConfigsResponse, AlterUserScramCredentialsResponse, CreateAclsResponse,
     DeleteAclsResponse, DeleteGroupsResponse, DeleteRecordsResponse, DeleteTopicsResponse,
-    IncrementalAlterConfigsResponse, OffsetDeleteResponse,
+    IncrementalAlterConfigsResponse, OffsetCommitResponse, OffsetDeleteResponse,
 };
 use kafka_protocol::protocol::{Encodable, StrBytes};
 
@@ -73,6 +73,14 @@ impl Confirmation for DeleteGroupsResponse {
 }
 
 impl Confirmation for OffsetDeleteResponse {
+    fn time_out(&mut self) {
+        for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {
+            time_out(&mut it.error_code, &mut None);
+        }
+    }
+}
+
+impl Confirmation for OffsetCommitResponse {
     fn time_out(&mut self) {
         for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {
             time_out(&mut it.error_code, &mut None);

@@ -51,8 +51,7 @@ pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> 
     let turn = turn_to_commit(call).await;
     let began = Instant::now();
     let response = commit_each(call, call.decode().await?, turn).await;
-    archiving::wait(call, began).await;
-    call.encode(&response, call.version())
+    archiving::answer(call, began, response).await
 }
 
 async fn turn_to_commit<B: Backend>(call: &Call<'_, B>) -> OwnedSemaphorePermit {

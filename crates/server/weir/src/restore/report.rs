@@ -140,6 +140,7 @@ impl<'a> Report<'a> {
         }
         println!("If any old broker still has its disk, keep that: it holds the later records.");
         println!("Run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
+        crate::recover::print_holds(weir_broker::Holds::of(&self.restored.catalog), "");
     }
 
     fn print_the_real_command(&self) {
