@@ -47,6 +47,7 @@ mod group_commands;
 mod group_settings;
 mod group_splits;
 mod history_commands;
+mod hold_commands;
 mod holds;
 mod known_topics;
 mod lifecycle;

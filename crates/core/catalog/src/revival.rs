@@ -13,7 +13,7 @@
 //! | cancelled a move | Every move that is not handed over is cancelled, or in doubt. |
 //! | granted a seed | No seed that was outstanding is granted. |
 //! | closed or reopened a shard | Every shard is reopened, which voids any `Revive` on its way. |
-//! | lengthened a retention | Nothing expires until the operator resumes the cluster (`holds`). |
+//! | lengthened a retention | Nothing expires until the operator resumes the cluster (`hold_commands`). |
 //! | listed a transaction's input | Every shard lists its own again. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
 

@@ -6,7 +6,7 @@
 //! Invariant: a shard takes such a commit only once its topics are listed here, and once the archive
 //! shows that the cluster has had any. So a restore knows whether it must hold transactions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_group::KnownTopics;
@@ -14,15 +14,6 @@ use weir_types::{CatalogVersion, ShardId, TopicId};
 
 use crate::Catalog;
 use crate::command::Accepted;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct TransactionalInputs {
-    /// The command that listed the cluster's first one.
-    pub first_listed_at: Option<CatalogVersion>,
-    pub by_shard: BTreeMap<ShardId, BTreeSet<TopicId>>,
-    /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
-    pub incomplete: BTreeMap<ShardId, CatalogVersion>,
-}
 
 impl Catalog {
     pub fn may_have_transactional_groups(&self) -> bool {

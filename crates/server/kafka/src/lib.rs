@@ -36,6 +36,7 @@ mod closed;
 mod codec;
 mod codes;
 mod connection;
+mod current_view;
 mod dating;
 mod dispatch;
 mod fairness;

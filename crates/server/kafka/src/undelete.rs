@@ -16,7 +16,7 @@ use weir_group::{DeletedOffsets, DeletionId, GroupRefusal, GroupReply, GroupRequ
 use weir_node::Refusal;
 use weir_types::{CatalogVersion, ShardId};
 
-use crate::admin::confirmation::NOT_ARCHIVED;
+use crate::admin::confirmation::{Confirmation, NOT_ARCHIVED, time_out};
 use crate::admin::submit::submit;
 use crate::admin::{Failure, authorize, deadline, wait_until_topics_have_spread};
 use crate::call::{Call, mismatched};
@@ -87,12 +87,17 @@ pub(super) async fn answer<B: Backend>(
     Some(DeleteTopicsResponse::default().with_unknown_tagged_field(UNDELETE_TAG, field.into()))
 }
 
-/// Takes back the success of a purge.
-pub(crate) fn time_out(response: &mut DeleteTopicsResponse) {
-    if let Some(field) = response.unknown_tagged_fields.get_mut(&UNDELETE_TAG) {
-        let (error_code, error_message) = (Code::RequestTimedOut.code(), NOT_ARCHIVED.into());
-        let answer = Answer { error_code, error_message, ..Answer::default() };
-        *field = serde_json::to_vec(&answer).expect("it has only strings and numbers").into();
+impl Confirmation for DeleteTopicsResponse {
+    fn time_out(&mut self) {
+        self.responses
+            .iter_mut()
+            .for_each(|it| time_out(&mut it.error_code, &mut it.error_message));
+        // A purge.
+        if let Some(field) = self.unknown_tagged_fields.get_mut(&UNDELETE_TAG) {
+            let (error_code, error_message) = (Code::RequestTimedOut.code(), NOT_ARCHIVED.into());
+            let answer = Answer { error_code, error_message, ..Answer::default() };
+            *field = serde_json::to_vec(&answer).expect("it has only strings and numbers").into();
+        }
     }
 }
 

@@ -4,8 +4,7 @@ use weir_proto::catalog as proto;
 use weir_proto::catalog::transactional_inputs::Topics;
 use weir_types::format::{Decoded, Format, live};
 
-use crate::holds::Holds;
-use crate::transactional_inputs::TransactionalInputs;
+use crate::holds::{Holds, TransactionalInputs};
 
 impl Format for Holds {
     type Proto = proto::Holds;

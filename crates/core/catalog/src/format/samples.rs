@@ -354,7 +354,7 @@ fn what_waits_for_the_operator_keeps_its_encoding() {
         transactions_resumed_at: resumed,
         expiry: true,
     };
-    let transactional_inputs = Arc::new(crate::transactional_inputs::TransactionalInputs {
+    let transactional_inputs = Arc::new(crate::holds::TransactionalInputs {
         first_listed_at: first,
         by_shard: [(SHARD, [TOPIC].into())].into(),
         incomplete: [(ShardId(0), CatalogVersion(40))].into(),

@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::{
     AlterConfigsResponse, AlterUserScramCredentialsResponse, CreateAclsResponse,
-    DeleteAclsResponse, DeleteGroupsResponse, DeleteRecordsResponse, DeleteTopicsResponse,
+    DeleteAclsResponse, DeleteGroupsResponse, DeleteRecordsResponse,
     IncrementalAlterConfigsResponse, OffsetCommitResponse, OffsetDeleteResponse,
 };
 use kafka_protocol::protocol::{Encodable, StrBytes};
@@ -18,7 +18,7 @@ pub(crate) trait Confirmation: Encodable {
 }
 
 /// Weir's commands take "outdated" for success, if their own earlier try was the cause.
-fn time_out(code: &mut i16, message: &mut Option<StrBytes>) {
+pub(crate) fn time_out(code: &mut i16, message: &mut Option<StrBytes>) {
     if [0, Code::InvalidUpdateVersion.code()].contains(code) {
         *code = Code::RequestTimedOut.code();
         *message = Some(StrBytes::from_static_str(NOT_ARCHIVED));
@@ -44,15 +44,6 @@ with_messages!(
     DeleteAclsResponse: filter_results,
     AlterUserScramCredentialsResponse: results
 );
-
-impl Confirmation for DeleteTopicsResponse {
-    fn time_out(&mut self) {
-        self.responses
-            .iter_mut()
-            .for_each(|it| time_out(&mut it.error_code, &mut it.error_message));
-        crate::undelete::time_out(self);
-    }
-}
 
 impl Confirmation for DeleteRecordsResponse {
     fn time_out(&mut self) {

@@ -29,7 +29,7 @@ use super::{RETRY_PAUSE, authorize, deadline};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::groups::offset_fetch::current_view;
+use crate::current_view::current_view;
 use crate::offsets::{Question, look_up};
 
 /// Stands for the partition's end.
@@ -71,7 +71,7 @@ pub async fn delete<B: Backend>(
     });
 
     let raises = Vec::from_iter(raises);
-    let needed = still_needed(call, &exact).await;
+    let needed = still_needed(call, &exact, deadline).await;
     let safe = raises.iter().map(|&raise| {
         let (id, old, start) = raise?;
         match needed.get(&id).copied() {
@@ -110,17 +110,17 @@ pub async fn delete<B: Backend>(
 async fn still_needed<B: Backend>(
     call: &Call<'_, B>,
     starts: &BTreeMap<PartitionId, Offset>,
+    deadline: Instant,
 ) -> BTreeMap<PartitionId, Option<Offset>> {
     let unknown = || starts.keys().map(|&id| (id, None)).collect();
-    let mut view = call.view();
-    let has_holds = view.catalog.cluster_version().holds_after_disasters();
+    let has_holds = call.view().catalog.cluster_version().holds_after_disasters();
     if starts.is_empty() || (!has_holds && call.client.listener.refuses_transactions().is_some()) {
         return BTreeMap::new();
     }
-    if has_holds {
-        let Ok(current) = current_view(call).await else { return unknown() };
-        view = current;
+    if has_holds && !catch_up(call, deadline).await {
+        return unknown();
     }
+    let view = call.view();
     let questions = view.catalog.shards().keys().map(|&shard| {
         let mut starts = starts.clone();
         starts.retain(|id, _| view.catalog.may_be_transactional_input(id.topic, shard));
@@ -134,13 +134,24 @@ async fn still_needed<B: Backend>(
         *lowest = offset.min(*lowest);
     }
     // A shard may have answered after a disaster, which has taken its groups back already.
-    if has_holds && !questions.is_empty() && current_view(call).await.is_err() {
+    if has_holds && !questions.is_empty() && !catch_up(call, deadline).await {
         return unknown();
     }
     if call.view().catalog.transactions_held_since().is_some() {
         needed.extend(starts.keys().map(|&id| (id, Some(Offset(0)))));
     }
     needed
+}
+
+/// Whether this broker's copy of the catalog has become current. It outlasts an election.
+async fn catch_up<B: Backend>(call: &Call<'_, B>, deadline: Instant) -> bool {
+    while current_view(call).await.is_err() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    true
 }
 
 async fn ask<B: Backend>(

@@ -24,11 +24,11 @@ use weir_node::View;
 use weir_types::{Offset, PartitionId, TopicId};
 
 use super::membership::{caller, same_client};
-use super::offset_fetch::current_view;
 use super::{REWIND_TAG, TOPIC_IDS_FROM, ask_each, code_for_member};
 use crate::admin::{archiving, deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
+use crate::current_view::current_view;
 use crate::names::{TopicKey, is_former_id};
 use crate::quirks::{held_commits, kafkajs};
 use crate::response::Response;

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopics;
 use kafka_protocol::messages::offset_fetch_response::{
@@ -14,9 +13,7 @@ use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse};
-use tokio::time::{Instant, timeout_at};
 use weir_access::{Operation, Resource};
-use weir_catalog::Command;
 use weir_group::{
     Caller, Committed, GroupRefusal, GroupReply, GroupRequest, KnownTopics, OffsetQuery, limits,
 };
@@ -27,13 +24,12 @@ use super::membership::{caller, same_client};
 use super::{ResponseSize, TOPIC_IDS_FROM, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
+use crate::current_view::current_view;
 use crate::fairness::LARGE_READ;
 use crate::names::{TopicKey, locate, topic_uuid};
 use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
 use crate::{Backend, Closed};
-
-const CATALOG_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
 /// Partitions by topic. `None` asks for all that have an offset.
 type Asked = Option<Vec<(TopicKey, Vec<i32>)>>;
@@ -231,15 +227,6 @@ fn unknown_names<'a, B: Backend>(
         (key.find(view).is_none() && call.can(Operation::Describe, Resource::Topic(name)))
             .then_some((name, indexes))
     })
-}
-
-/// A view that has every change of the catalog which was answered before now.
-pub(crate) async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {
-    let deadline = Instant::now() + CATALOG_ANSWERS_WITHIN;
-    let barrier = timeout_at(deadline, call.ask_catalog(Command::BARRIER, call.seen(), deadline));
-    // A rejection has been through the log too.
-    let is_current = !call.view().may_lack_topics() && matches!(barrier.await, Ok(Ok(_)));
-    is_current.then(|| call.view()).ok_or(Code::CoordinatorLoadInProgress)
 }
 
 async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &Asked) -> bool {
