@@ -107,6 +107,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
 - [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
+- [No write outlives its abort](no-write-outlives-its-abort.md). A new epoch for librdkafka, the last abort in each enlistment, and strict numbers for KafkaJS.
+- [Fewer exceptions in the rules for sequences](fewer-exceptions-for-sequences.md). What KafkaJS may reuse, and attempts on one connection.
 - [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
 - [librdkafka, and a group's coordinator that has left](librdkafka-and-a-coordinator-that-left.md).
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).

@@ -278,6 +278,34 @@ def test_other_records_under_the_same_sequence_are_not_acknowledged(start_cluste
 
 
 @pytest.mark.weir_only
+def test_an_unknown_producers_batch_does_not_overtake_a_refused_one_across_reconnections(start_cluster):
+    """No ledger hears of the first batch, which a follower refuses. librdkafka would take the second's answer for both."""
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    wire.create_topic(cluster.bootstrap, "scans")
+    first, second = (wire.batch(wire.record(b"scan %d" % it), sequence=(10**9, 0, it)) for it in (5, 6))
+
+    def send_on_a_new_connection(broker, batch):
+        with wire.Connection(broker.kafka) as connection:
+            return connection.produce("scans", 0, batch).error
+
+    def is_refused_as_unknown():
+        leader = cluster.leader()
+        send_on_a_new_connection(cluster.brokers[leader.id % 3], first)
+        assert (error := send_on_a_new_connection(leader, second)) != 0, "it has overtaken the first"
+        return error == 20
+
+    for _ in range(5):
+        wait_until(is_refused_as_unknown, "the second batch to be judged")
+
+    def are_stored_over_one_connection():
+        with wire.Connection(cluster.leader().kafka) as connection:
+            return any(connection.produce("scans", 0, first).error == 0 for _ in range(3)) and connection.produce("scans", 0, second).error == 0
+
+    wait_until(are_stored_over_one_connection, "both batches to be stored")
+
+
+@pytest.mark.weir_only
 def test_a_duplicate_is_acknowledged_with_the_time_of_its_record(start_cluster):
     """Under LogAppendTime, the answer to a retry gives the time that the record has, as Kafka's does."""
     bootstrap = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap

@@ -100,8 +100,8 @@ class Scene:
 
 @pytest.fixture
 def start_scene(start_cluster):
-    def start(brokers=1, partitions=1, first_retry_ms=300, retries=100):
-        cluster = start_cluster(brokers=brokers, shards=brokers, settings=SMALL_LOG | {"seal.interval": "1s"})
+    def start(brokers=1, partitions=1, first_retry_ms=300, retries=100, settings=None):
+        cluster = start_cluster(brokers=brokers, shards=brokers, settings=SMALL_LOG | {"seal.interval": "1s"} | (settings or {}))
         proxies = put_proxies_before(cluster)
         cluster.wait_for_all(lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the preferred leaders")
         wire.create_topic(cluster.bootstrap, TOPIC, partitions)
@@ -143,8 +143,22 @@ def test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it(start_scene):
 
 
 @pytest.mark.weir_only
-def test_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send(start_scene):
+def test_kafkajs_carries_on_after_a_send_has_failed_behind_one_that_the_old_leader_has(start_scene):
     scene = start_scene(brokers=3, retries=5)
+    old = scene.begin_and_lose("request", TICK)
+    scene.move_to_another_leader()
+    scene.begin([{"value": "overtaking", "partition": 0}])
+    assert scene.outcome() != "acknowledged"
+    old.hang_up()
+    scene.await_acknowledgements()
+    scene.send(TICK)
+    scene.send(TICK)
+    assert scene.stored() == {"tick": 4}
+
+
+@pytest.mark.weir_only
+def test_at_version_6_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send(start_scene):
+    scene = start_scene(brokers=3, retries=5, settings={"tuning.newest_version": 6})
     old = scene.begin_and_lose("request", TICK)
     scene.move_to_another_leader()
     scene.send(TICK)
@@ -182,7 +196,7 @@ def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(
 
 @pytest.mark.weir_only
 def test_kafkajs_carries_on_after_a_late_request_has_left_a_gap(start_scene):
-    """It need never send the missing numbers, so no gap of its can be refused, even under one leader."""
+    """It need never send the missing numbers, so a gap is measured from the highest number that is stored."""
     scene = start_scene(first_retry_ms=3000)
     is_held, may_pass = threading.Event(), threading.Event()
 
@@ -313,13 +327,10 @@ def test_a_send_to_two_brokers_that_succeeds_has_all_its_records_stored(start_sc
 
 INIT_PRODUCER_ID = 22
 OUT_OF_ORDER = 45
-TAKEN_FOR_KAFKAJS = pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesExc(AssertionError, match="after a gap"), reason="nothing tells such a client from KafkaJS"
-)
 
 
 @pytest.mark.weir_only
-@pytest.mark.parametrize(("version", "leader_epoch"), [(8, 0), (7, -1), (5, 0), pytest.param(7, 0, marks=TAKEN_FOR_KAFKAJS)])
+@pytest.mark.parametrize(("version", "leader_epoch"), [(8, 0), (7, -1), (5, 0), (7, 0)])
 def test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused(start_cluster, version, leader_epoch):
     """A client that asks for its producer id as KafkaJS does keeps every check of its sequence numbers."""
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)

@@ -1,16 +1,38 @@
 """A classic producer's write that the network delays does not join its next transaction."""
 
 import contextlib
+import json
+import os
+import subprocess
 
 import pytest
+from confluent_kafka import Producer
 
 import raw_kafka
-from cluster import wait_until
+from cluster import ROOT, http, wait_until, weir
 from kits import any_request as wire
-from test_transactions import SETTINGS, TRANSACTIONAL_BATCH, first_partition, started
+from proxy import put_proxies_before
+from test_kafkajs_producers import MODULES
+from test_transactions import AGAIN, SETTINGS, TRANSACTIONAL_BATCH, RawProducer, first_partition, started
 from topic import Topic
 
 pytestmark = pytest.mark.weir_only
+NOT_LEADER, OUT_OF_ORDER, STALE_EPOCH = 6, 45, 47
+
+
+def write_on(link, producer, value, sequence=0):
+    """Returns the error."""
+    batch = raw_kafka.batch(raw_kafka.record(value), codec=TRANSACTIONAL_BATCH, sequence=(*producer.identity.values(), sequence))
+    data = [{"Name": producer.topic.name, "PartitionData": [{"Records": batch}]}]
+    answer = link.ask("Produce", 11, TransactionalId=producer.topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
+    return answer["Responses"][0]["PartitionResponses"][0]["ErrorCode"]
+
+
+def committed_up_to(last, topic):
+    def read():
+        return last in (values := weir("consume", topic.name, f"--bootstrap={topic.bootstrap}").split()) and values
+
+    return wait_until(read, "the last commit")
 
 
 @pytest.mark.parametrize("case", ["sent_again", "given_up"])
@@ -49,7 +71,50 @@ def greet_as_librdkafka(link):
 
 def test_librdkafkas_first_write_after_an_abort_is_not_refused(start_cluster):
     """If it were aborting again just then, it would wait for that write until the transaction timed out."""
-    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+    (proxy,) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).values()
+    with Topic(proxy.address).create() as topic:
+        producer, asked = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name}), []
+        proxy.before_request = asked.append
+        producer.init_transactions(120)
+
+        def writes_until_it_aborts():
+            asked.clear()
+            producer.begin_transaction()
+            producer.produce(topic.name, "aborted", partition=0)
+            assert producer.flush(120) == 0
+            producer.abort_transaction(120)
+            return asked.count(raw_kafka.PRODUCE)
+
+        writes_until_it_aborts()
+        # A busy broker may refuse any write now and then.
+        wait_until(lambda: writes_until_it_aborts() == 1, "a first write that is not refused", seconds=60)
+
+
+def test_librdkafkas_abort_fences_its_late_writes_on_any_connection(start_cluster):
+    (proxy,) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).values()
+    with Topic(proxy.address).create() as topic:
+        producer = Producer({"bootstrap.servers": topic.bootstrap, "transactional.id": topic.name})
+        producer.init_transactions(120)
+
+        def begin(value):
+            producer.begin_transaction()
+            producer.produce(topic.name, value, partition=0)
+            assert producer.flush(120) == 0
+
+        begin("aborted")
+        late = RawProducer(topic)
+        late.ask(late.coordinator, "DescribeTransactions", 0, lambda it: it["TransactionStates"][0], TransactionalIds=[topic.name])
+        late.take_identity(0)
+        producer.abort_transaction(120)
+        begin("kept")
+        with wire.Link(late.leader()) as link:
+            assert wait_until(lambda: (code := write_on(link, late, b"late", 2)) not in AGAIN and [code], "an answer") == [STALE_EPOCH]
+        producer.commit_transaction(120)
+        assert committed_up_to("kept", topic) == ["kept"]
+
+
+def test_at_version_6_librdkafka_keeps_its_epoch_and_its_first_write_after_an_abort_is_not_refused(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS | {"tuning.newest_version": 6}).bootstrap) as topic:
         producer = started(topic.create())
 
         def is_taken_at_once():
@@ -65,8 +130,8 @@ def test_librdkafkas_first_write_after_an_abort_is_not_refused(start_cluster):
         wait_until(is_taken_at_once, "a first write that is not refused", seconds=60)
 
 
-@pytest.mark.xfail(strict=False, reason="to refuse it could make a present librdkafka's abort hang")
 def test_a_late_write_of_librdkafka_is_not_stored_in_its_next_transaction(start_cluster):
+    """Even if it keeps its epoch, as it does under a name that the broker does not know."""
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
         producer = started(topic.create())
         with wire.Link(producer.leader()) as stalled:
@@ -102,17 +167,98 @@ def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(
             wait_until(lambda: not first_partition(stalled.ask("TxnOffsetCommit", 3, **fields))["ErrorCode"], "the retry")
 
 
-@pytest.mark.xfail(strict=False, reason="KafkaJS gives a request up without closing its connection")
-def test_a_late_write_of_kafkajs_is_not_stored_in_its_next_transaction(start_cluster):
+def test_a_late_write_of_kafkajs_is_not_committed_with_its_next_transaction(start_cluster):
+    """It is stored, since it has the bytes of a present one. But the producer's own write then fails."""
+    (proxy,) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=SETTINGS)).values()
+    with Topic(proxy.address).create() as topic, contextlib.ExitStack() as stack:
+        command = ["node", ROOT / "tests/clients/programs/node/one_send_transactions.js", proxy.address, topic.name]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "env": os.environ | {"NODE_PATH": str(MODULES)}}
+        stalled = stack.enter_context(wire.Link(proxy.broker.kafka))
+        stalled.ask("ApiVersions", 2)
+        producer, writes = stack.enter_context(subprocess.Popen(command, **pipes)), []
+        stack.callback(producer.kill)
+
+        def delay_the_first_write_until_the_second(request):
+            if request[:2] == raw_kafka.PRODUCE.to_bytes(2):
+                writes.append(request)
+                if len(writes) == 1:
+                    with proxy.closed():
+                        pass
+                    raise ConnectionResetError
+                if len(writes) == 2:
+                    stalled.socket.sendall(raw_kafka.sized(writes[0]))
+                    stalled.receive_body()
+            return request
+
+        proxy.edit = delay_the_first_write_until_the_second
+        print("late", "own", sep="\n", file=producer.stdin, flush=True)
+        assert producer.stdout.readline().strip() == "aborted: given up"
+        assert producer.stdout.readline().strip() == "aborted: OUT_OF_ORDER_SEQUENCE_NUMBER"
+        weir("produce", topic.name, "--partition=0", f"--bootstrap={topic.bootstrap}", input="plain")
+        assert committed_up_to("plain", topic) == ["plain"]
+
+
+def test_late_offsets_of_kafkajs_are_not_committed_with_its_next_transaction(start_cluster):
     with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
         producer = started(topic.create())
         as_kafkajs = {"TransactionalId": topic.name, "TransactionTimeoutMs": 60_000}
         producer.take_identity(producer.ask(producer.coordinator, "InitProducerId", 1, **as_kafkajs))
-        with wire.Link(producer.leader()) as stalled:
+
+        def add_group():
+            return producer.ask(producer.coordinator, "AddOffsetsToTxn", 1, GroupId=topic.name, **producer.own())
+
+        with wire.Link(producer.coordinator(0)) as stalled:
             stalled.ask("ApiVersions", 2)
-            assert (producer.add(), producer.end(commit=False), producer.add()) == (0, 0, 0)
-            before, sequence = producer.ends(), (*producer.identity.values(), 0)
-            batch = raw_kafka.batch(raw_kafka.record(b"aborted"), codec=TRANSACTIONAL_BATCH, sequence=sequence)
-            data = [{"Name": topic.name, "PartitionData": [{"Records": batch}]}]
-            stalled.ask("Produce", 7, TransactionalId=topic.name, Acks=-1, TimeoutMs=10_000, TopicData=data)
-        assert producer.ends() == before, "it is stored"
+            assert (add_group(), producer.end(commit=False), add_group()) == (0, 0, 0)
+            topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 0}]}]
+            stalled.ask("TxnOffsetCommit", 1, GroupId=topic.name, Topics=topics, **producer.own())
+        assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))
+
+
+@pytest.mark.parametrize("change", ["election", "move"])
+def test_a_late_write_is_not_stored_by_a_leader_that_never_saw_the_abort(start_cluster, change):
+    cluster = start_cluster(shards=1 if change == "election" else 2, settings=SETTINGS)
+    cluster.wait_in_sync()
+    with Topic(cluster.bootstrap) as topic, contextlib.ExitStack() as stack:
+        producer = started(topic.create())
+        stalled = {it.kafka: stack.enter_context(wire.Link(it.kafka)) for it in cluster.brokers}
+        for link in stalled.values():
+            link.ask("ApiVersions", 0)
+        # The next transaction opens only once every marker has come.
+        assert (producer.add(), producer.end(commit=False), producer.add()) == (0, 0, 0)
+        if change == "election":
+            old = cluster.leader()
+            topic.bootstrap = ",".join(it.kafka for it in cluster.brokers if it is not old)
+            old.kill()
+            del stalled[old.kafka]
+        else:
+            to = 1 - json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic.name}/shards"))[0]
+            weir("move", f"--dir={cluster.dir}", f"--topic={topic.name}", "--partition=0", f"--to={to}")
+            cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
+
+        def is_answered_by_its_leader():
+            return any(write_on(link, producer, b"late") != NOT_LEADER for link in stalled.values())
+
+        producer.ends()
+        wait_until(is_answered_by_its_leader, "the leader's answer")
+        assert producer.ends() == (0, 0), "it is stored"
+        with wire.Link(producer.leader()) as link:
+            wait_until(lambda: write_on(link, producer, b"kept") == 0, "a present write to be taken")
+
+
+@pytest.mark.parametrize("undeleted", [False, True], ids=["kept", "undeleted"])
+def test_a_late_copy_of_an_aborted_batch_joins_no_transaction(start_cluster, undeleted):
+    """It comes on a new connection, so only its sequence shows that it is late."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS | {"topics.auto_create": "false"})
+    with Topic(cluster.bootstrap) as topic:
+        producer = started(topic.create())
+        assert (producer.add(), producer.write(), producer.end(commit=False)) == (0, 0, 0)
+        wait_until(lambda: producer.ends() == (2, 2), "the marker")
+        if undeleted:
+            topic.observer.admin.delete_topics([topic.name])[topic.name].result()
+            weir("topic", "undelete", topic.name, f"--bootstrap={cluster.bootstrap}")
+        assert (producer.add(), producer.write()) == (0, OUT_OF_ORDER)
+        with wire.Link(producer.leader()) as link:
+            wait_until(lambda: write_on(link, producer, b"kept", 1) == 0, "its next batch")
+        assert producer.end(commit=True) == 0
+        assert committed_up_to("kept", topic) == ["kept"]

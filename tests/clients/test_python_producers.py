@@ -39,7 +39,6 @@ def test_kafka_pythons_commit_returns_after_its_coordinator_was_killed(start_clu
         producer.close(0)
 
 
-@pytest.mark.xfail(strict=False, reason="it reports success after a write was refused for its old epoch")
 def test_kafka_pythons_commit_fails_if_its_transaction_has_timed_out(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"producers.transactions": "true"})
     wire.create_topic(cluster.bootstrap, "scans")

@@ -74,13 +74,8 @@ impl ShardMachine {
             {
                 Write::Records(produce).refuse(&mut self.around.out, Ok(Unavailable))
             }
-            (Some((lead, _)), write)
-                if sent_since.is_some_and(|it| lead.may_have_aborted_since(&from, it)) =>
-            {
-                write.refuse(&mut self.around.out, Ok(Unavailable))
-            }
             (Some((lead, shard)), write) => {
-                match lead.write(now, (shard, &self.around.view.catalog), from, write) {
+                match lead.write(now, (shard, &self.around.view.catalog), from, write, sent_since) {
                     Ok(passed) => passed.into_iter().for_each(|it| self.pass_on(now, it)),
                     Err(write) => write.refuse(&mut self.around.out, Ok(Unavailable)),
                 }

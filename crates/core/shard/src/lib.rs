@@ -18,6 +18,7 @@
 //! | what readers and leaders ask about transactions | `transactions` |
 //! | after a disaster | `salvage`, `stand_in` |
 //! | the producers in checkpoints and hand-overs from before cluster version 5 | `version_4` |
+//! | the rules that cluster version 7 has replaced | `version_6` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -46,6 +47,7 @@ mod too_old;
 mod transactions;
 mod uptime;
 mod version_4;
+mod version_6;
 mod window;
 
 pub use admission::{Admission, RETRY_WINDOW, TableLimits, Timekeeper, room_for_arrivals};

@@ -30,6 +30,10 @@ pub(crate) const COMPRESSED_FINGERPRINTED: u8 = 5;
 const FORGOT_REFUSALS: u8 = 1;
 /// Another: the entry has the time and the users, which a producers' table needs.
 const HAS_UPTIME: u8 = 2;
+/// Flags of a row, after its fingerprint: its user is not that of the row before, and follows.
+const IS_ANOTHER_USERS: u8 = 1;
+/// Since cluster version 7.
+const IS_FIRST_ATTEMPT: u8 = 2;
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
 /// ranges in one log, each with a checkpoint in every replica's memory.
 pub(crate) const MOST_RATIO: usize = 16;
@@ -85,7 +89,10 @@ impl Packer {
             self.table.extend_from_slice(&fingerprint.0.get().to_le_bytes());
             if let Some(last) = &mut self.last_user {
                 let is_another = std::mem::replace(last, batch.user()) != batch.user();
-                self.table.push(is_another.into());
+                self.table.push(
+                    (u8::from(is_another) * IS_ANOTHER_USERS)
+                        | (u8::from(batch.is_first_attempt()) * IS_FIRST_ATTEMPT),
+                );
                 if is_another {
                     self.table.extend_from_slice(&batch.user().to_bytes());
                 }
@@ -198,18 +205,20 @@ impl RowReader<'_> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let topic = TopicId(number()?);
         let partition = PartitionId::new(topic, number()?);
-        let header = Header::decode(self.last_time, &mut self.table)?;
+        let mut header = Header::decode(self.last_time, &mut self.table)?;
         self.last_time = header.max_timestamp;
         self.records_left = self.records_left.checked_sub(header.records_bytes as usize)?;
         let mut fingerprint = None;
         if self.has_fingerprints && header.sequence().is_some() {
             let bytes = self.table.split_off(..size_of::<u32>())?.try_into().ok()?;
             fingerprint = Some(Fingerprint(NonZeroU32::new(u32::from_le_bytes(bytes))?));
-            if let Some(user) = &mut self.last_user
-                && *self.table.split_off_first()? != 0
-            {
-                let (bytes, rest) = self.table.split_first_chunk()?;
-                (*user, self.table) = (UserKey::from_bytes(*bytes), rest);
+            if let Some(user) = &mut self.last_user {
+                let flags = *self.table.split_off_first()?;
+                header.is_first_attempt = flags & IS_FIRST_ATTEMPT != 0;
+                if flags & IS_ANOTHER_USERS != 0 {
+                    let (bytes, rest) = self.table.split_first_chunk()?;
+                    (*user, self.table) = (UserKey::from_bytes(*bytes), rest);
+                }
             }
         }
         Some(Row { partition, header, fingerprint, user: self.last_user.unwrap_or_default() })

@@ -124,7 +124,7 @@ impl StandIn {
     /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
     pub fn recall(&mut self, id: PartitionId, batch: BatchView) {
         let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
-        let Ledger { partitions, census, clock, .. } = &mut self.ledger;
+        let Ledger { partitions, census, clock, is_at_version_7, .. } = &mut self.ledger;
         let partition = partitions.get_mut(&id).expect("likewise");
         let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
         if base < known.end {
@@ -140,7 +140,7 @@ impl StandIn {
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
-        partition.producers.recall(sequence, content, base, *clock, census);
+        partition.producers.recall(sequence, content, base, *clock, census, *is_at_version_7);
     }
 
     /// Learns which transactions are open. Call before [`Self::recall`] is given the batch.

@@ -23,8 +23,8 @@ use weir_types::{
 use crate::id_state::is_a_group;
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
 use crate::{
-    Change, Marker, Note, Outbox, Outcome, Participant, Proof, QuestionId, Route, Routes,
-    TransactionKey, TransactionReply, TransactionRequest, TransactionalIds,
+    Change, Enlistment, Marker, Note, Outbox, Outcome, Participant, Proof, QuestionId, Route,
+    Routes, TransactionKey, TransactionReply, TransactionRequest, TransactionalIds,
 };
 
 /// A partition that the catalog has not heard of by then was lost with its log's end. If it does
@@ -214,9 +214,8 @@ impl Coordinator {
                 out.replies.push((ticket, TransactionReply::Listed(ids.list(after.as_deref()))))
             }
             Read::Verify(from, question, transactor, participants) => {
-                let verified = ids.find(&transactor.id, split).and_then(|state| {
-                    state.verify(transactor.instance, &participants).map(|()| state.number)
-                });
+                let state = ids.find(&transactor.id, split);
+                let verified = state.and_then(|it| it.verify(transactor.instance, &participants));
                 out.notes.push((from, Note::Enlisted(question, verified)));
             }
             Read::Inquire(from, key, participants) => {
@@ -450,12 +449,13 @@ impl Coordinator {
     /// Looks at the next few ids.
     fn expire(&mut self, wall: Timestamp, ids: &TransactionalIds) {
         let after = self.expire_after.take();
-        for (id, state) in ids.after(after.as_deref()).take(IDS_IN_AN_EXPIRY) {
+        for (count, (id, state)) in (1..=IDS_IN_AN_EXPIRY).zip(ids.after(after.as_deref())) {
             if state.used < wall - limits::ID_LIFETIME && state.transactions().count() == 0 {
                 let expire = Change::Expire { id: id.clone(), used: state.used };
                 self.changes.push((expire, Asker::Nobody));
             }
-            self.expire_after = Some(id.clone());
+            // After a short page it starts again, or new ids that count upward would keep it at the end.
+            self.expire_after = (count == IDS_IN_AN_EXPIRY).then(|| id.clone());
         }
     }
 }
@@ -504,7 +504,9 @@ fn tell(asker: Asker, outcome: Outcome, change: &Change, out: &mut Outbox) {
     match asker {
         Asker::Nobody => {}
         Asker::Shard(shard, question) => {
-            out.notes.push((shard, Note::Enlisted(question, outcome.map(|(_, number)| number))))
+            // Its epoch is this transaction's alone, or else the transaction can only abort.
+            let answer = outcome.map(|(_, number)| Enlistment { number, last_abort: None });
+            out.notes.push((shard, Note::Enlisted(question, answer)))
         }
         Asker::Client(ticket, _) => {
             let reply = match (outcome, change) {

@@ -8,6 +8,8 @@
 //! Invariant: a write joins a part only once the coordinator has named that part's transaction to this leader.
 //! A disaster can lose a marker, and a classic producer's next transaction has the same epoch.
 //!
+//! Invariant: no write passes that may have been sent before its producer's last abort under the same epoch.
+//!
 //! One producer's writes leave in the order in which they came. Each costs the coordinator a question, so
 //! only so many wait for one producer, and for one user (I5).
 
@@ -17,12 +19,15 @@ use std::time::Duration;
 
 use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
 use weir_types::{
-    Decision, Moment, Pipelining, ProducerId, Term, TransactionNumber, TransactionProtocol,
-    TransactionRefusal, Transactor, UserKey,
+    Decision, Moment, ProducerId, Term, TransactionNumber, TransactionProtocol, TransactionRefusal,
+    Transactor, UserKey,
 };
 
+use crate::aborts::Aborts;
 use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
-use crate::{Change, Note, Outbox, Part, Participant, Parts, QuestionId, Routes, TransactionKey};
+use crate::{
+    Change, Enlistment, Note, Outbox, Part, Participant, Parts, QuestionId, Routes, TransactionKey,
+};
 
 /// A part is asked about so often, once it has been open for as long. Only after a disaster does that end one.
 const INQUIRE_EVERY: Duration = Duration::from_secs(2);
@@ -77,9 +82,8 @@ pub struct Gate<W> {
     leads_since: Moment,
     /// When each producer's last marker came.
     marked_at: BTreeMap<ProducerId, Moment>,
-    /// Likewise, of an abort.
-    aborted_at: BTreeMap<ProducerId, Moment>,
     forget_markers_at: Moment,
+    aborts: Aborts,
 }
 
 /// The parts that have been confirmed to this leader: each one's transaction, and its participant's stay then.
@@ -88,6 +92,7 @@ type Confirmed = BTreeMap<(Participant, ProducerId), (TransactionNumber, Option<
 struct Held<W> {
     write: W,
     user: UserKey,
+    sent_since: Option<Moment>,
     transactor: Transactor,
     /// Each with its stay when the write came.
     participants: Vec<(Participant, Option<u32>)>,
@@ -130,19 +135,23 @@ impl<W> Gate<W> {
             doubt_at: Moment::NEVER,
             leads_since: now,
             marked_at: BTreeMap::new(),
-            aborted_at: BTreeMap::new(),
+            aborts: Aborts::default(),
             forget_markers_at: now,
         }
     }
 
-    /// Gives the write back if it need not wait, or as an error if there is no room for it to.
+    /// Gives the write back if it need not wait, or as an error if it is to be sent again.
+    /// It was sent no earlier than `sent_since`, which is `None` if its sequence alone is to tell whether it is late.
     pub fn arrive(
         &mut self,
         now: Moment,
         ledger: &dyn Ledger,
         (transactor, participants): (Transactor, Vec<Participant>),
-        (user, write): (UserKey, W),
+        (user, sent_since, write): (UserKey, Option<Moment>, W),
     ) -> Result<Option<W>, W> {
+        if self.aborts.may_follow(&transactor, sent_since) {
+            return Err(write);
+        }
         let mut lacking = participants;
         lacking.retain(|it| !has_part(ledger, &self.confirmed, it, &transactor));
         if lacking.is_empty() && !self.lines.contains_key(&transactor.id) {
@@ -156,19 +165,24 @@ impl<W> Gate<W> {
         {
             return Err(write);
         }
-        self.hold(now, ledger, (transactor, lacking), false, (user, write));
+        self.hold(now, ledger, (transactor, lacking), false, (user, sent_since, write));
         Ok(None)
     }
 
     /// For a write that is going to be refused. It passes once its transaction can only abort.
+    /// Gives it back if it is to be sent again, so that a late one dooms no transaction but its own.
     pub fn arrive_doomed(
         &mut self,
         now: Moment,
         ledger: &dyn Ledger,
         to: (Transactor, Vec<Participant>),
-        write: (UserKey, W),
-    ) {
-        self.hold(now, ledger, to, true, write);
+        (user, sent_since, write): (UserKey, Option<Moment>, W),
+    ) -> Result<(), W> {
+        if self.aborts.may_follow(&to.0, sent_since) {
+            return Err(write);
+        }
+        self.hold(now, ledger, to, true, (user, sent_since, write));
+        Ok(())
     }
 
     fn hold(
@@ -177,13 +191,14 @@ impl<W> Gate<W> {
         ledger: &dyn Ledger,
         (transactor, lacking): (Transactor, Vec<Participant>),
         dooms: bool,
-        (user, write): (UserKey, W),
+        (user, sent_since, write): (UserKey, Option<Moment>, W),
     ) {
         self.last_serial += 1;
         let id = transactor.id.clone();
         let held = Held {
             write,
             user,
+            sent_since,
             participants: lacking.into_iter().map(|it| (it.clone(), ledger.stay(&it))).collect(),
             answer: (!(1..=limits::ID_BYTES).contains(&id.len())).then_some(Err(InvalidId)),
             transactor,
@@ -201,18 +216,22 @@ impl<W> Gate<W> {
 
     pub fn enlisted(
         &mut self,
+        now: Moment,
         question: QuestionId,
-        answer: Result<TransactionNumber, TransactionRefusal>,
+        answer: Result<Enlistment, TransactionRefusal>,
     ) {
         let id = self.questions.get(&question.serial).filter(|_| question.term == self.term);
         let Some(id) = id else { return };
         let line = self.lines.get_mut(id).expect("a question's write waits");
         let held = line.iter_mut().find(|it| it.serial == question.serial).expect("likewise");
+        if let Ok(Enlistment { last_abort: Some(number), .. }) = answer {
+            self.aborts.note(now, held.transactor.instance, number);
+        }
         // These pass, and it will ask again.
         if held.answer.is_none()
             && !matches!(answer, Err(Concurrent | OnAnotherShard | Unavailable))
         {
-            held.answer = Some(answer);
+            held.answer = Some(answer.map(|it| it.number));
             self.stirred.insert(id.clone());
         }
     }
@@ -275,17 +294,6 @@ impl<W> Gate<W> {
         }
     }
 
-    /// Likewise, for one that was sent at any time `since`. A producer commits only once all its writes are answered.
-    ///
-    /// KafkaJS gives a write up without hanging up, so to refuse it would show nothing. And only the aborts
-    /// that this leader has seen count, since sarama has no retry to spare after a change of leader.
-    pub fn may_have_aborted_since(&self, of: &Transactor, since: Moment) -> bool {
-        let producer = of.instance.producer;
-        of.protocol == TransactionProtocol::Classic
-            && producer.pipelining() != Pipelining::ReusesSequences
-            && self.aborted_at.get(&producer).is_some_and(|&at| since < at)
-    }
-
     /// Gives these writes back.
     pub fn withdraw(&mut self, is_meant: impl Fn(&W) -> bool) -> Vec<W> {
         let mut withdrawn = Vec::new();
@@ -306,10 +314,9 @@ impl<W> Gate<W> {
         if now >= self.forget_markers_at {
             self.forget_markers_at = now + REMEMBER_MARKERS_FOR;
             self.marked_at.retain(|_, at| now - *at < REMEMBER_MARKERS_FOR);
-            self.aborted_at.retain(|_, at| now - *at < REMEMBER_MARKERS_FOR);
         }
         if decision == Decision::Abort {
-            self.aborted_at.insert(key.instance.producer, now);
+            self.aborts.note(now, key.instance, key.number);
         }
         self.marked_at.insert(key.instance.producer, now);
         for held in self.lines.get_mut(&key.id).into_iter().flatten() {
@@ -345,7 +352,7 @@ impl<W> Gate<W> {
         for id in std::mem::take(&mut self.stirred) {
             let Some(mut line) = self.lines.remove(&id) else { continue };
             while let Some(verdict) =
-                line.front().and_then(|it| it.verdict(now, ledger, &self.confirmed))
+                line.front().and_then(|it| it.verdict(now, ledger, &self.confirmed, &self.aborts))
             {
                 let held = line.pop_front().expect("it was just judged");
                 self.questions.remove(&held.serial);
@@ -450,6 +457,7 @@ impl<W> Held<W> {
         now: Moment,
         ledger: &dyn Ledger,
         confirmed: &Confirmed,
+        aborts: &Aborts,
     ) -> Option<Result<Option<Change>, TransactionRefusal>> {
         let Transactor { id, instance, .. } = &self.transactor;
         // The ledger will refuse its writes to one that has moved, and the client will send them again.
@@ -463,6 +471,8 @@ impl<W> Held<W> {
         let parts = || lacking.iter().filter_map(|it| ledger.parts().get(it, instance.producer));
         match self.answer {
             Some(Err(refusal)) => Some(Err(refusal)),
+            // A client that has left never hears this. One that is still there sends it again.
+            _ if aborts.may_follow(&self.transactor, self.sent_since) => Some(Err(Unavailable)),
             _ if lacking.is_empty() && (!self.dooms || self.answer.is_some()) => Some(Ok(None)),
             // Its retry will hear from the coordinator what has happened.
             Some(Ok(number)) if self.marked >= Some(number) => Some(Err(Unavailable)),

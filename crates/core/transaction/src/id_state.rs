@@ -16,7 +16,9 @@ use weir_types::{
 };
 
 use crate::limits::{self, LAST_EPOCH};
-use crate::{Description, Init, Outputs, Participant, TransactionKey, TransactionState};
+use crate::{
+    Description, Enlistment, Init, Outputs, Participant, TransactionKey, TransactionState,
+};
 
 type Judged<T> = Result<T, TransactionRefusal>;
 
@@ -29,6 +31,8 @@ pub(crate) struct IdState {
     pub previous: Option<ProducerEpoch>,
     /// How the last transaction ended, unless the producer has started again since.
     pub last_decision: Option<Decision>,
+    /// The last transaction that a classic producer has aborted itself, and so without a new epoch.
+    pub last_abort: Option<(ProducerEpoch, TransactionNumber)>,
     pub timeout: Duration,
     pub used: Timestamp,
     /// Of the last transaction that was opened.
@@ -150,11 +154,17 @@ impl IdState {
     }
 
     /// Whether the open transaction has all of these.
-    pub fn verify(&self, instance: ProducerEpoch, participants: &[Participant]) -> Judged<()> {
+    pub fn verify(
+        &self,
+        instance: ProducerEpoch,
+        participants: &[Participant],
+    ) -> Judged<Enlistment> {
         self.check(instance)?;
         let has_all =
             |open: &Transaction| participants.iter().all(|it| open.participants.contains(it));
-        if self.open.as_ref().is_some_and(has_all) { Ok(()) } else { Err(InvalidState) }
+        let open = self.open.as_ref().filter(|it| has_all(it)).ok_or(InvalidState)?;
+        let last_abort = self.last_abort.filter(|it| it.0 == instance).map(|it| it.1);
+        Ok(Enlistment { number: open.number, last_abort })
     }
 
     pub fn end(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_group::{Shares, Split};
 use weir_types::TransactionRefusal::{Full, OnAnotherShard, UnknownProducer};
-use weir_types::{LogEnd, Timestamp, TransactionProtocol, TransactionRefusal};
+use weir_types::{Decision, LogEnd, Timestamp, TransactionProtocol, TransactionRefusal};
 
 use crate::id_state::IdState;
 use crate::{Change, Description, Init, Outcome, limits};
@@ -37,6 +37,7 @@ impl TransactionalIds {
         limit: usize,
         split: &Split,
         is_at_version_6: bool,
+        notes_aborts: bool,
     ) -> Outcome {
         let id = change.id().expect("it is a coordinator's change");
         if let Change::Init(init) = change {
@@ -58,7 +59,7 @@ impl TransactionalIds {
                 Change::Add(from, all) => state.add((id, from.instance), all, now, room)?,
                 Change::Doom(from, all) => {
                     match from.protocol {
-                        TransactionProtocol::Classic => state.verify(from.instance, all)?,
+                        TransactionProtocol::Classic => _ = state.verify(from.instance, all)?,
                         TransactionProtocol::EpochForEach => {
                             state.add((id, from.instance), all, now, room)?
                         }
@@ -66,7 +67,13 @@ impl TransactionalIds {
                     state.doom()
                 }
                 Change::End { transactor: from, decision, fresh } => {
-                    state.end((from.instance, from.protocol), *decision, *fresh)?
+                    state.end((from.instance, from.protocol), *decision, *fresh)?;
+                    if notes_aborts
+                        && *decision == Decision::Abort
+                        && state.instance == from.instance
+                    {
+                        state.last_abort = Some((from.instance, state.number));
+                    }
                 }
                 Change::Abort { number, .. } if *number == state.number => state.time_out(),
                 Change::Complete { number, proof, .. } => {

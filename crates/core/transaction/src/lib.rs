@@ -13,6 +13,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod aborts;
 mod change;
 mod coordinator;
 mod fallback;
@@ -39,7 +40,7 @@ pub use ids::TransactionalIds;
 pub use inquest::Inquests;
 pub use key::TransactionKey;
 pub use locator::Locator;
-pub use note::{Marker, Note, Notes, QuestionId};
+pub use note::{Enlistment, Marker, Note, Notes, QuestionId};
 pub use outbox::{Outbox, Route, Routes};
 pub use parts::{AbortedByPartition, MovedParts, Part, Parts};
 pub use proof::{Outputs, Proof};

@@ -25,8 +25,8 @@ pub enum Note {
     Enlist(QuestionId, Transactor, Vec<Participant>),
     /// Likewise, for a write that is going to be refused. Its transaction must not commit without it.
     Doom(QuestionId, Transactor, Vec<Participant>),
-    /// It may, in the transaction with this number, which will send them its marker.
-    Enlisted(QuestionId, Result<TransactionNumber, TransactionRefusal>),
+    /// It may, and the transaction will send them its marker.
+    Enlisted(QuestionId, Result<Enlistment, TransactionRefusal>),
     /// From the coordinator.
     Marker(Marker),
     /// To a group, in place of a marker that waits for the partitions. Its old offsets must not be shown any more.
@@ -47,6 +47,14 @@ pub enum Note {
     /// Since cluster version 6, to every shard: after which entry has no transaction written there?
     AskLastWrite(QuestionId),
     LastWrite(QuestionId, Incarnation, LogIndex),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Enlistment {
+    /// Of the transaction that the write joins.
+    pub number: TransactionNumber,
+    /// The last one that its producer has aborted under the same epoch. Since cluster version 7.
+    pub last_abort: Option<TransactionNumber>,
 }
 
 /// A shard has one leader in a term, so only whoever asked takes the answer.

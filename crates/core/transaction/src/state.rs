@@ -86,6 +86,7 @@ impl Transactions {
                     limit,
                     groups.split(),
                     partitions.is_at_version_6(),
+                    partitions.is_at_version_7(),
                 ));
             }
         }

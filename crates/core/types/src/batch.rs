@@ -50,6 +50,7 @@ pub struct Batch {
     pub(crate) flow: Flow,
     /// Only if some record ages from it.
     pub(crate) arrival: Option<ArrivalTime>,
+    pub(crate) is_first_attempt: bool,
 }
 
 impl Batch {
@@ -108,6 +109,17 @@ impl Batch {
     #[inline]
     pub fn set_flow(&mut self, flow: Flow) {
         self.flow = flow;
+    }
+
+    /// Whether it is known that its connection has not refused it before. Since cluster version 7.
+    #[inline]
+    pub fn is_first_attempt(&self) -> bool {
+        self.is_first_attempt
+    }
+
+    #[inline]
+    pub fn set_first_attempt(&mut self, is_first_attempt: bool) {
+        self.is_first_attempt = is_first_attempt;
     }
 
     /// Notes that its producer reuses sequences. The bytes stay as they are.

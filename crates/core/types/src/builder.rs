@@ -83,6 +83,7 @@ impl BatchBuilder {
             user: UserKey::default(),
             flow: Flow::LIGHT,
             arrival: None,
+            is_first_attempt: false,
         }
     }
 }

@@ -40,6 +40,8 @@ pub struct Header {
     pub base_sequence: i32,
     /// Only if some record ages from it. Kafka's header has no such field.
     pub arrival: Option<ArrivalTime>,
+    /// See [`Batch::is_first_attempt`]. It is not encoded here, since only a log's entry keeps it.
+    pub is_first_attempt: bool,
 }
 
 impl Header {
@@ -79,6 +81,7 @@ impl Header {
                 0 => None,
                 _ => Some(ArrivalTime::from_seconds(varint::take(bytes)?.try_into().ok()?)?),
             },
+            is_first_attempt: false,
         })
     }
 
@@ -157,6 +160,7 @@ impl<'a> BatchView<'a> {
             producer_epoch: i16::from_be_bytes(self.field(at::PRODUCER_EPOCH)),
             base_sequence: i32::from_be_bytes(self.field(at::BASE_SEQUENCE)),
             arrival: None,
+            is_first_attempt: false,
         };
         Stripped { header, records }
     }

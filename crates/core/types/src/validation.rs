@@ -123,7 +123,14 @@ impl Batch {
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
-            return Ok(Self { bytes, fingerprint, user, flow: Flow::LIGHT, arrival });
+            return Ok(Self {
+                bytes,
+                fingerprint,
+                user,
+                flow: Flow::LIGHT,
+                arrival,
+                is_first_attempt: false,
+            });
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
@@ -131,7 +138,14 @@ impl Batch {
         put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
         put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
         renew_checksum(&mut corrected);
-        Ok(Self { bytes: corrected.into(), fingerprint, user, flow: Flow::LIGHT, arrival })
+        Ok(Self {
+            bytes: corrected.into(),
+            fingerprint,
+            user,
+            flow: Flow::LIGHT,
+            arrival,
+            is_first_attempt: false,
+        })
     }
 }
 

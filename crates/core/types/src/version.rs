@@ -104,6 +104,16 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether librdkafka is made to raise its epoch at each abort, so that its late writes are fenced.
+    pub fn fences_aborted_writes(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
+    /// Whether a batch's row in the log says that it is the first attempt on its connection.
+    pub fn marks_first_attempts(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

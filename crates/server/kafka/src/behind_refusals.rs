@@ -6,7 +6,8 @@
 //!
 //! Invariant (I2): once a connection has refused a producer's batch, or heard that the partition does not know that
 //! producer, its batches go to the node one at a time. None goes that is ahead of the last refused one. That ends
-//! when one of them has its final answer.
+//! when one of them has its final answer. The notes end with the connection, so the ledger counts only the attempts
+//! on one: each batch tells it whether it is the first.
 //!
 //! Nothing is forgotten for want of room. The notes count among the connection's tables, so it is closed instead (I5).
 
@@ -56,10 +57,19 @@ impl BehindRefusals {
         !self.is_empty() && self.0.borrow().get(&self.key(to, batch)).is_some_and(is_ahead)
     }
 
+    /// Whether its producer has gone back to this batch after a refusal.
+    pub(super) fn is_sent_again(&self, to: Partition, batch: Sequence) -> bool {
+        let goes_back = |it: &Latest| {
+            it.is_refused && it.epoch == batch.epoch && !precedes(it.first, batch.first)
+        };
+        self.0.borrow().get(&self.key(to, batch)).is_some_and(goes_back)
+    }
+
     pub(super) fn note_refused(&self, to: Partition, batch: Sequence) {
         let (key, Sequence { producer, epoch, first }) = (self.key(to, batch), batch);
-        if producer.pipelining() == Pipelining::Several {
-            self.0.borrow_mut().insert(key, Latest { epoch, first, is_refused: true });
+        let mut all = self.0.borrow_mut();
+        if producer.pipelining() == Pipelining::Several || all.contains_key(&key) {
+            all.insert(key, Latest { epoch, first, is_refused: true });
         }
     }
 
@@ -74,8 +84,10 @@ impl BehindRefusals {
         let (key, mut all) = (self.key(to, batch), self.0.borrow_mut());
         match (all.get_mut(&key), verdict) {
             (None, Verdict::UnknownProducer) => {
-                drop(all);
-                self.note_refused(to, batch);
+                all.insert(
+                    key,
+                    Latest { epoch: batch.epoch, first: batch.first, is_refused: true },
+                );
             }
             (None, _) => {}
             // It was at the node before the note was made.

@@ -22,6 +22,9 @@ pub const NO_TRANSACTIONS_HERE: &str =
 /// For a transaction, or a user's transactional ids, at their size limit. No client retries it.
 pub const TRANSACTION_FULL: Code = Code::PolicyViolation;
 
+/// For an abort that is done. librdkafka then raises its epoch, and its `abort_transaction` succeeds.
+pub const ABORTED_SO_RAISE_THE_EPOCH: Code = Code::InvalidProducerIdMapping;
+
 /// For a request that is advertised only so that it can be refused with a message.
 pub const LEFT_OUT: Code = Code::UnsupportedVersion;
 
@@ -132,6 +135,14 @@ fn transactional_produce(refusal: TransactionRefusal) -> (Code, Option<&'static 
         Concurrent | OnAnotherShard | Unavailable => {
             (Code::NotEnoughReplicas, Some("the transaction's coordinator has not answered yet"))
         }
+    }
+}
+
+/// In place of a code at which a transaction's producer would take a new epoch, if it is to end instead.
+pub fn without_a_new_epoch(code: Code) -> Code {
+    match code {
+        Code::InvalidProducerEpoch | Code::OutOfOrderSequenceNumber => Code::InvalidTxnState,
+        _ => code,
     }
 }
 

@@ -265,6 +265,7 @@ impl<'a> TableReader<'a> {
             base_sequence: self.expected.sequence_of(producer).wrapping_add(sequence as i32),
             producer_epoch: epoch.try_into().ok()?,
             attributes: attributes.try_into().ok()?,
+            is_first_attempt: false,
         };
         self.expected.follow(&header);
         Some((header, LeaderEpoch(leader.cast_unsigned())))

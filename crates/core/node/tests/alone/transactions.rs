@@ -480,7 +480,7 @@ async fn a_log_that_is_too_full_for_records_takes_markers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_is_sent_again_after_its_abort_is_stored_again() {
+async fn a_batch_that_is_sent_again_after_its_abort_is_refused_until_its_producer_starts_again() {
     let broker = &mut Broker::found().await;
     let mut producer = Producer::start(broker, "biller", Classic).await;
     producer.reuse = Some(Reuse::Possible);
@@ -488,8 +488,14 @@ async fn a_batch_that_is_sent_again_after_its_abort_is_stored_again() {
     producer.write(broker, SCANS).await;
     assert_eq!(unaware.end(broker, Abort).await, Ok(()));
 
-    assert_eq!(unaware.clone().write(broker, SCANS).await, Offset(2));
-    assert_eq!(unaware.end(broker, Committing).await, Ok(()));
+    unaware.add(broker, Participant::Partition(SCANS)).await;
+    let again = unaware.send(broker, SCANS).await;
+    assert_eq!(again, Err(Refusal::StaleSequence), "it may be a late copy");
+
+    let mut next = Producer::start(broker, "biller", Classic).await;
+    next.reuse = Some(Reuse::Possible);
+    assert_eq!(next.write(broker, SCANS).await, Offset(2));
+    assert_eq!(next.end(broker, Committing).await, Ok(()));
     assert_eq!(visible(broker, SCANS, 0).await, [2]);
 }
 

@@ -138,13 +138,14 @@ impl TransactionLead {
         });
     }
 
-    /// Gives the write back if it need not wait, or as an error if there is no room for it to.
+    /// Gives the write back if it need not wait, or as an error if it is to be sent again.
     pub fn write(
         &mut self,
         now: Moment,
         (shard, catalog): (&Shard, &Catalog),
         from: Transactor,
         write: Write,
+        sent_since: Option<Moment>,
     ) -> Result<Option<Write>, Write> {
         let user = match &write {
             Write::Records(produce) => produce.batches[0].1.user(),
@@ -157,10 +158,12 @@ impl TransactionLead {
         // If a plain commit overtakes an offset after this, the higher wins, as it would at the marker.
         if matches!(&write, Write::Offsets(_, commit) if commit.dooms || goes_backward(commit, shard, catalog))
         {
-            self.gate.arrive_doomed(now, shard, (from, participants), (user, write));
+            self.gate.arrive_doomed(now, shard, (from, participants), (user, sent_since, write))?;
             return Ok(None);
         }
-        let Some(write) = self.gate.arrive(now, shard, (from, participants), (user, write))? else {
+        let Some(write) =
+            self.gate.arrive(now, shard, (from, participants), (user, sent_since, write))?
+        else {
             return Ok(None);
         };
         // It must not overtake its producer's last one.
@@ -169,10 +172,6 @@ impl TransactionLead {
         }
         self.passed.push(write);
         Ok(None)
-    }
-
-    pub fn may_have_aborted_since(&self, of: &Transactor, since: Moment) -> bool {
-        self.gate.may_have_aborted_since(of, since)
     }
 
     pub fn may_have_ended_since(&self, of: &Transactor, since: Moment) -> bool {
@@ -248,7 +247,7 @@ impl TransactionLead {
                 Note::Doom(question, transactor, all) => {
                     self.coordinator.doom((from, question), transactor, all, &mut self.outbox)
                 }
-                Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
+                Note::Enlisted(question, answer) => self.gate.enlisted(now, question, answer),
                 Note::Marker(marker) => {
                     self.gate.marker_came(now, &marker.key, marker.decision);
                     self.locator.marker_came(&marker);

@@ -189,7 +189,7 @@ impl Ledger {
         let content = Content::new(count, fingerprint, batch.append_time());
         let continues = |it| partition.producers.continue_steadily((it, content), base, clock);
         if !batch.sequence().is_none_or(continues) {
-            match partition.admit(batch, (fingerprint, user), clock, census) {
+            match partition.admit(batch, (fingerprint, user), clock, census, self.is_at_version_7) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });

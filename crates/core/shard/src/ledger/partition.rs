@@ -7,6 +7,7 @@ use crate::producers::ageing::Clock;
 use crate::producers::census::Census;
 use crate::producers::moving::Chunk;
 use crate::producers::producer::Content;
+use crate::producers::rules::Terms;
 use crate::producers::{Producers, SequenceCheck};
 use crate::version_4;
 
@@ -60,10 +61,13 @@ impl Partition {
         (fingerprint, user): (Option<Fingerprint>, UserKey),
         clock: Clock,
         census: &mut Census,
+        is_at_version_7: bool,
     ) -> SequenceCheck {
         let (sequence, base) = (batch.sequence().expect("it is idempotent"), self.open.end);
         let content = Content::new(batch.record_count, fingerprint, batch.append_time());
-        self.producers.admit((sequence, content, user), base, clock, census)
+        let (in_transaction, is_first_attempt) = (batch.is_transactional(), batch.is_first_attempt);
+        let terms = Terms { is_at_version_7, in_transaction, is_first_attempt };
+        self.producers.admit((sequence, content, user), base, clock, census, terms)
     }
 }
 

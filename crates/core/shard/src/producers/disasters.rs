@@ -66,12 +66,14 @@ impl Producers {
         base: Offset,
         clock: Clock,
         census: &mut Census,
+        is_at_version_7: bool,
     ) {
         let mut row = self.row(batch.producer, clock).unwrap_or_default();
         let content = content.in_doubt();
         if !row.continue_with(batch, content, self.circumstances(base, clock.now)) {
-            row.known =
-                Some(Producer::recalled(batch, content, base, clock.now, row.known.as_ref()));
+            let recalled =
+                if is_at_version_7 { Producer::recalled } else { Producer::recalled_at_version_6 };
+            row.known = Some(recalled(batch, content, base, clock.now, row.known.as_ref()));
         }
         self.put(batch.producer, &Row { changed: clock.now, ..row }, census);
     }

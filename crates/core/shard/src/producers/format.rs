@@ -26,6 +26,8 @@ const EARLIER_AT: u32 = 3;
 const IS_DATED: u64 = 8;
 const HAS_EPOCH: u64 = 16;
 const HAS_TIMES: u64 = 32;
+/// Since cluster version 7.
+const HAS_STORED_AHEAD: u64 = 64;
 
 pub(crate) fn pack_table(producers: &Producers, horizon: Uptime) -> proto::ProducerTable {
     let &Producers { ref table, leader_began, known_from, round, rewritten, awaited_chunks } =
@@ -137,7 +139,8 @@ impl RowWriter {
             count as u64
                 | flag(is_dated, IS_DATED)
                 | flag(epoch != 0, HAS_EPOCH)
-                | flag(has_times, HAS_TIMES),
+                | flag(has_times, HAS_TIMES)
+                | flag(producer.stored_ahead > 0, HAS_STORED_AHEAD),
         );
         if epoch != 0 {
             put_signed(out, epoch.into());
@@ -145,6 +148,9 @@ impl RowWriter {
         if has_times {
             put(out, changed.0.wrapping_sub(last_seen.0).into());
             put(out, overlaps_for.into());
+        }
+        if producer.stored_ahead > 0 {
+            put(out, producer.stored_ahead.into());
         }
         put(out, next.cast_unsigned().into());
         put_signed(out, base.0.wrapping_sub(last.base).cast_signed());
@@ -206,11 +212,12 @@ fn take_row(last: &mut Last, bytes: &mut &[u8]) -> Option<Row> {
 }
 
 fn take_producer(last: &mut Last, bytes: &mut &[u8]) -> Option<Producer> {
-    let flags = take(bytes).filter(|&flags| flags < 2 * HAS_TIMES)?;
+    let flags = take(bytes).filter(|&flags| flags < 2 * HAS_STORED_AHEAD)?;
     let count = Some((flags % IS_DATED) as usize).filter(|it| (1..=REMEMBERED).contains(it))?;
     let epoch = if flags & HAS_EPOCH != 0 { signed(bytes)? } else { 0 };
     let (age, overlaps_for) =
         if flags & HAS_TIMES != 0 { (unsigned(bytes)?, unsigned(bytes)?) } else { (0, 0) };
+    let stored_ahead = if flags & HAS_STORED_AHEAD != 0 { unsigned(bytes)? } else { 0 };
     let next = unsigned(bytes)?;
     last.base = last.base.wrapping_add_signed(take_signed(bytes)?);
     let (mut batches, mut steps_back) = ([Content::default(); REMEMBERED], [0; REMEMBERED - 1]);
@@ -226,7 +233,7 @@ fn take_producer(last: &mut Last, bytes: &mut &[u8]) -> Option<Producer> {
         }
     }
     let (last_seen, base) = (Uptime(last.changed.wrapping_sub(age)), Offset(last.base));
-    Some(Producer { epoch, overlaps_for, last_seen, next, batches, base, steps_back })
+    Some(Producer { epoch, overlaps_for, last_seen, next, stored_ahead, batches, base, steps_back })
 }
 
 #[inline(always)]

@@ -12,6 +12,7 @@
 //! | `row` | one row, and its form in memory |
 //! | `producer` | a producer's last five batches under one leader |
 //! | `rules` | how a row judges a batch |
+//! | `reuse` | likewise, if its producer reuses sequence numbers |
 //! | `gaps` | the attempts at a batch that seems to skip ahead |
 //! | `ageing` | the clock, and how rows leave |
 //! | `census` | how many rows there are, and whose |
@@ -25,6 +26,7 @@ mod disasters;
 pub(crate) mod format;
 pub(crate) mod moving;
 pub(crate) mod producer;
+mod reuse;
 pub(crate) mod row;
 pub(crate) mod rules;
 pub(crate) mod table;
@@ -37,7 +39,7 @@ use self::ageing::Clock;
 use self::census::Census;
 use self::producer::Content;
 use self::row::{Row, Steady, Words};
-use self::rules::Circumstances;
+use self::rules::{Circumstances, Terms};
 use self::table::Table;
 use crate::Refusal;
 pub(crate) use crate::uptime::Uptime;
@@ -108,8 +110,9 @@ impl Producers {
         base: Offset,
         clock: Clock,
         census: &mut Census,
+        terms: Terms,
     ) -> SequenceCheck {
-        let at = self.circumstances(base, clock.now);
+        let at = Circumstances { terms, ..self.circumstances(base, clock.now) };
         // Each user who bears an old id goes on from where that id stood, and leaves its row as it is.
         let old_id = batch.producer.before_adoption();
         let first =
@@ -133,7 +136,14 @@ impl Producers {
     fn circumstances(&self, end: Offset, now: Uptime) -> Circumstances {
         let (leader_began, since) = self.leader_began.unzip();
         let is_leader_new = since.is_some_and(|it| it.is_recent(now));
-        Circumstances { end, now, leader_began, is_leader_new, round: self.round }
+        Circumstances {
+            terms: Terms::default(),
+            end,
+            now,
+            leader_began,
+            is_leader_new,
+            round: self.round,
+        }
     }
 
     /// Without whatever has lapsed since it was written.

@@ -1,15 +1,12 @@
 //! One producer's last five batches in one partition.
 
-use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence, Timestamp};
+use weir_types::{Fingerprint, Offset, Reuse, Sequence, Timestamp};
 
 use super::Uptime;
 use crate::gaps::{precedes, wrapped};
 
 /// As many batches as a Kafka producer may have in flight on one connection.
 pub(crate) const REMEMBERED: usize = 5;
-
-/// In seconds. Nothing tells when a batch that was skipped fails, so it gets far longer than any request.
-pub(crate) const OVERLAP_LASTS: u16 = 70 * 60;
 
 /// What is remembered of a batch, besides its place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,12 +54,13 @@ impl Content {
 #[derive(Clone, Debug)]
 pub(crate) struct Producer {
     pub epoch: i16,
-    /// It reuses sequences, and has skipped a batch. That may be in flight to another broker until so many
-    /// seconds after `last_seen`.
+    /// Only `version_6` sets this, and while it is set no batch is taken for a retry.
     pub overlaps_for: u16,
     pub last_seen: Uptime,
     /// The sequence number at which its next batch must begin.
     pub next: i32,
+    /// It has reused numbers, and so many from `next` on were stored before that. Since cluster version 7.
+    pub stored_ahead: u32,
     /// Its last batches, newest first. Unused places have no records.
     pub batches: [Content; REMEMBERED],
     /// Where the newest went.
@@ -77,7 +75,7 @@ pub(crate) struct FirstCopy {
     pub base: Offset,
     /// How many milliseconds earlier the broker dated it.
     pub earlier_by: i32,
-    /// The later one need not be its retry. See `Row::judge_with_reuse`.
+    /// The later one need not be its retry. See `reuse`.
     pub is_in_doubt: bool,
 }
 
@@ -96,6 +94,7 @@ impl Producer {
             overlaps_for: 0,
             last_seen: now,
             next: batch.first,
+            stored_ahead: 0,
             batches,
             base,
             steps_back,
@@ -112,21 +111,46 @@ impl Producer {
         now: Uptime,
         known: Option<&Self>,
     ) -> Self {
-        // The batch before it was not read, so nothing shows that none was skipped.
-        let may_skip = batch.first != 0 && known.is_none();
-        let overlaps_for =
-            match may_skip && batch.producer.pipelining() == Pipelining::ReusesSequences {
-                true => OVERLAP_LASTS,
-                // Hardly any other producer has a gap stored, whatever its id says.
-                false => known.map_or(0, |it| it.overlap_after(batch, now)),
-            };
-        let mut producer = Self { overlaps_for, ..Self::new(batch, content, base, now) };
-        // Those before it may lie in a hole, and be sent again ahead of its own retry.
-        if may_skip && overlaps_for == 0 {
-            producer.batches[1] =
-                Content::new(batch.first.cast_unsigned(), Some(Fingerprint::OF_NO_BATCH), None);
+        let producer = Self::new(batch, content, base, now);
+        match known {
+            Some(known) => producer.in_place_of(known),
+            // Those before it may lie in a hole, and be sent again ahead of its own retry.
+            None => producer.reaching_back_to(0),
         }
-        producer
+    }
+
+    /// For one with a single batch, which has reused numbers of `known`. It keeps the lowest and the highest of those.
+    pub fn in_place_of(self, known: &Self) -> Self {
+        if self.epoch != known.epoch {
+            return self;
+        }
+        let (highest, lowest) = (known.highest(), known.lowest());
+        let ahead = if precedes(self.next, highest) { highest.wrapping_sub(self.next) } else { 0 };
+        let producer = Self { stored_ahead: wrapped(ahead).cast_unsigned(), ..self };
+        if precedes(lowest, producer.lowest()) {
+            producer.reaching_back_to(lowest)
+        } else {
+            producer
+        }
+    }
+
+    /// For one with a single batch. The numbers before that count as one more, for which no retry is taken.
+    pub fn reaching_back_to(mut self, lowest: i32) -> Self {
+        let count = wrapped(self.lowest().wrapping_sub(lowest)).cast_unsigned();
+        if count > 0 {
+            self.batches[1] = Content::new(count, Some(Fingerprint::OF_NO_BATCH), None);
+        }
+        self
+    }
+
+    /// Where the oldest of its last batches begins.
+    pub fn lowest(&self) -> i32 {
+        self.recent().last().map_or(self.next, |it| it.first)
+    }
+
+    /// The number after the highest that is stored.
+    pub fn highest(&self) -> i32 {
+        wrapped(self.next.wrapping_add_unsigned(self.stored_ahead))
     }
 
     /// Its next batch went to `base`.
@@ -141,6 +165,7 @@ impl Producer {
             Err(_) => ([content, none, none, none, none], [0; REMEMBERED - 1]),
         };
         self.next = wrapped(self.next.wrapping_add_unsigned(content.count));
+        self.stored_ahead = self.stored_ahead.saturating_sub(content.count);
         self.overlaps_for = self.overlap_left(now);
         (self.base, self.last_seen) = (base, now);
     }
@@ -202,22 +227,7 @@ impl Producer {
         (self.epoch == batch.epoch && precedes(batch.first, self.next)).then_some(self.next)
     }
 
-    /// For how long its sends may overlap, once this batch is stored.
-    pub fn overlap_after(&self, batch: Sequence, now: Uptime) -> u16 {
-        match self.epoch == batch.epoch {
-            true if precedes(self.next, batch.first) => OVERLAP_LASTS,
-            true => self.overlap_left(now),
-            false => 0,
-        }
-    }
-
-    #[inline]
-    pub fn overlap_left(&self, now: Uptime) -> u16 {
-        u32::from(self.overlaps_for).saturating_sub(now.0.saturating_sub(self.last_seen.0)) as u16
-    }
-
-    /// This very batch, if it is one of the last five. No batch of a producer whose sends overlap is
-    /// known to be the same.
+    /// This very batch, if it is one of the last five.
     pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         let is_same = |it: &Written| it.first == batch.first && it.content.is_same_as(content);
         let copy = self
@@ -243,6 +253,11 @@ impl Producer {
     pub fn lacks_one_before(&self, batch: Sequence) -> bool {
         let last = |it: Written| wrapped(it.first.wrapping_add_unsigned(it.content.count - 1));
         self.epoch == batch.epoch && self.lost().any(|it| precedes(last(it), batch.first))
+    }
+
+    /// Whether one of its last batches is aborted or lost.
+    pub fn has_disowned_one(&self) -> bool {
+        self.lost().next().is_some()
     }
 
     fn lost(&self) -> impl Iterator<Item = Written> {

@@ -36,6 +36,8 @@ const BATCH_COUNT_AT: u32 = 48;
 const WIDE: u64 = 1 << 51;
 /// A word with `last_seen` and `overlaps_for` comes before the batches.
 const HAS_TIMES: u64 = 1 << 52;
+/// So does one with `stored_ahead`.
+const HAS_STORED_AHEAD: u64 = 1 << 53;
 /// A batch of one word has its fingerprint, so many bits for its count, and the rest for its step.
 const COUNT_BITS: u32 = 10;
 
@@ -79,6 +81,10 @@ impl Row {
         if self.known.is_some() {
             self.earlier.retain(|it| it.last_seen >= clock.earliest_retry());
         }
+    }
+
+    pub fn producers(&self) -> impl Iterator<Item = &Producer> {
+        self.known.iter().chain(&self.earlier)
     }
 
     pub fn producers_mut(&mut self) -> impl Iterator<Item = &mut Producer> {
@@ -201,7 +207,7 @@ pub(super) fn continue_in_place(
 }
 
 fn put_producer(producer: &Producer, changed: Uptime, out: &mut Buffer) {
-    let &Producer { epoch, overlaps_for, last_seen, next, base, .. } = producer;
+    let &Producer { epoch, overlaps_for, last_seen, next, stored_ahead, base, .. } = producer;
     let batches = || producer.batches_and_steps();
     let is_wide = batches().any(|(content, step)| narrow(content, step).is_none());
     let has_times = last_seen != changed || overlaps_for > 0;
@@ -210,10 +216,14 @@ fn put_producer(producer: &Producer, changed: Uptime, out: &mut Buffer) {
         join(next.cast_unsigned(), epoch.cast_unsigned().into())
             | (batches().count() as u64) << BATCH_COUNT_AT
             | flag(is_wide, WIDE)
-            | flag(has_times, HAS_TIMES),
+            | flag(has_times, HAS_TIMES)
+            | flag(stored_ahead > 0, HAS_STORED_AHEAD),
     );
     if has_times {
         out.push(join(last_seen.0, overlaps_for.into()));
+    }
+    if stored_ahead > 0 {
+        out.push(stored_ahead.into());
     }
     for (content, step) in batches() {
         match narrow(content, step).filter(|_| !is_wide) {
@@ -227,6 +237,7 @@ fn take_producer(words: &mut &[u64], changed: Uptime) -> Producer {
     let (base, head) = (Offset(take(words)), take(words));
     let (last_seen, overlaps_for) =
         if head & HAS_TIMES != 0 { split(take(words)) } else { (changed.0, 0) };
+    let stored_ahead = if head & HAS_STORED_AHEAD != 0 { take(words) as u32 } else { 0 };
     let (mut batches, mut steps) = ([Content::default(); REMEMBERED], [0; REMEMBERED]);
     for at in 0..(head >> BATCH_COUNT_AT & 0b111) as usize {
         let (fingerprint, rest) = split(take(words));
@@ -243,6 +254,7 @@ fn take_producer(words: &mut &[u64], changed: Uptime) -> Producer {
         overlaps_for: overlaps_for as u16,
         last_seen: Uptime(last_seen),
         next: head as i32,
+        stored_ahead,
         batches,
         base,
         steps_back,

@@ -4,9 +4,9 @@
 //! last five that its producer wrote under some leader. It is new only if it continues the producer's
 //! last one, or has sequence 0, or can have overtaken none: because it is the lowest that a producer
 //! which is not known keeps sending, or because its producer sends one at a time. A producer that
-//! reuses sequences has its own rule.
+//! reuses sequences has its own rule, in `reuse`.
 
-use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence};
+use weir_types::{Offset, Pipelining, Sequence};
 
 use super::producer::{Content, FirstCopy, Producer};
 use super::row::Row;
@@ -21,9 +21,19 @@ pub(crate) const ATTEMPTS: u8 = 2;
 /// more before the refused one is back in its queue.
 pub(crate) const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
 
+/// What a batch is judged by, besides its sequence and its records.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Terms {
+    pub is_at_version_7: bool,
+    pub in_transaction: bool,
+    /// Its connection has not refused it before.
+    pub is_first_attempt: bool,
+}
+
 /// What the rules need to know of the partition.
 #[derive(Clone, Copy)]
-pub(super) struct Circumstances {
+pub(crate) struct Circumstances {
+    pub terms: Terms,
     /// Where a new batch goes.
     pub end: Offset,
     pub now: Uptime,
@@ -49,6 +59,9 @@ impl Row {
         content: Content,
         at: Circumstances,
     ) -> SequenceCheck {
+        if at.terms.is_at_version_7 {
+            self.leave_version_6();
+        }
         if self.continue_with(batch, at.remembered(content), at) {
             return SequenceCheck::New;
         }
@@ -57,7 +70,10 @@ impl Row {
         if pipelining == Pipelining::ReusesSequences
             && self.known.as_ref().is_none_or(|it| it.epoch <= batch.epoch)
         {
-            return self.judge_with_reuse(batch, content, at);
+            return match at.terms.is_at_version_7 {
+                true => self.judge_with_reuse(batch, content, at),
+                false => self.judge_with_reuse_at_version_6(batch, content, at),
+            };
         }
         if let Some(copy) = self.find(batch, content) {
             return self.answer_retry(batch, copy, pipelining, at);
@@ -99,8 +115,8 @@ impl Row {
         true
     }
 
-    fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
-        self.known.iter().chain(&self.earlier).find_map(|it| it.find(batch, content))
+    pub(crate) fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
+        self.producers().find_map(|it| it.find(batch, content))
     }
 
     fn answer_retry(
@@ -131,6 +147,12 @@ impl Row {
         at: Circumstances,
     ) -> Option<Refusal> {
         let Some(known) = &self.known else {
+            if at.terms.is_at_version_7
+                && at.terms.in_transaction
+                && self.may_be_aborted(batch, pipelining)
+            {
+                return Some(Refusal::StaleSequence);
+            }
             let may_begin = batch.first == 0
                 || pipelining == Pipelining::OneAtATime
                 || self.is_oldest(batch, at);
@@ -152,52 +174,36 @@ impl Row {
         Some(if waits { Refusal::Overtaking } else { Refusal::OutOfOrder })
     }
 
+    /// Whether a transaction's batch may be a late copy of an aborted one, though an undeletion has left its next
+    /// number unknown. Not every batch that goes back is refused, since librdkafka begins at 0 in a topic that it took for gone.
+    fn may_be_aborted(&self, batch: Sequence, pipelining: Pipelining) -> bool {
+        let keeps_counting = pipelining == Pipelining::OneAtATime;
+        let mut passed = self.earlier.iter().filter(|it| it.next_past(batch).is_some());
+        passed.any(|it| keeps_counting || it.has_disowned_one())
+    }
+
     /// Whether a producer that is not known has shown that it will send nothing before this batch.
     ///
     /// Kafka takes any batch from such a producer. But if that has overtaken one which was refused
     /// or is still at an old leader, the retry of that one is out of order for good.
+    ///
+    /// Attempts add up only on one connection, which lets no batch pass one that it has heard refused.
     fn is_oldest(&mut self, batch: Sequence, at: Circumstances) -> bool {
         let needed = if at.is_leader_new { ATTEMPTS_AT_A_NEW_LEADER } else { ATTEMPTS };
-        !self.gap.as_mut().is_some_and(|(_, gap)| gap.falls_short(batch))
-            && self.attempt(batch, None, at) >= needed
+        if self.gap.as_mut().is_some_and(|(_, gap)| gap.falls_short(batch)) {
+            return false;
+        }
+        if at.terms.is_at_version_7 && at.terms.is_first_attempt {
+            self.gap
+                .iter_mut()
+                .filter(|(_, it)| it.lowest == batch.first)
+                .for_each(|(_, it)| it.attempts = 0);
+        }
+        self.attempt(batch, None, at) >= needed
     }
 
     fn attempt(&mut self, batch: Sequence, last_write: Option<Offset>, at: Circumstances) -> u8 {
         let new = Gap::new(batch, at.end, at.now);
         self.gap.get_or_insert((at.round, new)).1.attempt(new, last_write)
-    }
-
-    /// For a producer that takes a failed batch's sequence numbers back, as KafkaJS does.
-    ///
-    /// Its next number is the count of its records that are acknowledged or in flight. It has one request
-    /// in flight to each broker. So if it has batches at two, and the earlier one fails, it takes back the
-    /// numbers of the later one, though that was acknowledged. Like records under those numbers then look
-    /// just like a retry. It goes to two brokers when the leader changes, so a batch that is stored while
-    /// the leader is new stays *in doubt*, for as long as it is remembered.
-    ///
-    /// A batch in doubt is acknowledged at most once. One that is like it is stored if there is a sign
-    /// that it is another, and a duplicate if the first is known to have failed. Otherwise it is refused.
-    fn judge_with_reuse(
-        &mut self,
-        batch: Sequence,
-        content: Content,
-        at: Circumstances,
-    ) -> SequenceCheck {
-        let overlaps_for = self.known.as_ref().map_or(0, |it| it.overlap_after(batch, at.now));
-        if let Some(copy) = self.find(batch, content).filter(|_| overlaps_for == 0) {
-            // A connection's word is about the last batch that this leader stored, and no other.
-            let is_last = self.known.as_ref().is_some_and(|it| it.base == copy.base)
-                && Some(copy.base) >= at.leader_began;
-            let reuse = content.fingerprint.and_then(Fingerprint::reuse);
-            // If it is not in doubt, even an acknowledgement of it can only have come too late.
-            if !copy.is_in_doubt || (reuse == Some(Reuse::OfFailed) && is_last) {
-                return SequenceCheck::Duplicate(copy.base, copy.earlier_by);
-            } else if reuse != Some(Reuse::OfAcknowledged) {
-                return SequenceCheck::Refused(Refusal::MayBeNoRetry);
-            }
-        }
-        let producer = Producer::new(batch, at.remembered(content), at.end, at.now);
-        (self.known, self.gap) = (Some(Producer { overlaps_for, ..producer }), None);
-        SequenceCheck::New
     }
 }

@@ -25,6 +25,8 @@ struct Partition {
     census: Census,
     id: u64,
     epoch: i16,
+    terms: Terms,
+    is_at_version_6: bool,
 }
 
 impl Partition {
@@ -35,9 +37,10 @@ impl Partition {
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let sent = (batch, content, UserKey::default());
+        let terms = Terms { is_at_version_7: !self.is_at_version_6, ..self.terms };
         let check = match self.producers.continue_steadily((batch, content), self.end, self.clock) {
             true => New,
-            false => self.producers.admit(sent, self.end, self.clock, &mut self.census),
+            false => self.producers.admit(sent, self.end, self.clock, &mut self.census, terms),
         };
         self.end = self.end + if check == New { content.count.into() } else { 0 };
         check

@@ -52,7 +52,16 @@ fn unpack_row(before: &mut Before, bytes: &mut &[u8]) -> Option<Producer> {
         (counts[at + 1], steps_back[at]) = (record_count(bytes)?, unsigned(bytes)?);
     }
     let batches = counts.map(|count| Content { count, ..Content::default() });
-    Some(Producer { epoch, overlaps_for, last_seen, next, batches, base, steps_back })
+    Some(Producer {
+        epoch,
+        overlaps_for,
+        last_seen,
+        next,
+        stored_ahead: 0,
+        batches,
+        base,
+        steps_back,
+    })
 }
 
 /// The uptime and the offset in the row before. Those of the next are stored as differences.

@@ -6,7 +6,7 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::{keyed, pack_place, unpack_place};
-use crate::{Note, Notes, QuestionId};
+use crate::{Enlistment, Note, Notes, QuestionId};
 
 impl Format for Notes {
     type Proto = proto::Notes;
@@ -48,7 +48,8 @@ impl Format for Note {
             }),
             Self::Enlisted(question, answer) => Kind::Enlisted(note::Enlisted {
                 question: Some(question.to_proto()),
-                number: answer.unwrap_or_default().0,
+                number: answer.map_or(0, |it| it.number.0),
+                last_abort: answer.ok().and_then(|it| it.last_abort).map(|it| it.0),
                 refusal: answer.err().to_proto(),
             }),
             Self::Marker(marker) => Kind::Marker(marker.to_proto()),
@@ -91,7 +92,8 @@ impl Format for Note {
             }
             Kind::Enlisted(it) => {
                 let (number, refusal): (_, Option<_>) = (live(it.number)?, live(it.refusal)?);
-                Self::Enlisted(required(it.question)?, refusal.map_or(Ok(number), Err))
+                let enlistment = Enlistment { number, last_abort: live(it.last_abort)? };
+                Self::Enlisted(required(it.question)?, refusal.map_or(Ok(enlistment), Err))
             }
             Kind::Marker(it) => Self::Marker(live(it)?),
             Kind::Marked(it) => Self::Marked(

@@ -126,7 +126,7 @@ fn notes_encode_as_their_sample_does() {
     let question = QuestionId { term: Term(5), serial: 77 };
     let notes = vec![
         Note::Enlist(question, transactor(2), participants()),
-        Note::Enlisted(question, Ok(TransactionNumber(2))),
+        Note::Enlisted(question, Ok(Enlistment { number: TransactionNumber(2), last_abort: None })),
         Note::Enlisted(question, Err(TransactionRefusal::Unavailable)),
         Note::Doom(question, transactor(2), participants()),
         Note::Marker(marker(2)),
@@ -137,6 +137,28 @@ fn notes_encode_as_their_sample_does() {
     ];
     let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 0 };
     check_sample("transaction/notes", &notes);
+    assert_eq!(decode(&encode(&notes)), Ok(notes));
+}
+
+#[test]
+fn a_classic_producers_last_abort_encodes_as_its_samples_do() {
+    let from = Transactor { protocol: TransactionProtocol::Classic, ..transactor(1) };
+    let abort = Change::End { transactor: from.clone(), decision: Decision::Abort, fresh: None };
+    let mut state = Transactions::default();
+    for change in [changes().remove(0), Change::Add(from, participants()), abort] {
+        state
+            .ids
+            .apply(&change, Timestamp(5000), 1 << 20, &Default::default(), true, true)
+            .unwrap();
+    }
+    check_sample("transaction/state-with-an-abort", &state);
+    assert_eq!(decode(&encode(&state)), Ok(state));
+
+    let answer =
+        Enlistment { number: TransactionNumber(2), last_abort: Some(TransactionNumber(1)) };
+    let notes = vec![Note::Enlisted(QuestionId { term: Term(5), serial: 77 }, Ok(answer))];
+    let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 0 };
+    check_sample("transaction/notes-with-an-abort", &notes);
     assert_eq!(decode(&encode(&notes)), Ok(notes));
 }
 

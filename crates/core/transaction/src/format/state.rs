@@ -86,6 +86,7 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
         instance,
         previous,
         last_decision,
+        last_abort,
         timeout,
         used,
         number,
@@ -117,6 +118,10 @@ fn pack_id(id: &str, state: &IdState) -> proto::Id {
         instance: Some(instance.to_proto()),
         previous: previous.to_proto(),
         last_decision: last_decision.to_proto(),
+        last_abort: last_abort.map(|(instance, number)| proto::id::LastAbort {
+            instance: Some(instance.to_proto()),
+            number: number.0,
+        }),
         timeout_micros: timeout.to_proto(),
         used_ms: used.0,
         last_number: number.0,
@@ -139,12 +144,14 @@ fn unpack_id(proto: proto::Id) -> Decoded<IdState> {
     let last = |it: proto::id::LastOutputs| {
         Ok((live(it.producer_id)?, live(it.number)?, live(it.outputs)?))
     };
+    let abort = |it: proto::id::LastAbort| Ok((required(it.instance)?, live(it.number)?));
     let mut state = IdState {
         last_outputs: proto.last_outputs.map(last).transpose()?,
         user: proto.user.into(),
         instance: required(proto.instance)?,
         previous: live(proto.previous)?,
         last_decision: live(proto.last_decision)?,
+        last_abort: proto.last_abort.map(abort).transpose()?,
         timeout: live(proto.timeout_micros)?,
         used: live(proto.used_ms)?,
         number: live(proto.last_number)?,

@@ -10,7 +10,7 @@ const SCANS: Participant = Participant::Partition(PartitionId::new(TopicId(1), 0
 const TERM: Term = Term(4);
 
 #[derive(Default)]
-struct Shard {
+pub struct Shard {
     parts: Parts,
     moves: u32,
     losses: u64,
@@ -53,6 +53,10 @@ fn key(number: u64) -> TransactionKey {
     TransactionKey { id: "biller".into(), number: TransactionNumber(number), instance }
 }
 
+fn joins(number: u64) -> Result<Enlistment, TransactionRefusal> {
+    Ok(Enlistment { number: key(number).number, last_abort: None })
+}
+
 fn poll(gate: &mut Gate<char>, shard: &Shard, millis: u64) -> Leaving<char> {
     gate.poll(Moment::START + Duration::from_millis(millis), shard, shard, &mut Outbox::default())
 }
@@ -63,7 +67,7 @@ fn asking(shard: &Shard) -> (Gate<char>, QuestionId) {
     let TransactionKey { id, instance, .. } = key(2);
     let from = Transactor { id, instance, protocol: TransactionProtocol::EpochForEach };
     assert_eq!(
-        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(b"van"), 'a')),
+        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(b"van"), None, 'a')),
         Ok(None)
     );
     gate.poll(Moment::START, shard, shard, &mut out);
@@ -76,7 +80,7 @@ fn an_answer_that_its_own_marker_has_overtaken_opens_no_part() {
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
     gate.marker_came(Moment::START, &key(2), weir_types::Decision::Abort);
-    gate.enlisted(question, Ok(key(2).number));
+    gate.enlisted(Moment::START, question, joins(2));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
 }
@@ -86,7 +90,7 @@ fn an_answer_opens_no_part_in_a_partition_that_has_been_away() {
     let shard = &mut Shard::default();
     let (mut gate, question) = asking(shard);
     shard.moves += 2;
-    gate.enlisted(question, Ok(key(2).number));
+    gate.enlisted(Moment::START, question, joins(2));
     assert_eq!(poll(&mut gate, shard, 1).changes, []);
 }
 
@@ -94,7 +98,7 @@ fn an_answer_opens_no_part_in_a_partition_that_has_been_away() {
 fn an_answer_to_an_earlier_leader_opens_no_part() {
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
-    gate.enlisted(QuestionId { term: Term(3), ..question }, Ok(key(2).number));
+    gate.enlisted(Moment::START, QuestionId { term: Term(3), ..question }, joins(2));
     assert_eq!(poll(&mut gate, shard, 1).changes, []);
     assert_eq!(poll(&mut gate, shard, 3000).refused, [('a', Unavailable)]);
 }
@@ -105,7 +109,7 @@ fn a_write_waits_for_the_marker_of_the_transaction_before() {
     shard.parts.begin(&SCANS, &key(1));
     let (mut gate, question) = asking(shard);
     gate.marker_came(Moment::START, &key(1), weir_types::Decision::Abort);
-    gate.enlisted(question, Ok(key(2).number));
+    gate.enlisted(Moment::START, question, joins(2));
     assert!(poll(&mut gate, shard, 1).passed.is_empty());
 
     shard.parts.end(&SCANS, ProducerId(7), |_| true);
@@ -122,7 +126,7 @@ fn a_write_that_its_marker_has_overtaken_opens_no_part_in_the_next_transaction()
     let shard = &Shard::default();
     let (mut gate, question) = asking(shard);
     gate.marker_came(Moment::START, &key(2), weir_types::Decision::Abort);
-    gate.enlisted(question, Ok(key(3).number));
+    gate.enlisted(Moment::START, question, joins(3));
     let leaving = poll(&mut gate, shard, 1);
     assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
 }
@@ -133,7 +137,8 @@ fn a_flood_waits_only_in_part_and_leaves_room_for_its_successor_and_for_other_us
     let waits = |gate: &mut Gate<char>, user: &[u8], id: usize, number| {
         let (id, instance) = (id.to_string().into(), key(number).instance);
         let from = Transactor { id, instance, protocol: TransactionProtocol::EpochForEach };
-        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(user), 'a')).is_ok()
+        gate.arrive(Moment::START, shard, (from, vec![SCANS]), (UserKey::of(user), None, 'a'))
+            .is_ok()
     };
     assert_eq!((0..5000).filter(|_| waits(gate, b"van", 0, 1)).count(), 32);
     assert!(waits(gate, b"van", 0, 2));
@@ -148,7 +153,7 @@ fn a_write_does_not_join_an_earlier_part_of_its_epoch_whose_marker_was_lost() {
     let shard = &mut Shard::default();
     shard.parts.begin(&SCANS, &TransactionKey { number: key(1).number, ..key(2) });
     let (mut gate, question) = asking(shard);
-    gate.enlisted(question, Ok(key(2).number));
+    gate.enlisted(Moment::START, question, joins(2));
     assert!(poll(&mut gate, shard, 1).passed.is_empty());
     assert_eq!(poll(&mut gate, shard, 3000).refused, [('a', Unavailable)]);
 }
@@ -158,15 +163,16 @@ fn a_write_joins_an_inherited_part_once_the_coordinator_has_named_its_transactio
     let shard = &mut Shard::default();
     shard.parts.begin(&SCANS, &key(2));
     let (mut gate, question) = asking(shard);
-    gate.enlisted(question, Ok(key(2).number));
+    gate.enlisted(Moment::START, question, joins(2));
     assert_eq!(poll(&mut gate, shard, 1).passed, ['a']);
 }
 
 #[test]
 fn a_quiet_coordinator_aborts_what_is_open_once_another_shard_has_lost_records() {
     let (mut ids, id) = (TransactionalIds::default(), key(0).id);
-    let mut apply =
-        |change| ids.apply(&change, Timestamp(0), 1 << 20, &Default::default(), true).unwrap();
+    let mut apply = |change| {
+        ids.apply(&change, Timestamp(0), 1 << 20, &Default::default(), true, true).unwrap()
+    };
     let (user, timeout, fresh) = ("".into(), Duration::from_secs(60), ProducerId(7));
     let (instance, _) =
         apply(Change::Init(Init { id: id.clone(), user, timeout, was: None, fresh }));
@@ -183,27 +189,50 @@ fn a_quiet_coordinator_aborts_what_is_open_once_another_shard_has_lost_records()
     assert_eq!(changes, [vec![], vec![(Change::Abort { id, number }, Asker::Nobody)]]);
 }
 
-/// Whether a leader of one second doubts a classic write that may be two seconds old.
-fn doubts_an_old_write(has_seen_an_abort: bool) -> bool {
-    let now = Moment::START + Duration::from_secs(1);
-    let mut gate = Gate::<char>::new(now, TERM);
-    if has_seen_an_abort {
-        gate.marker_came(now, &key(1), weir_types::Decision::Abort);
-    }
+/// Whether a classic write passes that comes at `now`, and was sent no earlier than `since`. Both are in seconds.
+fn passes(gate: &mut Gate<char>, (since, now): (u64, u64), last_abort: Option<u64>) -> bool {
+    let (shard, mut out) = (&Shard::default(), Outbox::default());
+    let [since, now] = [since, now].map(|it| Moment::START + Duration::from_secs(it));
     let TransactionKey { id, instance, .. } = key(1);
     let from = Transactor { id, instance, protocol: TransactionProtocol::Classic };
-    gate.may_have_aborted_since(&from, Moment::START)
+    let write = (UserKey::of(b"van"), Some(since), 'a');
+    if gate.arrive(now, shard, (from, vec![SCANS]), write).is_err() {
+        return false;
+    }
+    gate.poll(now, shard, shard, &mut out);
+    let [(_, Note::Enlist(question, ..))] = out.notes[..] else { panic!("{:?}", out.notes) };
+    let last_abort = last_abort.map(TransactionNumber);
+    gate.enlisted(now, question, Ok(Enlistment { number: TransactionNumber(9), last_abort }));
+    let leaving = gate.poll(now, shard, shard, &mut out);
+    assert_eq!(leaving.passed.len() + leaving.refused.len(), 1);
+    leaving.refused.is_empty()
 }
 
 #[test]
 fn an_abort_costs_a_classic_producer_a_retry_but_a_change_of_leader_does_not() {
-    assert_eq!([true, false].map(doubts_an_old_write), [true, false]);
+    let gate = &mut Gate::new(Moment::START + Duration::from_secs(1), TERM);
+    assert!(passes(gate, (0, 1), None));
+    gate.marker_came(Moment::START + Duration::from_secs(2), &key(1), Decision::Abort);
+    assert!(!passes(gate, (0, 4), Some(1)));
+    assert!(passes(gate, (3, 4), Some(1)), "its connection is newer than the marker");
 }
 
 #[test]
-#[should_panic(expected = "only the former leader saw the abort")]
 fn a_write_that_was_given_up_under_the_former_leader_is_refused() {
-    assert!(doubts_an_old_write(false), "only the former leader saw the abort");
+    let gate = &mut Gate::new(Moment::START + Duration::from_secs(1), TERM);
+    assert!(!passes(gate, (0, 1), Some(1)), "only the former leader saw the abort");
+    assert!(passes(gate, (1, 2), Some(1)), "a client that is still there sends it again");
+    assert!(!passes(gate, (1, 3), Some(2)), "it has aborted again");
+}
+
+#[test]
+fn a_write_that_was_given_up_is_refused_however_late_it_comes() {
+    let gate = &mut Gate::new(Moment::START, TERM);
+    gate.marker_came(Moment::START + Duration::from_secs(1), &key(1), Decision::Abort);
+    let another = ProducerEpoch { producer: ProducerId(8), epoch: 0 };
+    let later = Moment::START + Duration::from_secs(7200);
+    gate.marker_came(later, &TransactionKey { instance: another, ..key(1) }, Decision::Abort);
+    assert!(!passes(gate, (0, 7201), Some(1)));
 }
 
 #[test]

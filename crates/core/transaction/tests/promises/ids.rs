@@ -20,12 +20,13 @@ struct Stage {
     ids: TransactionalIds,
     last_producer: u64,
     now: Timestamp,
+    is_at_version_6: bool,
 }
 
 impl Stage {
     fn apply(&mut self, change: Change) -> Answer {
         self.ids
-            .apply(&change, self.now, LIMIT, &Split::default(), true)
+            .apply(&change, self.now, LIMIT, &Split::default(), true, !self.is_at_version_6)
             .map(|(instance, _)| instance)
     }
 
@@ -201,7 +202,54 @@ fn a_producer_that_starts_again_after_a_timeout_gets_the_timeout_that_it_asks_fo
         stage.time_out(1);
         let (timeout, was, fresh) = (Duration::from_secs(300), Some(first), stage.fresh());
         let init = Change::Init(Init { id: ID.into(), user: "".into(), timeout, was, fresh });
-        stage.ids.apply(&init, stage.now, LIMIT, &Split::default(), is_at_version_6).unwrap();
+        stage
+            .ids
+            .apply(&init, stage.now, LIMIT, &Split::default(), is_at_version_6, false)
+            .unwrap();
         assert_eq!(stage.ids.describe(&ID.into()).unwrap().timeout.as_secs(), expected);
     }
+}
+
+/// What the coordinator tells a partition of that producer's write.
+fn last_abort_named(stage: &Stage, instance: ProducerEpoch) -> Option<u64> {
+    let from = Transactor { id: ID.into(), instance, protocol: Classic };
+    let (question, mut out) = (QuestionId { term: Term(1), serial: 1 }, Outbox::default());
+    let read = Read::Verify(ShardId(0), question, from, vec![]);
+    Coordinator::answer(read, &stage.ids, &Split::default(), &mut out);
+    let [(_, Note::Enlisted(_, Ok(answer)))] = out.notes[..] else { panic!("{:?}", out.notes) };
+    answer.last_abort.map(|it| it.0)
+}
+
+#[test]
+fn an_abort_is_named_to_every_later_write_of_its_epoch_from_version_7() {
+    for (is_at_version_6, named) in [(true, None), (false, Some(2))] {
+        let mut stage = Stage { is_at_version_6, ..Stage::default() };
+        let first = stage.init(ID, "", None).unwrap();
+        let steps = [(1, None, Commit), (2, None, Abort), (3, named, Commit), (4, named, Abort)];
+        for (number, expected, decision) in steps {
+            stage.add(first, 1).unwrap();
+            assert_eq!(last_abort_named(&stage, first), expected);
+            stage.end(first, Classic, decision).unwrap();
+            stage.complete(number);
+        }
+        let next = stage.init(ID, "", Some(first)).unwrap();
+        stage.add(next, 1).unwrap();
+        assert_eq!(last_abort_named(&stage, next), None);
+    }
+}
+
+#[test]
+fn an_old_id_expires_while_new_ones_that_count_upward_keep_coming() {
+    let mut stage = Stage::default();
+    stage.init("job-0", "", None).unwrap();
+    let mut coordinator = Coordinator::new(Moment::START, &stage.ids);
+    for day in 1..=9 {
+        stage.now = Timestamp(day * 86_400_000);
+        stage.init(&format!("job-{day}"), "", None).unwrap();
+        let now = Moment::START + Duration::from_secs(day as u64);
+        let routes = &crate::gate::Shard::default();
+        coordinator.poll((now, Some(stage.now)), &stage.ids, routes, &mut Outbox::default());
+        coordinator.take_changes().into_iter().for_each(|(it, _)| _ = stage.apply(it).unwrap());
+    }
+    assert_eq!(stage.ids.names().next(), Some("job-2"));
 }

@@ -49,6 +49,7 @@ use crate::codes::{self, Unfit};
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
 use crate::quirks::pipelining;
+use crate::version_6::late_records;
 use crate::{Backend, Closed, Wire};
 
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
@@ -73,6 +74,7 @@ pub struct Checking {
     timeout_ms: i32,
     /// The first topic that did not exist when the request was read.
     next_topic: TopicId,
+    marks_first_attempts: bool,
     checked: usize,
     valid: Vec<(PartitionId, Batch)>,
     /// The batch of the part that was last checked, while another thread has it.
@@ -176,7 +178,16 @@ impl Checking {
             bad_records: Vec::new(),
         };
         let next_topic = view.catalog.next_topic_id();
-        Ok(Self { request, timeout_ms, next_topic, checked: 0, valid, elsewhere: None })
+        let marks_first_attempts = view.catalog.cluster_version().marks_first_attempts();
+        Ok(Self {
+            request,
+            timeout_ms,
+            next_topic,
+            marks_first_attempts,
+            checked: 0,
+            valid,
+            elsewhere: None,
+        })
     }
 
     pub fn wants_acks(&self) -> bool {
@@ -367,15 +378,23 @@ impl Checking {
         flow: Flow,
         held_since: Option<Instant>,
     ) -> Producing<B> {
-        let Self { mut request, mut valid, .. } = self;
-        valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
+        let Self { mut request, mut valid, marks_first_attempts, .. } = self;
+        for (_, batch) in &mut valid {
+            batch.set_flow(flow);
+            batch.set_first_attempt(marks_first_attempts);
+        }
         let behind = &client.producer.behind_refusals;
         if valid.len() < request.lists.parts.len() || !behind.is_empty() {
-            request.note_submitted(behind);
+            request.note_submitted(behind, &mut valid);
         }
         let transactor = request.transactional.as_mut().and_then(|it| it.transactor.take());
         let last_heard = &client.producer.last_heard;
-        let may_be_asked = !client.profile.get().may_hang_at_a_refused_write();
+        // At any retry KafkaJS can drop records. Its own next batch collides with a late one instead.
+        let is_spared = || {
+            request.is_from_kafkajs
+                || late_records::are_spared(&wire.backend.view().catalog, client.profile.get())
+        };
+        let may_be_asked = transactor.is_some() && !is_spared();
         if transactor.is_some() {
             request.writes().for_each(|it| last_heard.note_arrived(it));
         }
@@ -461,9 +480,16 @@ impl<B: Backend> Producing<B> {
 
 impl Produce {
     #[cold]
-    fn note_submitted(&self, behind: &BehindRefusals) {
+    fn note_submitted(&self, behind: &BehindRefusals, valid: &mut [(PartitionId, Batch)]) {
+        let mut valid = valid.iter_mut();
         for part in &self.lists.parts {
+            let batch = part.validity.ok().map(|_| valid.next().expect("one for each valid part"));
             let Some(sequence) = part.sequence else { continue };
+            if let Some((_, batch)) = batch
+                && behind.is_sent_again(self.partition_of(part), sequence)
+            {
+                batch.set_first_attempt(false);
+            }
             match part.validity {
                 Ok(_) => behind.note_submitted(self.partition_of(part), sequence),
                 Err(unfit) if codes::unfit(unfit).0.is_retriable() => {

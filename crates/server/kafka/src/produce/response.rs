@@ -50,6 +50,11 @@ impl Produce {
                 if let Some(code) = &mut outcome.code {
                     *code = unless_in_doubt(&wire.backend.view(), *code);
                     self.account_for_gaps(&wire.config.gaps, client, part, &mut outcome);
+                    if self.transactional.is_some()
+                        && client.profile.get().commits_on_under_a_new_epoch()
+                    {
+                        outcome.code = outcome.code.map(codes::without_a_new_epoch);
+                    }
                 }
                 let blamed;
                 (blamed, bad_records) =

@@ -153,6 +153,17 @@ impl ClientProfile {
         self.is_librdkafka() || self.0 == Library::Other
     }
 
+    /// If its abort is answered with INVALID_PRODUCER_ID_MAPPING. Before release 2.0 the abort would fail.
+    pub fn can_raise_its_epoch_in_an_abort(self) -> bool {
+        self.0 == Library::Librdkafka
+    }
+
+    /// kafka-python takes one when a batch is refused for its epoch or its sequence. That aborts its
+    /// transaction, but its commit then succeeds.
+    pub fn commits_on_under_a_new_epoch(self) -> bool {
+        self.0 == Library::KafkaPython
+    }
+
     /// With a transaction's offsets: see `unsent_offsets`.
     pub fn waits_for_a_coordinator_that_is_gone(self) -> bool {
         self.0 == Library::Librdkafka

@@ -15,7 +15,7 @@ use weir_types::{
     Decision, PartitionId, Pipelining, ProducerEpoch, ProducerId, TransactionProtocol, Transactor,
 };
 
-use super::{ask, authorize, transactor};
+use super::{ask, authorize, protocol, transactor};
 use crate::Backend;
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
@@ -135,7 +135,15 @@ pub async fn end<B: Backend>(call: &Call<'_, B>, request: EndTxnRequest) -> EndT
         ask_for_producer(call, &id, TransactionRequest::End { transactor, decision, fresh }).await
     };
     let response = EndTxnResponse::default();
+    // A new epoch fences whatever the producer has given up, and costs its next writes no retry.
+    let raises_its_epoch = !committed
+        && protocol(call.frame.api, call.version()) == TransactionProtocol::Classic
+        && call.client.profile.get().can_raise_its_epoch_in_an_abort()
+        && call.view().catalog.cluster_version().fences_aborted_writes();
     match ended.await {
+        Ok(_) if raises_its_epoch => {
+            response.with_error_code(codes::ABORTED_SO_RAISE_THE_EPOCH.code())
+        }
         Ok(ProducerEpoch { producer, epoch }) => {
             response.with_producer_id((producer.0 as i64).into()).with_producer_epoch(epoch)
         }

@@ -2,3 +2,4 @@
 
 pub mod kafkajs_reconnects;
 pub mod kafkajs_seeks;
+pub mod late_records;

@@ -2,7 +2,7 @@
 //!
 //! It checks P8's "no hang": every request gets exactly one reply, within a bound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
@@ -27,11 +27,14 @@ pub struct NodeClient {
     state: Mutex<State>,
 }
 
+const TURNS_REMEMBERED: usize = 1 << 14;
+
 struct State {
     mailboxes: Mailboxes,
     view: Arc<View>,
-    /// What the process's clock showed at its last turn, and when. As in a broker, the router shares that clock.
-    clock: (Moment, Instant),
+    /// What the process's clock showed at its last turns, and when, oldest first. As in a broker, the router and the
+    /// Kafka port share that clock, however it races, stands or jumps.
+    clock: VecDeque<(Moment, Instant)>,
     /// `None` once the process has ended.
     router: Option<Router<Requester>>,
 }
@@ -74,17 +77,27 @@ impl NodeClient {
         let shards = view.catalog.shards().keys().map(|&shard| (shard, Vec::new())).collect();
         let mailboxes = Mailboxes { node: Vec::new(), shards };
         let state =
-            State { mailboxes, view, clock: (Moment::START, Instant::now()), router }.into();
+            State { mailboxes, view, clock: [(Moment::START, Instant::now())].into(), router }
+                .into();
         Self { work: Notify::new(), new_view: Notify::new(), state }
     }
 
     pub fn set_clock(&self, now: Moment) {
-        self.state().clock = (now, Instant::now());
+        let (clock, instant) = (&mut self.state().clock, Instant::now());
+        clock.pop_back_if(|last| last.1 == instant);
+        if clock.len() == TURNS_REMEMBERED {
+            clock.pop_front();
+        }
+        clock.push_back((now, instant));
     }
 
     pub fn moment(&self, at: Instant) -> Moment {
-        let (shown, when) = self.state().clock;
-        Moment::START + (shown + when.elapsed() - Moment::START).saturating_sub(at.elapsed())
+        let clock = &self.state().clock;
+        let next = clock.partition_point(|it| it.1 <= at);
+        let Some((shown, when)) = next.checked_sub(1).map(|it| clock[it]) else {
+            return Moment::START;
+        };
+        (shown + (at - when)).min(clock.get(next).map_or(Moment::NEVER, |it| it.0))
     }
 
     pub fn tell(&self, envelope: impl Into<Envelope>) {
@@ -164,7 +177,8 @@ impl NodeClient {
         let State { mailboxes, view, clock, router: Some(router) } = &mut *self.state() else {
             return;
         };
-        act(clock.0 + clock.1.elapsed(), view, router);
+        let (shown, when) = *clock.back().expect("it begins with one");
+        act(shown + when.elapsed(), view, router);
         if router.has_mail() {
             let has_mailbox = |shard| mailboxes.shards.contains_key(shard);
             assert!(view.catalog.shards().keys().all(has_mailbox), "P8: a request may be lost");

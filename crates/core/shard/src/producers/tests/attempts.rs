@@ -44,3 +44,16 @@ fn a_producer_that_has_sent_this_leader_few_batches_may_have_more_with_the_old_o
     partition.write(0..1);
     assert_eq!(partition.hears([3]), [OVERTAKING]);
 }
+
+#[test]
+fn an_unknown_producers_attempts_add_up_only_on_one_connection_from_version_7() {
+    let mut partition = Partition::default();
+    partition.terms.is_first_attempt = true;
+    assert_eq!(partition.hears([6, 6, 6]), [UNKNOWN; 3]);
+    partition.terms.is_first_attempt = false;
+    assert_eq!(partition.hears([6]), [New]);
+
+    let mut partition = Partition { is_at_version_6: true, ..Partition::default() };
+    partition.terms.is_first_attempt = true;
+    assert_eq!(partition.hears([6, 6]), [UNKNOWN, New]);
+}

@@ -42,39 +42,105 @@ fn a_producer_that_reuses_sequences_has_its_other_records_stored() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
     assert_eq!([partition.says(5, "a"), partition.says(5, "a")], [New, duplicate(Offset(0))]);
     assert_eq!([partition.says(5, "b"), partition.says(5, "b")], [New, duplicate(Offset(1))]);
-    assert_eq!([partition.says(6, "c"), partition.says(9, "d"), partition.says(2, "e")], [New; 3]);
 }
 
 #[test]
-fn a_producer_that_reuses_sequences_and_has_skipped_ahead_has_no_batch_taken_for_a_retry() {
-    for changes_leader in [false, true] {
-        let mut partition = Partition::of(Pipelining::ReusesSequences);
-        assert_eq!(partition.says(0, "a"), New);
-        if changes_leader {
-            partition.change_leader();
-        }
-        // Batch 1 is at another broker. When it fails, the next has the numbers of the last.
-        assert_eq!([2, 3].map(|first| partition.says(first, "a")), [New; 2]);
-        partition.change_leader();
-        partition.wait(RETRIES_LAST + 1);
-        partition.restart();
-        assert_eq!([3, 3, 4, 4].map(|first| partition.says(first, "a")), [New; 4]);
-    }
-}
-
-#[test]
-fn a_producer_that_skipped_ahead_long_ago_has_its_retries_known_again() {
+fn a_producer_that_reuses_sequences_may_reuse_only_those_of_its_last_five_batches() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
-    assert_eq!([0, 2].map(|first| partition.says(first, "a")), [New; 2]);
-    for first in 3..10 {
-        assert_eq!([first - 1, first].map(|first| partition.says(first, "a")), [New; 2]);
-        partition.wait(RETRIES_LAST);
-    }
-    partition.wait(1);
-    let end = partition.end;
-    assert_eq!([10, 10].map(|first| partition.says(first, "a")), [New, duplicate(end)]);
+    (0..10).for_each(|first| assert_eq!(partition.says(first, "a"), New));
+    assert_eq!([11, 4].map(|first| partition.says(first, "b")), [OUT_OF_ORDER, STALE]);
+    assert_eq!([9, 5].map(|first| partition.says(first, "b")), [New; 2]);
+    assert_eq!(partition.says(4, "b"), STALE);
+}
 
-    assert_eq!([12, 12].map(|first| partition.says(first, "a")), [New; 2], "it has skipped again");
+#[test]
+fn a_gap_is_measured_from_the_highest_number_stored_also_after_a_checkpoint() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    (0..10).for_each(|first| assert_eq!(partition.says(first, "a"), New));
+    assert_eq!([5, 6].map(|first| partition.says(first, "late")), [New; 2]);
+    partition.restart();
+    assert_eq!(
+        [11, 10, 12, 11].map(|it| partition.says(it, "b")),
+        [OUT_OF_ORDER, New, OUT_OF_ORDER, New]
+    );
+    assert_eq!(partition.says(11, "b"), duplicate(Offset(13)), "its retries are still known");
+}
+
+#[test]
+fn a_send_that_overtakes_one_at_the_old_leader_waits_until_that_has_failed() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    assert_eq!(partition.says(0, "a"), New);
+    partition.change_leader();
+    assert_eq!([2; 9].map(|first| partition.says(first, "a")), [OVERTAKING; 9]);
+    partition.wait(RETRIES_LAST + 1);
+    assert_eq!([2, 1].map(|first| partition.says(first, "a")), [OUT_OF_ORDER, New]);
+}
+
+#[test]
+fn the_numbers_of_a_large_batch_that_fails_late_at_the_old_leader_may_be_reused() {
+    for is_known in [true, false] {
+        let mut partition = Partition::of(Pipelining::ReusesSequences);
+        let fingerprint = Some(Fingerprint::of([]).noting(Some(Reuse::Possible)));
+        assert!(!is_known || partition.offer(0, Content::new(100, fingerprint, None)) == New);
+        partition.change_leader();
+        let since = if is_known { 20 } else { 2 };
+        (100..100 + since).for_each(|first| assert_eq!(partition.says(first, "a"), New));
+        assert_eq!(partition.says(since, "b"), New);
+    }
+}
+
+#[test]
+fn kafkajs_may_leave_the_very_last_number_out() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    assert_eq!([i32::MAX - 1, 0, 1].map(|first| partition.says(first, "a")), [New; 3]);
+}
+
+#[test]
+fn at_version_6_any_gap_is_stored_and_its_like_batches_are_in_doubt_at_version_7() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    partition.is_at_version_6 = true;
+    // Batch 1 is at another broker. When it fails, the next has the numbers of the last.
+    assert_eq!([0, 2, 3, 3].map(|first| partition.says(first, "a")), [New; 4]);
+    partition.restart();
+    partition.is_at_version_6 = false;
+    assert_eq!([3, 4, 4].map(|it| partition.says(it, "a")), [IN_DOUBT, New, duplicate(Offset(4))]);
+}
+
+#[test]
+fn in_a_transaction_no_number_is_used_twice() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    partition.terms.in_transaction = true;
+    assert_eq!([partition.says(0, "late"), partition.says(0, "own")], [New, STALE]);
+    assert_eq!(
+        [partition.says(0, "late"), partition.says(2, "b")],
+        [duplicate(Offset(0)), OUT_OF_ORDER]
+    );
+    partition.epoch = 1;
+    assert_eq!([1, 0].map(|first| partition.says(first, "a")), [OUT_OF_ORDER, New]);
+}
+
+#[test]
+fn a_late_copy_of_an_aborted_batch_is_refused_even_after_an_undeletion() {
+    use Pipelining::*;
+    for pipelining in [Several, OneAtATime, ReusesSequences] {
+        let mut partition = Partition::of(pipelining);
+        partition.terms.in_transaction = true;
+        (0..9).for_each(|first| assert_eq!(partition.says(first, "a"), New));
+        let Partition { producers, id, end, clock, census, .. } = &mut partition;
+        producers.aborted(ProducerId(*id), Offset(0), *clock, census);
+        producers.records_lost(*end, clock.now);
+        assert_eq!([0, 8, 8].map(|first| partition.says(first, "a")), [STALE; 3]);
+        assert!([9; 3].map(|first| partition.says(first, "b")).contains(&New));
+    }
+}
+
+#[test]
+fn a_transaction_that_has_aborted_nothing_may_begin_at_zero_after_an_undeletion() {
+    let mut partition = Partition::of(Pipelining::Several);
+    partition.terms.in_transaction = true;
+    assert_eq!(partition.says(0, "a"), New);
+    partition.producers.records_lost(partition.end, partition.clock.now);
+    assert_eq!(partition.says(0, "b"), New);
 }
 
 #[test]

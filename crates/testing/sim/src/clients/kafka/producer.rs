@@ -79,7 +79,7 @@ impl Producer {
             let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(30_000);
             leader.connection.send(PRODUCE, &request.with_topic_data(vec![topic])).await?;
         }
-        let mut is_all_written = true;
+        let mut stays = true;
         for id in sent {
             let response = leader.connection.receive::<ProduceRequest>().await?;
             let answer = &response.responses[0].partition_responses[0];
@@ -87,9 +87,11 @@ impl Producer {
                 None => self.acknowledged(id, Offset(answer.base_offset as u64)),
                 Some(code) => self.refused(id, code),
             }
-            is_all_written &= answer.error_code == 0;
+            // An unknown producer's attempts add up only on one connection, which stock clients keep.
+            stays &= [0, Code::NotEnoughReplicas.code(), Code::NotEnoughReplicasAfterAppend.code()]
+                .contains(&answer.error_code);
         }
-        is_all_written.then_some(())
+        stays.then_some(())
     }
 
     fn acknowledged(&mut self, id: BatchId, base: Offset) {

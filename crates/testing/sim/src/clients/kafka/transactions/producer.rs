@@ -2,7 +2,8 @@
 //!
 //! They stand still in the middle of a transaction, so that it times out or another instance fences
 //! them. Their requests arrive late, and again. But like stock clients they commit only what has been
-//! acknowledged, and in the classic protocol they take a new epoch where a request may still be under way.
+//! acknowledged, and in the classic protocol they take a new epoch where a request may still be under way,
+//! unless that is stranded on a connection from before their abort.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -17,8 +18,9 @@ use kafka_protocol::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::{
-    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, FindCoordinatorRequest,
-    InitProducerIdRequest, OffsetFetchRequest, ProduceRequest, TxnOffsetCommitRequest,
+    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, ApiVersionsRequest, EndTxnRequest,
+    FindCoordinatorRequest, InitProducerIdRequest, OffsetFetchRequest, ProduceRequest,
+    TxnOffsetCommitRequest,
 };
 use kafka_protocol::protocol::{Request, StrBytes};
 use tokio::task::spawn_local;
@@ -138,6 +140,9 @@ impl Instance {
 
     /// `None` if the process ends.
     async fn transact(&mut self) -> Option<()> {
+        if self.is_classic() && self.client.world.dice.chance(0.03) {
+            return self.strand_a_write().await;
+        }
         let (world, id, from) = (self.client.world.clone(), self.begin(), self.position);
         let mut is_whole = true;
         for _ in 0..world.dice.within(1..=2) {
@@ -267,22 +272,56 @@ impl Instance {
         Some(())
     }
 
+    async fn add(&mut self, to: &[PartitionId]) -> Option<()> {
+        let (producer, epoch) = self.on_the_wire();
+        let indexes = to.iter().map(|it| it.index as i32).collect();
+        let added = AddPartitionsToTxnTopic::default().with_name(topic()).with_partitions(indexes);
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(self.name())
+            .with_v3_and_below_producer_id(producer)
+            .with_v3_and_below_producer_epoch(epoch)
+            .with_v3_and_below_topics(vec![added]);
+        self.ask(TRANSACTION, 3, &request, |it| {
+            it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
+        })
+        .await
+        .map(drop)
+    }
+
+    /// It leaves a write on a stalled connection, aborts, and keeps its epoch. The write comes in its next transaction.
+    async fn strand_a_write(&mut self) -> Option<()> {
+        let (world, aborted) = (self.client.world.clone(), self.begin());
+        let to = world.dice.pick(&self.partitions);
+        let mut stalled = self.client.leader_of(to).await?;
+        stalled.connection.ask(0, &ApiVersionsRequest::default()).await?;
+        self.add(&[to]).await?;
+        let ProducerEpoch { producer, epoch } = self.identity;
+        let sequence = Sequence { producer, epoch, first: *self.sequences.entry(to).or_default() };
+        let of = Some((aborted, sequence));
+        let (id, batch) = world.oracle.borrow_mut().transactions.compose(
+            of,
+            to,
+            world.wall(),
+            Padding::default(),
+        );
+        world.rest(1..=5).await;
+        self.end(aborted, Decision::Abort).await?;
+        (!self.is_in_doubt).then_some(())?;
+        // Long enough for an election or a move.
+        world.rest(0..=2000).await;
+        let next = self.begin();
+        self.add(&[to]).await?;
+        world.counts.borrow_mut().transactions.late_requests += 1;
+        produce(&self.client, &mut Some(stalled), Some(self.application), id, to, &batch).await;
+        self.end(next, Decision::Commit).await?;
+        (!self.is_in_doubt).then_some(())
+    }
+
     /// One batch to each, all at once.
     async fn write(&mut self, of: TransactionId, to: Vec<PartitionId>) -> Option<()> {
-        let (world, (producer, epoch)) = (self.client.world.clone(), self.on_the_wire());
+        let (world, epoch) = (self.client.world.clone(), self.identity.epoch);
         if self.is_classic() {
-            let indexes = to.iter().map(|it| it.index as i32).collect();
-            let added =
-                AddPartitionsToTxnTopic::default().with_name(topic()).with_partitions(indexes);
-            let request = AddPartitionsToTxnRequest::default()
-                .with_v3_and_below_transactional_id(self.name())
-                .with_v3_and_below_producer_id(producer)
-                .with_v3_and_below_producer_epoch(epoch)
-                .with_v3_and_below_topics(vec![added]);
-            self.ask(TRANSACTION, 3, &request, |it| {
-                it.results_by_topic_v3_and_below[0].results_by_partition[0].partition_error_code
-            })
-            .await?;
+            self.add(&to).await?;
         }
         let mut writes = Vec::new();
         for to in to {
@@ -520,7 +559,8 @@ async fn produce(
     let is_classic = application.is_some_and(|it| it.protocol == TransactionProtocol::Classic);
     let response = leader.connection.ask(if is_classic { 11 } else { 13 }, &request).await?;
     let answer = &response.responses[0].partition_responses[0];
-    *kept = Some(leader).filter(|_| answer.error_code == Code::NotEnoughReplicas.code());
+    let again = [Code::NotEnoughReplicas, Code::NotEnoughReplicasAfterAppend].map(|it| it.code());
+    *kept = Some(leader).filter(|_| again.contains(&answer.error_code));
     if answer.error_code == 0 && client.is_current() {
         let base = Offset(answer.base_offset as u64);
         client.world.oracle.borrow_mut().transactions.acknowledged(id, base);
