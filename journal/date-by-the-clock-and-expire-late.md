@@ -35,6 +35,7 @@ One inequality carries the proof: no date is earlier than the time reached less 
 
 **What failed.** The agreed time first followed any step back of under a second at once. In seed 184 of `--wild clocks`, a leader that had stuttered read old heartbeats, and a topic was purged 70 ms early.
 Now every earlier time must stand for 5 s, and a deletion is dated as a record is.
+Expiry first went by the votes alone. The simulator also moves monotonic clocks, and two that had jumped ahead made it early in seed 348, and in 325 and 337 with transactions. It now takes the earlier of each vote and its clock.
 
 **What it meets.** A restore keeps the step, since it is in the catalog, and a catalog's revival repeats the command. Undeletion's window is longer by it.
 A transaction's marker cannot wait, so without an agreed time it gets the time reached. A slow or absent bucket only delays a step back.

@@ -170,8 +170,8 @@ impl Clocks {
         let guess = || if own.is_accepted() { vote } else { latest_vote() };
         let step_back = self.terms.step_back.unwrap_or_default();
         let reached = self.most_have_reached();
-        // These are not carried on to now, since a monotonic clock may run fast.
-        let shown = middle(self.heard().filter_map(|it| Some(it.vote?.at(it.at))));
+        // A monotonic clock may run fast, so neither it nor a vote that it carries on counts by itself.
+        let shown = middle(self.heard().filter_map(|it| Some(it.vote?.min(it.wall).at(it.at))));
         let expiry = shown
             .filter(|_| self.hears_enough() && known.is_some() && !own.is_refused())
             .map(|(shown, _)| reached.map_or(shown, |it| shown.min(it.at(now))) - step_back);

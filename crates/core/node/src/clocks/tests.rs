@@ -165,6 +165,7 @@ fn a_lone_broker_expires_by_whichever_of_its_two_clocks_has_moved_less() {
     for (monotonic, wall) in [(5, DAY), (DAY, 5), (5, 5)] {
         let mut it = Broker::showing(&[0]);
         it.clocks.read(at(monotonic), time(wall), Silent);
+        assert_eq!(it.expiry(), Some(5));
         it.clocks.read(at(monotonic), time(wall), Accepts(at(monotonic)));
         assert_eq!(it.expiry(), Some(5));
     }
