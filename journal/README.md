@@ -279,6 +279,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [`find-hanging` asks followers](find-hanging-asks-followers.md).
 - [kafka-python stayed at a follower that refused it](kafka-python-at-a-follower-that-refuses.md).
 - [Two readers that were led wrongly out of a hole](leading-readers-out-of-a-hole.md).
+- [A marker at the end of a hole](a-marker-at-the-end-of-a-hole.md). librdkafka never reached the end of an idle partition.
 - [Repeated markers filled an idle log](markers-that-filled-an-idle-log.md).
 - [A broker with a stalled disk outgrew its memory](memory-behind-a-stalled-disk.md).
 - [New partitions went to shards without a majority](new-partitions-on-lost-shards.md).

@@ -61,6 +61,8 @@ def decode_batches(data):
             intact = False
             continue
         stamps.append([batch.base_offset, batch.leader_epoch])
+        if batch.is_control_batch and batch.producer_id == 2**63 - 1:
+            continue  # The marker at the end of a hole.
         for record in batch:
             key, checksum = fingerprint(record.key, record.value, record.timestamp)
             records.append([record.offset, key, checksum])

@@ -90,8 +90,12 @@ class Sequence(NamedTuple):
     first: int = -1
 
 
+# What the marker at the end of a hole has as an attribute, and as its producer.
+CONTROL, NOBODY = 0x20, 2**63 - 1
+
+
 class StoredBatch(NamedTuple):
-    """What a reader can tell of a batch. One without records leads it across a hole."""
+    """What a reader can tell of a batch. The marker that leads it out of a hole counts as one without records."""
 
     offset: int
     span: int
@@ -150,9 +154,11 @@ def decode_batches(data: bytes) -> list[StoredBatch]:
     """Passes over a last batch that is cut short."""
     rest, batches = memoryview(data), []
     while len(rest) >= BATCH_HEADER_BYTES:
-        offset, length, epoch, _, checksum, _, last, time_ms, *_, records = struct.unpack_from(">qiibIhiqqqhii", rest)
+        offset, length, epoch, _, checksum, attributes, last, time_ms, _, producer, *_, records = struct.unpack_from(">qiibIhiqqqhii", rest)
         if 12 + length > len(rest):
             break
         batch, rest = rest[: 12 + length], rest[12 + length :]
+        if attributes & CONTROL and producer == NOBODY:
+            records = 0
         batches.append(StoredBatch(offset, last + 1, records, epoch, digest(batch), time_ms, crc32c(batch[21:]) == checksum))
     return batches

@@ -350,27 +350,6 @@ pub fn batches_below(bytes: &[u8], end: Offset) -> usize {
     batches(bytes).take_while(|it| it.base_offset() < end).map(|it| it.0.len()).sum()
 }
 
-/// A batch of no records, such as compaction leaves in Kafka. It moves a consumer on to `offset`.
-pub fn empty_batch_before(offset: Offset) -> Bytes {
-    // Every field that is not set here says "none".
-    let mut batch = [0xff; at::RECORDS];
-    put(&mut batch, at::BASE_OFFSET, offset.0.saturating_sub(1).to_be_bytes());
-    put_framing(&mut batch, at::RECORDS);
-    put(&mut batch, at::ATTRIBUTES, [0; 2]);
-    put(&mut batch, at::LAST_OFFSET_DELTA, [0; 4]);
-    put(&mut batch, at::RECORD_COUNT, [0; 4]);
-    renew_checksum(&mut batch);
-    Bytes::copy_from_slice(&batch)
-}
-
-/// Likewise, but what compaction leaves of a transaction's marker.
-pub fn empty_control_batch_before(offset: Offset) -> Bytes {
-    let mut batch = empty_batch_before(offset).to_vec();
-    put(&mut batch, at::ATTRIBUTES, [0, 0x20]);
-    renew_checksum(&mut batch);
-    batch.into()
-}
-
 /// Gives the batch at the front of `batch` its place in a partition.
 #[inline]
 pub fn stamp(batch: &mut [u8], base: Offset, epoch: LeaderEpoch) {

@@ -37,10 +37,7 @@ mod version;
 
 pub use arrival_time::ArrivalTime;
 pub use bad_batch::BadBatch;
-pub use batch::{
-    Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, empty_batch_before,
-    empty_control_batch_before, stamp,
-};
+pub use batch::{Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, stamp};
 pub use builder::BatchBuilder;
 pub use checksum::{Crc32c, crc32c};
 pub use compression::{Compression, Effort};
@@ -50,7 +47,7 @@ pub use ids::*;
 pub use keyed_map::KeyedMap;
 pub use limit::{Demand, Limit};
 pub use log_digest::LogDigest;
-pub use marker::MarkerTag;
+pub use marker::{MarkerTag, marker_before};
 pub use prefetch::{prefetch, prefetch_after, prefetch_whole};
 pub use producer_id::Pipelining;
 pub use record::RecordTime;

@@ -4,10 +4,12 @@
 
 use std::num::NonZeroU32;
 
+use bytes::Bytes;
+
 use crate::batch::{at, attribute, put, renew_checksum};
 use crate::{
-    Batch, BatchBuilder, Decision, Fingerprint, ProducerEpoch, Sequence, Timestamp,
-    TransactionNumber,
+    Batch, BatchBuilder, BatchView, Decision, Fingerprint, Offset, ProducerEpoch, ProducerId,
+    Sequence, Timestamp, TransactionNumber,
 };
 
 /// Which transaction a marker ends, and how. It takes the fingerprint's place in an entry's table,
@@ -28,6 +30,29 @@ impl MarkerTag {
 
     pub fn decision(self) -> Decision {
         if self.0.0.get() & 0b11 == 2 { Decision::Commit } else { Decision::Abort }
+    }
+}
+
+/// No producer is ever given this id.
+const NOBODY: ProducerId = ProducerId(i64::MAX as u64);
+
+/// What a reader gets at the last offset of a hole, which moves it on to `offset`. It is never stored.
+///
+/// It is a commit, since clients match an abort against their list of aborted transactions.
+pub fn marker_before(offset: Offset) -> Bytes {
+    let of = ProducerEpoch { producer: NOBODY, epoch: 0 };
+    let tag = MarkerTag::new(TransactionNumber::default(), Decision::Commit);
+    let mut marker = Batch::marker(of, tag, Timestamp::UNSET).bytes.to_vec();
+    put(&mut marker, at::BASE_OFFSET, offset.0.saturating_sub(1).to_be_bytes());
+    // It has none, or a client would ask where that epoch ended, and hear that it was before the hole.
+    put(&mut marker, at::LEADER_EPOCH, (-1i32).to_be_bytes());
+    marker.into()
+}
+
+impl BatchView<'_> {
+    /// Whether it is from [`marker_before`].
+    pub fn ends_a_hole(self) -> bool {
+        self.is_marker() && self.sequence().is_some_and(|it| it.producer == NOBODY)
     }
 }
 

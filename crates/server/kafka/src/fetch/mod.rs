@@ -127,11 +127,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
-    // Clients that stop at the oldest version may not know batches of no records. kafka-python 2.0 crashes at one.
-    if call.version() > 4 && !profile.starts_again_at_an_empty_batch(call.version()) {
-        parts
-            .iter_mut()
-            .for_each(|it| it.lead_out_of_a_hole(profile.takes_an_empty_batch_for_too_large()));
+    // Clients that stop at the oldest version may not know markers. kafka-python 2.0 shows one as a record.
+    if call.version() > 4 && !profile.may_mistake_a_lone_marker(call.version()) {
+        parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     }
     if withholds_aborted {
         parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(committed::withhold_aborted);

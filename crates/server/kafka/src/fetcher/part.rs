@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
-use weir_types::{
-    Aborted, BatchView, BrokerId, Offset, batches, empty_batch_before, empty_control_batch_before,
-};
+use weir_types::{Aborted, BatchView, BrokerId, Offset, batches, marker_before};
 
 use super::{Position, Wanted};
 use crate::codes::Code;
@@ -61,16 +59,15 @@ impl Part {
         part
     }
 
-    /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
-    /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
-    pub fn lead_out_of_a_hole(&mut self, as_control: bool) {
+    /// Gives a consumer that is in a hole a marker at its last offset. With no record after the hole
+    /// yet, it would stay there, and never reach the end. librdkafka's position ignores an empty batch.
+    pub fn lead_out_of_a_hole(&mut self) {
         let Ok(served) = &mut self.outcome else { return };
         // A committed reader stops inside the hole, if a transaction that is still open began there.
         let (at, stop, hole_end) =
             (Offset(self.wanted.offset as u64), served.readable_end, served.asked.offset);
         if at < stop && stop <= hole_end && self.preferred.is_none() {
-            let batch = if as_control { empty_control_batch_before } else { empty_batch_before };
-            served.records = [batch(stop)].into();
+            served.records = [marker_before(stop)].into();
         }
     }
 

@@ -82,8 +82,8 @@ impl ClientProfile {
         self.fetches_like_kafkajs(fetch_version, session_epoch)
     }
 
-    /// kafka-go does, if a response has no other batch. It can leave a hole only with a record.
-    pub fn starts_again_at_an_empty_batch(self, fetch_version: i16) -> bool {
+    /// kafka-go may show it as a record, or start the partition again. It leaves a hole only with a record.
+    pub fn may_mistake_a_lone_marker(self, fetch_version: i16) -> bool {
         self.fetches_like_kafka_go(fetch_version)
     }
 
@@ -126,11 +126,6 @@ impl ClientProfile {
     /// sarama does, without a fetch, which would have led it across a hole. By default it goes to the end.
     pub fn resets_below_the_earliest_offset(self) -> bool {
         self.0 == Library::Sarama
-    }
-
-    /// Once responses without records have doubled its fetches to their limit. A control batch never counts.
-    pub fn takes_an_empty_batch_for_too_large(self) -> bool {
-        self.0 == Library::Librdkafka
     }
 
     /// Within half a second: see `held_commits`.

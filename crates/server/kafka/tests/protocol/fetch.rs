@@ -390,7 +390,7 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, end), (1, end), (2, end + 5)]);
     client.receive::<FetchResponse>().await;
 
-    // With nothing after the hole, a batch of no records takes the consumer to the end.
+    // With nothing after the hole, a marker takes the consumer to the end.
     client.send(&fetch(&[(0, 5)]), 12).await;
     let idle = Fetched {
         start: Offset(0),
@@ -401,9 +401,9 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     serve(&fake, vec![Ok(idle.clone())]).await;
     let records_in = |it: FetchResponse| it.responses[0].partitions[0].records.clone().unwrap();
     let records = records_in(client.receive().await);
-    let empty = weir_types::BatchView::first_of(&records).unwrap();
-    assert_eq!((empty.base_offset(), empty.record_count()), (Offset(end - 1), 0));
-    assert!(empty.checksum_holds());
+    let marker = weir_types::BatchView::first_of(&records).unwrap();
+    assert_eq!((marker.base_offset(), marker.end_offset()), (Offset(end - 1), Offset(end)));
+    assert!(marker.is_marker() && marker.record_count() == 1 && marker.checksum_holds());
 
     // So it does for a committed reader, while all that follows is an open transaction.
     client.send(&fetch(&[(0, 5)]).with_isolation_level(1), 12).await;
@@ -417,7 +417,7 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     let open = Isolation { stable: Offset(9), sealed_end: Offset(end), aborted: Vec::new() };
     let busy = Fetched { end: Offset(end + 3), isolation: Some(Box::new(open)), ..idle.clone() };
     serve(&fake, vec![Ok(busy)]).await;
-    assert_eq!(records_in(client.receive().await), weir_types::empty_batch_before(Offset(9)));
+    assert_eq!(records_in(client.receive().await), weir_types::marker_before(Offset(9)));
 
     let mut librdkafka = Client::of(&fake);
     librdkafka
@@ -425,14 +425,11 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
         .await;
     librdkafka.send(&fetch(&[(0, 5)]), 12).await;
     serve(&fake, vec![Ok(idle.clone())]).await;
-    assert_eq!(
-        records_in(librdkafka.receive().await),
-        weir_types::empty_control_batch_before(Offset(end))
-    );
+    assert_eq!(records_in(librdkafka.receive().await), records, "every reader gets the same");
 
     client.send(&fetch(&[(0, 5)]), 4).await;
     serve(&fake, vec![Ok(idle.clone())]).await;
-    assert_eq!(records_in(client.receive().await), Bytes::new(), "kafka-python 2.0 would crash");
+    assert_eq!(records_in(client.receive().await), Bytes::new(), "kafka-python 2.0 would show it");
 
     let mut kafka_go = Client::of(&fake);
     kafka_go.call(&ApiVersionsRequest::default(), 0).await;

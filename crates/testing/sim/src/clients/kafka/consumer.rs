@@ -166,8 +166,7 @@ impl Consumer {
         records.bounds(expected, Offset(part.log_start_offset as u64)..end);
         let (bytes, mut next) = (part.records.clone().unwrap_or_default(), offset);
         for batch in batches(&bytes) {
-            // A batch of no records takes a reader over a hole.
-            if batch.record_count() == 0 {
+            if batch.ends_a_hole() {
                 let hole = next..batch.base_offset().next();
                 next = hole.end;
                 records.skip(id, hole);
