@@ -47,14 +47,31 @@ async fn round(world: &Rc<World>, topic: &Topic) -> Option<()> {
     }
     let low = high.iter().map(|&(id, end)| (id, Offset(world.dice.within(0..end.0)))).collect();
     let round = Round { world, group: format!("{TOPIC}-{}", world.dice.number()), era, high, low };
-    round.commit(&round.high, None).await?.ok()?;
-    match world.dice.chance(0.5) {
-        true => round.rewind().await,
-        false => round.commit_lower().await,
-    }
+    round.play().await;
+    round.delete_the_group().await;
+    Some(())
 }
 
 impl Round<'_> {
+    async fn play(&self) -> Option<()> {
+        self.commit(&self.high, None).await?.ok()?;
+        match self.world.dice.chance(0.5) {
+            true => self.rewind().await,
+            false => self.commit_lower().await,
+        }
+    }
+
+    /// A small log has room for only a few dozen groups, and other clients need theirs.
+    async fn delete_the_group(&self) {
+        let Self { world, group, .. } = self;
+        let delete = || GroupRequest::Delete { group: group.clone(), once: None };
+        while !matches!(
+            ask(world, group, delete()).await,
+            Some(GroupReply::Done | GroupReply::Refused(GroupRefusal::UnknownGroup))
+        ) && next_turn(world).await
+        {}
+    }
+
     async fn rewind(&self) -> Option<()> {
         let Self { world, group, high, low, .. } = self;
         let describe = GroupRequest::Describe { group: group.clone() };
