@@ -23,7 +23,8 @@ from cluster import WEIR
 
 TOPIC, PARTITIONS, RECORDS = "manifests", 6, 5000
 GROUPS = {f"auditors-{number}": number >= 4 for number in range(6)}  # Whether each is to allow rewinds.
-OFFSET_COMMIT, DESCRIBE_GROUPS, REWIND_TAG, NOT_COORDINATOR = 8, 15, 121, 16
+OFFSET_COMMIT, DESCRIBE_GROUPS, REWIND_TAG = 8, 15, 121
+REQUEST_TIMED_OUT, NOT_COORDINATOR = 7, 16
 
 
 def clients(target: Any, recorder: Recorder, stop: threading.Event) -> list[Callable[[], None]]:
@@ -99,6 +100,8 @@ class Operator:
         if done.returncode == 0:
             return "done"
         self.recorder.record("group_command_failed", group=self.group, said=done.stderr)
+        if verb == "rewind" and "is in force" in done.stderr:
+            return "done"
         return "unknown" if verb != "rewind" or "may or may not" in done.stderr else "refused"
 
     def rewind(self, offset: int) -> str:
@@ -117,7 +120,7 @@ class Operator:
         if not (answer := self.ask(OFFSET_COMMIT, 8, head + entries + b"\0" + tags)):
             return "unknown"
         codes = {code for _, code in struct.iter_unpack(">ihx", answer[-2 - 7 * PARTITIONS : -2])}
-        return "done" if codes == {0} else "unknown" if codes & {0, NOT_COORDINATOR} else "refused"
+        return "done" if codes == {0} else "unknown" if codes & {0, REQUEST_TIMED_OUT, NOT_COORDINATOR} else "refused"
 
     def ask(self, key: int, version: int, body: bytes) -> bytes:
         """Of the broker that told the offsets last. Empty if no answer came."""

@@ -350,8 +350,7 @@ def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by)
     else:
         with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as outsider:
             outsider.commit(offsets=[TopicPartition("scans", 0, 3)], asynchronous=False)
-    for broker in cluster.brokers:
-        broker.kill()
+    pause_all(cluster.brokers)  # Or the others would seal as soon as one has died.
     restores.lose_every_disk_and_restore(cluster)
     group = json.loads(run("group describe billing --json"))
     assert group["allows_rewind"] and [it["committed"] for it in group["partitions"]] == [3]

@@ -90,6 +90,14 @@ impl Client {
                 Final(format!("{group} has moved meanwhile; stop all its consumers"))
             );
             let sent = self.commit_once(group, topics, to, [(REWIND_TAG, field)].into()).await;
+            let has_timed_out = |it: &anyhow::Error| {
+                it.downcast_ref()
+                    .is_some_and(|it: &Refusal| it.code == ResponseError::RequestTimedOut)
+            };
+            ensure!(
+                !sent.as_ref().is_err_and(has_timed_out),
+                Final("the rewind is in force, but a restore may still undo it".into())
+            );
             may_have_acted |= sent.as_ref().is_err_and(leaves_doubt);
             sent.map_err(|it| {
                 if is_outdated(&it) { anyhow!("{group} is still being committed to") } else { it }

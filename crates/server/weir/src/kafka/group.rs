@@ -49,7 +49,7 @@ enum Command {
         after_help = "Examples:\n  weir group alter billing --allow-rewind\n  weir group alter --default --allow-rewind"
     )]
     Alter {
-        #[arg(required_unless_present = "default")]
+        #[arg(required_unless_present = "default", value_parser = clap::builder::NonEmptyStringValueParser::new())]
         name: Option<String>,
         /// Alter the cluster's default, which counts for every group without a setting of its own
         #[arg(long, conflicts_with = "name")]
