@@ -22,8 +22,7 @@ Topics have [Kafka's own settings](topics.md), changed with Kafka's tools: `rete
 `retention.bytes`, `max.message.bytes` and `message.timestamp.type`. A batch is refused with INVALID_TIMESTAMP if one of its
 records is dated more than `message.timestamp.after.max.ms` (an hour) ahead of the broker's clock, or more than
 `message.timestamp.before.max.ms` (no limit) behind it. Neither applies under `LogAppendTime`.
-While clocks differ by a minute or more and no majority settles it, or a step back is in doubt, a record is too old only by the earlier time.
-So one clock that is behind loosens `message.timestamp.before.max.ms` by that much on a single broker, or with one of three down.
+The broker judges by [the time on which most clocks agree](design/clocks.md), so one wrong clock moves neither limit.
 ";
 const TABLE_HEAD: &str = "\n| key | default | meaning |\n|---|---|---|\n";
 
