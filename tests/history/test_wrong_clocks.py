@@ -198,8 +198,8 @@ def leads_of_dates(topic, producer=None):
     return [message.timestamp()[1] / 1000 - now for _, message, now in reports]
 
 
-def assert_dated_right_until(topic, is_over):
-    producer = topic.producer()
+def assert_dated_right_until(topic, is_over, producer=None):
+    producer = producer or topic.producer()
 
     def write():
         # A retry's date is as old as its first attempt.
@@ -220,12 +220,15 @@ def test_one_clock_that_started_behind_and_jumped_dates_nothing_back_once_it_is_
     stamped = Topic(cluster, partitions=3, config={"message.timestamp.type": "LogAppendTime"})
     clocks.restart_shifted(cluster.brokers[:1], -600)
     cluster.wait_for_trouble("10 min behind")
-    cluster.wait_in_sync()
+    wait_until(lambda: any(it["leader"] == 0 for it in cluster.status()["shards"]), "that broker to lead")
+    # The moment after the correction matters, so it is connected by then.
+    producer = stamped.producer()
+    leads_of_dates(stamped, producer)
     clocks.shift_restarted(7200)
     cluster.wait_for_trouble("120 min ahead")
-    wait_until(lambda: not cluster.status()["brokers"][0]["reaches_bucket"], "the bucket to refuse that clock")
+    time.sleep(5)  # Its next look at the bucket is refused. By the time that the status says so, it leads nothing.
     clocks.shift_restarted(0)
-    assert_dated_right_until(stamped, after(8))
+    assert_dated_right_until(stamped, after(8), producer)
     assert cluster.status()["clock_step_back_ms"] < 60_000
 
 
