@@ -153,7 +153,8 @@ def test_late_offsets_of_an_aborted_transaction_are_not_committed_with_the_next(
         def add_group():
             return producer.ask(producer.coordinator, "AddOffsetsToTxn", 3, GroupId=topic.name, **producer.own())
 
-        assert (producer.add(), producer.write(), add_group()) == (0, 0, 0)
+        # A topic's first offset is refused for another reason.
+        assert (producer.add(), producer.write(), add_group(), producer.commit_offset(0)) == (0, 0, 0, 0)
         with wire.Link(producer.coordinator(0)) as stalled:
             stalled.ask("ApiVersions", 0)
             assert (producer.end(commit=False), add_group()) == (0, 0)
@@ -207,9 +208,11 @@ def test_late_offsets_of_kafkajs_are_not_committed_with_its_next_transaction(sta
         def add_group():
             return producer.ask(producer.coordinator, "AddOffsetsToTxn", 1, GroupId=topic.name, **producer.own())
 
+        # A topic's first offset is refused for another reason.
+        assert (add_group(), producer.commit_offset(0)) == (0, 0)
         with wire.Link(producer.coordinator(0)) as stalled:
             stalled.ask("ApiVersions", 2)
-            assert (add_group(), producer.end(commit=False), add_group()) == (0, 0, 0)
+            assert (producer.end(commit=False), add_group()) == (0, 0)
             topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 0}]}]
             stalled.ask("TxnOffsetCommit", 1, GroupId=topic.name, Topics=topics, **producer.own())
         assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))

@@ -199,6 +199,36 @@ fn a_producers_table_and_its_entries_keep_their_encoding() {
     check_sample("shard/take-chunks", &take);
 }
 
+#[test]
+fn first_attempts_and_reused_numbers_keep_their_encoding() {
+    let ShardCommand::Adopt(assignment) = adopt(40, 0, 0) else { unreachable!() };
+    let (mut shard, mut packer) = (empty_shard(), Packer::with_fingerprints(0, false));
+    let assignment = ShardAssignment { is_at_version_7: true, ..assignment };
+    apply(&mut shard, 1, ShardCommand::Adopt(assignment).encode());
+    packer.set_uptime(Uptime(300));
+    let (unknown, kafkajs) = ((7, None), (8, Some(Reuse::Possible)));
+    let sent = [(unknown, 6), (unknown, 6), (kafkajs, 0), (kafkajs, 1), (kafkajs, 2), (kafkajs, 1)];
+    for (value, ((producer, reuse), first)) in (0..).zip(sent) {
+        let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
+        let mut batch =
+            BatchBuilder::default().sequence(sequence).record(Timestamp(1), &[value]).build();
+        batch.set_first_attempt(true);
+        packer.push(partition(1), &batch.noting(reuse));
+    }
+    let entry = Bytes::from(packer.finish());
+    check_sample_bytes("shard/first-attempts", &entry);
+    let outcomes = apply(&mut shard, 2, entry);
+    let stored = outcomes.iter().map(|it| matches!(it, AppendOutcome::Appended(..)));
+    assert!(stored.eq([false, false, true, true, true, true]), "{outcomes:?}");
+    apply(&mut shard, 3, cut(2000).encode());
+    let checkpoint = shard.copy_ledger().encode();
+    check_sample(
+        "shard/checkpoint-with-reused-numbers",
+        &format::decode::<Ledger>(&checkpoint).unwrap(),
+    );
+    check_sample_bytes("shard/checkpoint-with-reused-numbers", &checkpoint);
+}
+
 fn refusal(shard: &mut Shard, data: Bytes) -> Option<format::Undecodable> {
     let position = Position { term: Term(1), index: LogIndex(99) };
     shard.follow(&Entry::new(position, EntryKind::Command, data), |_, _, _| {}).err()

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use weir_node::Refusal::{self, *};
-use weir_node::{Appended, Reply};
-use weir_types::{BatchBuilder, Offset, ProducerId, Sequence, Timestamp};
+use weir_node::{Appended, Reply, Request};
+use weir_types::{BatchBuilder, Offset, Pipelining, ProducerId, Sequence, Timestamp};
 
 use crate::client::{Client, produce};
 use crate::fake::Fake;
@@ -49,6 +49,25 @@ impl Producer {
     /// The next answer asks for a retry, though the node has given none.
     async fn is_held_back(&mut self) -> bool {
         tokio::time::timeout(Duration::from_secs(1), self.code()).await == Ok(RETRY)
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_batch_is_a_first_attempt_until_its_connection_has_heard_that_its_producer_is_unknown() {
+    for pipelining in [Pipelining::Several, Pipelining::ReusesSequences] {
+        let mut producer =
+            Producer { id: ProducerId(7).issue(pipelining, None), ..Producer::new() };
+        for (reconnects, expected) in [(false, true), (false, false), (true, true), (false, false)]
+        {
+            if reconnects {
+                producer.client = Client::of(&producer.fake);
+            }
+            producer.send(6).await;
+            let (Request::Produce(batches), answer) = producer.fake.next().await else { panic!() };
+            assert_eq!(batches[0].1.is_first_attempt(), expected);
+            _ = answer.send(Reply::Produced(vec![Err(UnknownProducer)]));
+            producer.code().await;
+        }
     }
 }
 
