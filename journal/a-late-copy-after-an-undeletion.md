@@ -11,3 +11,5 @@
 Two other seeds of those 300 failed, and were read. Both seem to meet documented limits of logs of 1 MiB.
 In 1087 every shard was over its limit of groups, so a new group's commits were refused.
 In 1180 an offset was missing after four undeletions, while its shard had no room for groups. Such an offset stays among the deleted ones, but the trace does not show that it did.
+
+Cluster version 7 has [another rule](no-write-outlives-its-abort.md), which ends what is left here.

@@ -11,3 +11,5 @@
 **Cost.** A delayed write of librdkafka's can again join its next transaction, as on Kafka and at cluster version 5.
 
 **Test.** `test_librdkafkas_first_write_after_an_abort_is_not_refused`.
+
+Cluster version 7 has [another rule](no-write-outlives-its-abort.md), which ends what is left here.

@@ -21,3 +21,5 @@ A raw client that writes without awaiting ApiVersions can still be late, if a pr
 
 **A second reader** ran KafkaJS's case on Kafka 4.4, which stored the late write too. It comes on a live connection with the bytes of a present one, so no broker can tell.
 Followers could note aborts for the next leader. That was not built, since [each such refusal can hang a client](a-second-abort-that-hung.md), and Kafka makes none.
+
+Cluster version 7 has [another rule](no-write-outlives-its-abort.md), which ends what is left here.

@@ -24,3 +24,5 @@ KafkaJS takes a refused batch's numbers back, so it offers the same gap for as l
 A broker that ever takes the one takes the other, and one that never does has ended KafkaJS's producer for good, after one late request.
 
 A second reader confirms this. Each further trait of KafkaJS's would only narrow the set of clients that are taken for it, since any client can send the same bytes.
+
+Cluster version 7 has [another rule](fewer-exceptions-for-sequences.md), which ends what is left here.

@@ -40,4 +40,7 @@ No stock client was made to do that.
 
 **Test.** `test_an_unknown_producers_batch_does_not_overtake_a_refused_one_across_reconnections`.
 
+**Not explained by this.** librdkafka once had 183 records stored twice in a bucket outage that outlasted its timeout. An overtaken batch is lost and not repeated, and that producer began at 0 and stayed known.
+Six more runs on a crowded machine stored nothing twice. The likely cause is [its own resend under a new epoch](../docs/clients.md#librdkafka), but we had no record of that run to show it.
+
 **What it meets.** A move and an election already began the count afresh. After a restore, a revival or an undeletion every producer is unknown, and pays the same retries as before.

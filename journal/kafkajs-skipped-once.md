@@ -10,3 +10,5 @@ Each skip starts the count again.
 **Test.** `a_producer_that_skipped_ahead_long_ago_has_its_retries_known_again`.
 
 **Cost.** A row is no larger in memory, and two bytes larger in a checkpoint while it counts. The guard against a lost record assumes that KafkaJS gives a request up within ten minutes, as the other sign does. Its default is 30 s.
+
+Cluster version 7 has [another rule](fewer-exceptions-for-sequences.md), which ends what is left here.

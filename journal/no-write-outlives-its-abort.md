@@ -27,6 +27,7 @@ A leader already asks the coordinator before a transaction's first write to any 
 The leader still keeps a time, which is when it first heard that number. To forget it costs a retry, and lets nothing in.
 
 **Cost.** A producer that has aborted in its present epoch pays one retry on each connection after a change of leader. One that has not pays nothing.
+The fear was that this would end sarama. It aborted every twentieth transaction through nine clean restarts, on this build and on version 6's, and was never ended. That was one run of each.
 
 ## librdkafka
 
@@ -77,5 +78,7 @@ its Kafka port dated a connection by the true time, while the process's clock ra
 | a restore, a revival | A coordinator that loses its log's end fences every producer, so no abort is forgotten within an epoch. |
 | a quota | A write that the broker has held is refused by the rule for held writes, as before. |
 | an upgrade | A coordinator names no abort from version 6. For those the leaders' memory of markers goes on. |
+
+**What is left.** The gate dates a connection by when the broker accepted it. A proxy that opens its own connection late could hide a write's age, if the client writes without awaiting any answer first. Those that the gate guards wait for ApiVersions, but for KafkaJS with its offsets.
 
 **Tests.** `tests/clients/test_late_transactional_requests.py`, `a_write_that_was_given_up_under_the_former_leader_is_refused` and `test_kafka_pythons_commit_fails_if_its_transaction_has_timed_out`.

@@ -23,3 +23,5 @@ To note every NOT_LEADER_OR_FOLLOWER was rejected. Whenever a lead returned, eac
 **Cost.** An unknown producer's second batch waits for the answer to its first, and so do the requests behind it on that connection.
 
 **What is left.** The notes end with the connection. To overtake now, a client must reconnect between its attempts, and each time a separate change of the catalog or of a transaction must fall between its two batches. We have not provoked that.
+
+Cluster version 7 has [another rule](fewer-exceptions-for-sequences.md), which ends what is left here.
