@@ -129,10 +129,25 @@ def list_offsets_error(broker, topic, partition):
     return produce_error(topic, exchange(broker.kafka, frame(LIST_OFFSETS, 1, asked)))
 
 
+# The connections on which a producer was told that it is unknown, by address, topic and partition.
+kept_for_retries: dict[tuple[str, str, int], socket.socket] = {}
+
+
 def produce(broker, topic, partition, records):
-    """The error code, or None if the broker takes no connections or closes this one."""
-    answer = exchange(broker.kafka, produce_frame(topic, partition, records))
-    return answer and produce_error(topic, answer)
+    """The error code, or None if the broker takes no connections or closes this one.
+
+    An unknown producer's attempts add up only on one connection, so it keeps that one, as stock clients do."""
+    place, error = (broker.kafka, topic, partition), None
+    kept = kept_for_retries.pop(place, None)
+    connection = kept or connect(broker.kafka)
+    with contextlib.suppress(ConnectionError), connection.makefile("rb") as answers:
+        connection.sendall(produce_frame(topic, partition, records))
+        error = (answer := receive(answers)) and produce_error(topic, answer)
+    if error == SEND_AGAIN or (kept and error == NOT_ENOUGH_REPLICAS):
+        kept_for_retries[place] = connection
+    else:
+        connection.close()
+    return error
 
 
 def probe(broker, topic):
