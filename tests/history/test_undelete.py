@@ -223,7 +223,10 @@ def test_one_wrong_clock_purges_nothing(clocks, start_cluster, shift):  # noqa: 
     operator, status = with_scans(cluster), cluster.status()
     for kind, name, leader in ("group", "billing", status["shards"][0]["leader"]), ("topic", "scans", status["catalog"]["leader"]):
         clocks.shift(cluster.brokers[leader], shift)
-        operator.run(f"{kind} delete {name}")
+        # The bucket refuses that leader, so the deletion may not be archived in time.
+        with operator.begin(f"{kind} delete {name}") as deletion:
+            said = deletion.stdout.read()
+        assert deletion.returncode == 0 or "in force, but" in said, said
         dated = wait_until(lambda: operator.json(f"{kind} list --deleted")[0]["deleted_at_ms"], "its time")
         assert abs(dated / 1000 - time.time()) < 600
         time.sleep(1)
