@@ -101,6 +101,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Placing consumer groups on shards that are added](groups-on-added-shards.md). New groups spread, and none moves.
 - [Bounding what a consumer group's request can cost](costly-group-requests.md). Bounds, and turns for the requests that walk a group.
 - [Keeping a recreated topic apart from the deleted one](recreated-topics.md). How it got the old one's offsets, and why a deleted topic's name is held back.
+- [A name never reuses an offset](a-name-never-reuses-an-offset.md). One rule in place of the guards around recreated topics.
 - [Duplicates from an out-of-order error after a refused batch](gaps-after-a-refusal.md).
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).

@@ -47,6 +47,7 @@ class History:
         for event in self.events:
             self.by_op[event["op"]].append(event)
         self.place_inferred_acks()
+        self.find_holes_of_namesakes()
         for event in self.events:
             if event["op"] == "disaster":
                 for partition, end in event["sealed_ends"].items():
@@ -58,6 +59,13 @@ class History:
                 self.ends.lift(event["partition"], end, event)
             if event["op"] in ("commit", "committed") and event["error"] == 0:
                 self.commits.lift((event["group"], event["partition"]), event["offset"], event)
+
+    def find_holes_of_namesakes(self) -> None:
+        """A topic whose name was used before begins above 0. Its first record must be the lowest that anybody has seen."""
+        seen = [(event["partition"], event["offset"]) for event in self.successes("produce") if event["offset"] is not None]
+        seen += [(event["partition"], event["records"][0][0]) for event in self.reads()]
+        for partition, first in dict(sorted((it for it in seen if "#" in it[0]), reverse=True)).items():
+            self.holes[partition].append(range(first))
 
     def place_inferred_acks(self):
         """Gives an ack without an offset the one at which its record was read, for all claims to judge.

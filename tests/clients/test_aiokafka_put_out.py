@@ -1,6 +1,6 @@
 """aiokafka forgets its id when it hears that it is no member, and then commits as an outsider.
 
-If its topic has been created again meanwhile, that must not give the new one the old position.
+If its topic has been created again meanwhile, its group must skip none of the new one.
 """
 
 import contextlib
@@ -11,11 +11,12 @@ import sys
 import time
 
 import pytest
+from confluent_kafka import Consumer, TopicPartition
 
 from cluster import SMALL_LOG, Cluster, wait_until
 from stock import LIBRDKAFKA
 from test_groups import replace
-from topic import Topic
+from topic import PARTITIONS, Topic
 
 pytestmark = pytest.mark.weir_only
 
@@ -145,27 +146,48 @@ def outlast_its_session(topic, consumer):
     consumer.send_signal(signal.SIGCONT)
 
 
-def check_no_position_is_stored(topic):
-    assert not topic.committed(), "the old topic's position was stored"
+def check_nothing_is_skipped(topic, but=0):
+    """Reads from the group's offsets. The consumer itself has read `but` records of the new topic."""
+    committed, read = topic.committed(), set()
+    with contextlib.closing(Consumer({"bootstrap.servers": topic.bootstrap, "group.id": "nobody", "enable.auto.commit": False})) as successor:
+        successor.assign([TopicPartition(topic.name, it, committed.get(it, 0)) for it in range(PARTITIONS)])
+
+        def has_read_all():
+            read.update(it.key().decode() for it in successor.consume(1000, 0.1) if not it.error())
+            return len(topic.given.keys() - read) <= but
+
+        wait_until(has_read_all, "the records of the new topic")
+
+
+def first_offset_of(topic):
+    return str(topic.observer.stored(topic.name)[0][0].offset)
 
 
 @pytest.mark.parametrize("instance", [None, "till"])
-def test_a_member_whose_session_ran_out_gives_a_new_topic_no_old_position(topic, instance):
+def test_a_member_whose_session_ran_out_skips_nothing_of_a_new_topic(topic, instance):
     with reader(topic, BRIEF | {"group_instance_id": instance}, listens=True) as consumer:
         outlast_its_session(topic, consumer)
         topic.wait_for_members(1)
-        check_no_position_is_stored(topic)
+        check_nothing_is_skipped(topic)
 
 
-def test_aiokafka_that_keeps_committing_as_it_rejoins_gives_a_new_topic_no_old_position(topic):
+def test_at_version_6_a_member_whose_session_ran_out_stores_no_old_position(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SETTINGS | {"tuning.newest_version": "6"})
+    with Topic(cluster.bootstrap).create() as topic, reader(topic, BRIEF, listens=True) as consumer:
+        outlast_its_session(topic, consumer)
+        topic.wait_for_members(1)
+        assert not topic.committed(), "the old topic's position was stored"
+
+
+def test_aiokafka_that_keeps_committing_as_it_rejoins_skips_nothing_of_a_new_topic(topic):
     with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
         outlast_its_session(topic, consumer)
         deadline = time.monotonic() + 60
         while run(consumer, "commit()") == "refused":
             assert time.monotonic() < deadline, "it is refused for good"
-        check_no_position_is_stored(topic)
+        check_nothing_is_skipped(topic)
         # It goes on in the new topic, from the start.
-        assert run(consumer, "first_offset()") == "0"
+        assert run(consumer, "first_offset()") == first_offset_of(topic)
         wait_until(lambda: run(consumer, "commit()") == "taken", "its commit")
 
 
@@ -174,24 +196,15 @@ def commit_behind_its_sync(topic, mishap):
         run(consumer, f"commit_behind_the_next_sync({mishap!r})")
         outlast_its_session(topic, consumer)
         assert run(consumer, "outcome_behind()") in ("taken", "refused")
-        check_no_position_is_stored(topic)
+        check_nothing_is_skipped(topic, but=mishap == "waits")
 
 
-STORES_THE_OLD_POSITION = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
-    reason="only one connection refuses it, and only until the group's offsets are asked for",
-)
-
-
-@pytest.mark.parametrize(
-    "mishap", [pytest.param(None, id="no mishap"), *(pytest.param(it, marks=STORES_THE_OLD_POSITION) for it in ["reconnects", "asks", "waits"])]
-)
-def test_a_commit_that_overlaps_a_rejoin_gives_a_new_topic_no_old_position(topic, mishap):
+@pytest.mark.parametrize("mishap", [pytest.param(None, id="no mishap"), "reconnects", "asks", "waits"])
+def test_a_commit_that_overlaps_a_rejoin_skips_nothing_of_a_new_topic(topic, mishap):
     commit_behind_its_sync(topic, mishap)
 
 
-def test_aiokafka_that_the_last_coordinator_put_out_gives_a_new_topic_no_old_position(start_cluster):
+def test_aiokafka_that_the_last_coordinator_put_out_skips_nothing_of_a_new_topic(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     cluster.wait_in_sync()
     # Only its commit can tell it that the topic is another.
@@ -205,7 +218,7 @@ def test_aiokafka_that_the_last_coordinator_put_out_gives_a_new_topic_no_old_pos
         old.kill()
         cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
         run(consumer, "commit()")
-        check_no_position_is_stored(topic)
+        check_nothing_is_skipped(topic)
 
 
 def test_a_static_member_comes_back_though_the_answer_to_its_join_is_lost(topic):
@@ -213,7 +226,7 @@ def test_a_static_member_comes_back_though_the_answer_to_its_join_is_lost(topic)
         run(consumer, "lose_the_next_admission()")
         outlast_its_session(topic, consumer)
         topic.wait_for_members(1)
-        assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == "0"
+        assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == first_offset_of(topic)
 
 
 def test_aiokafka_that_was_put_out_can_assign_itself_the_new_topic_and_commit_for_it(topic):
@@ -227,14 +240,9 @@ def test_aiokafka_that_was_put_out_can_assign_itself_the_new_topic_and_commit_fo
         assert topic.committed() == {0: 7}
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
-    reason="having left, it commits just as a consumer that uses `assign` does",
-)
-def test_a_member_that_left_for_being_idle_gives_a_new_topic_no_old_position(topic):
+def test_a_member_that_left_for_being_idle_skips_nothing_of_a_new_topic(topic):
     with reader(topic, BRIEF | {"enable_auto_commit": False, "max_poll_interval_ms": 6000}) as consumer:
         wait_until(lambda: not topic.observer.describe_group(topic.group).members, "it to leave")
         replace_with_a_longer_one(topic)
         run(consumer, "commit()")
-        check_no_position_is_stored(topic)
+        check_nothing_is_skipped(topic)

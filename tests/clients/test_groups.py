@@ -200,7 +200,7 @@ def check_a_last_commit(topic, client, assignor):
 @pytest.mark.weir_only
 @each_client()
 def test_a_last_commit_does_not_give_an_undeleted_topic_the_offsets_of_its_heir(topic, client):
-    """The consumer is far into the name's heir when the old topic, which it has not read, is brought back."""
+    """The consumer is far into the name's heir when the old topic, which it has not read, is brought back on a false word."""
     at = f"--bootstrap={topic.bootstrap}"
     old = topic.produce(LIBRDKAFKA, count=400)
     replace(topic)
@@ -209,7 +209,7 @@ def test_a_last_commit_does_not_give_an_undeleted_topic_the_offsets_of_its_heir(
     check_read_once(topic.produce(LIBRDKAFKA), consumer)
     os.killpg(consumer.process.pid, signal.SIGSTOP)
     weir("topic", "delete", topic.name, at)
-    weir("topic", "undelete", topic.name, f"--id={deletion['id']}", at)
+    weir("topic", "undelete", topic.name, f"--id={deletion['id']}", "--consumers-stopped", at)
     os.killpg(consumer.process.pid, signal.SIGCONT)
     consumer.exit_code()
     read = {event["key"] for event in consumer.heard if event["event"] == "record"}

@@ -1,6 +1,6 @@
 """kafka-python keeps its positions through every rebalance, even if it comes back as a newcomer.
 
-If its topic has been created again meanwhile, that must not give the new one the old positions.
+If its topic has been created again meanwhile, it must skip none of the new one.
 """
 
 import contextlib
@@ -120,16 +120,17 @@ def test_kafka_python_reads_all_of_a_recreated_topic_though_it_has_joined_again(
         reader.check_it_reads_the_new_topic()
 
 
+def test_kafka_python_reads_all_of_a_recreated_topic_at_version_6_too(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"topics.auto_create": "false", "tuning.newest_version": "6"})
+    with Topic(cluster.bootstrap).create() as topic, outliving_its_topic(topic, "put out as it joins") as reader:
+        reader.check_it_reads_the_new_topic()
+
+
 def test_kafka_python_that_seeks_by_itself_can_commit_in_a_recreated_topic(topic):
     with outliving_its_topic(topic, "put out as it joins", seeks=True) as reader:
         reader.check_it_reads_the_new_topic()
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="records of the new topic were skipped"),
-    reason="only one connection knows its positions, and only until it asks for the group's offsets",
-)
 @pytest.mark.parametrize("mishap", ["reconnects", "asks"])
 def test_kafka_python_reads_all_of_a_recreated_topic_whatever_precedes_its_commit(topic, mishap):
     with outliving_its_topic(topic, "put out as it joins") as reader:

@@ -454,5 +454,5 @@ def test_librdkafka_reads_a_grown_or_undeleted_topic_whose_namesake_had_moved(st
             create_topic(cluster.bootstrap, "scans", 1)
             weir("topic", "alter", "scans", "--partitions=3", at)
         else:
-            weir("topic", "undelete", "scans", f"--id={first['id']}", at)
+            weir("topic", "undelete", "scans", f"--id={first['id']}", "--consumers-stopped", at)
         assert not (left := unread(b"after")), f"nothing is read from the partitions {left}"

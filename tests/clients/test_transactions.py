@@ -700,13 +700,12 @@ def test_a_revival_names_and_aborts_the_open_transaction(start_cluster):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, reason="it is taken for a lapsed member of the old topic, whose refusal stores the log start")
 def test_a_new_copier_at_the_end_of_a_recreated_topic_is_not_moved_to_its_start(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS | {"topics.auto_create": "false"})
     with Topic(cluster.bootstrap) as topic:
         settings = {"bootstrap.servers": topic.bootstrap}
 
-        def commit_the_end():
+        def commit_the_end(end):
             producer = Producer(settings | {"transactional.id": "copier"})
             producer.init_transactions(30)
             producer.begin_transaction()
@@ -715,16 +714,14 @@ def test_a_new_copier_at_the_end_of_a_recreated_topic_is_not_moved_to_its_start(
             producer.commit_transaction(30)
             producer.begin_transaction()
             group = Consumer(settings | {"group.id": topic.group}).consumer_group_metadata()
-            try:
-                producer.send_offsets_to_transaction([TopicPartition(topic.name, 0, 5)], group, 30)
-                producer.commit_transaction(30)
-            except KafkaException:
-                producer.abort_transaction(30)
+            producer.send_offsets_to_transaction([TopicPartition(topic.name, 0, end)], group, 30)
+            producer.commit_transaction(30)
 
         topic.create()
-        commit_the_end()
+        commit_the_end(5)
         wait_until(lambda: topic.committed() == {0: 5}, "the offset in the old topic")
         topic.observer.admin.delete_topics([topic.name])[topic.name].result()
         topic.create()
-        commit_the_end()
-        assert wire.committed(topic.bootstrap, topic.group, topic.name, 0) != 0, "the group has an offset that nobody committed"
+        # The old topic had five records and a marker.
+        commit_the_end(6 + 5)
+        wait_until(lambda: topic.committed() == {0: 6 + 5}, "the offset in the new topic")

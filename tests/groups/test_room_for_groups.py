@@ -12,7 +12,7 @@ from confluent_kafka import TopicPartition
 
 import raw_groups as groups
 import raw_kafka as kafka
-from cluster import SMALL_LOG, WEIR, wait_until
+from cluster import SMALL_LOG, WEIR, wait_until, weir
 from group_attacks import ATTACKS
 from kits import any_request as wire
 from raw_kafka import string
@@ -221,4 +221,5 @@ def test_a_classic_group_without_room_for_a_new_topic_reads_on_and_takes_it_in_l
 
         admin = topic.admin()
         admin.delete_topics(["ballast"])["ballast"].result()
+        weir("topic", "purge", "ballast", f"--dir={cluster.dir}")
         wait_until(lambda: has(3001), "the new topic", 60)

@@ -87,6 +87,56 @@ def test_a_topic_whose_name_is_taken_comes_back_under_another(start_cluster):
     assert offsets(operator) == {"first": 70}
 
 
+def test_a_name_that_another_topic_has_had_is_taken_back_only_on_the_operators_word(start_cluster):
+    operator = with_scans(start_cluster(brokers=1, settings=QUICK))
+    for line in "topic delete scans", "topic create scans", "topic delete scans":
+        operator.run(line)
+    first, _ = operator.json("topic list --deleted")
+    assert "--consumers-stopped" in refusal(operator, f"topic undelete scans --id {first['id']}")
+    operator.run(f"topic undelete scans --id {first['id']} --consumers-stopped")
+    assert (operator.count("scans"), offsets(operator)) == (100, {"scans": 70})
+
+
+def test_a_place_that_was_kept_through_a_deletion_does_not_move_backward(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic create scans --partitions 1")
+    with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as member:
+        member.subscribe(["scans"])
+        wait_until(lambda: (member.poll(0.1), member.assignment())[1], "an assignment")
+        operator.run("topic delete scans")
+        operator.run("topic undelete scans")
+        wait_until(lambda: (member.poll(0.1), any_request.committed(cluster.bootstrap, "billing", "scans", 0) == 0)[1], "its place")
+    operator.write("scans", 100)
+    operator.run("topic trim scans --partition 0 --before 50")
+    wait_until(lambda: any_request.committed(cluster.bootstrap, "billing", "scans", 0) == 50, "the new start")
+    assert any_request.commit(cluster.bootstrap, "billing", "scans", 0, 10) == 44
+    assert any_request.committed(cluster.bootstrap, "billing", "scans", 0) == 50
+
+
+def test_an_undeleted_topic_has_its_groups_offsets_though_their_owner_has_filled_the_room(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"log.capacity": "64MiB"})
+    operator = Operator(cluster.brokers[0])
+
+    def commit(group, topic, partitions):
+        offsets = [{"PartitionIndex": it, "CommittedOffset": 0, "CommittedLeaderEpoch": -1, "CommittedMetadata": "m" * 4000} for it in partitions]
+
+        def answered():
+            answer = any_request.ask(cluster.bootstrap, "OffsetCommit", 8, GroupId=group, Topics=[{"Name": topic, "Partitions": offsets}])
+            return (code := answer["Topics"][0]["Partitions"][0]["ErrorCode"]) not in any_request.RETRIABLE and [code]
+
+        return wait_until(answered, "an answer")[0]
+
+    operator.run("topic create scans --partitions 10")
+    operator.run("topic create filler --partitions 1000")
+    assert commit("billing", "scans", range(10)) == 0
+    operator.run("topic delete scans")
+    wait_until(lambda: operator.json("group list") == [], "the group to go with its only topic")
+    assert any(commit("others", "filler", [it]) for it in range(1000)), "the room never filled"
+    operator.run("topic undelete scans")
+    assert any_request.committed(cluster.bootstrap, "billing", "scans", 0) == 0
+
+
 def test_an_id_has_one_name_for_life(start_cluster):
     cluster = start_cluster(brokers=1, settings=QUICK)
     operator = with_scans(cluster)

@@ -456,7 +456,7 @@ def test_consume_skips_nothing_of_a_topic_that_took_the_place_of_its_own(start_c
 
         def is_done():
             # It may also end, with an error.
-            return reader.poll() is not None or wire.committed(address, "billing", "scans", 0) == 150
+            return reader.poll() is not None or wire.committed(address, "billing", "scans", 0) == 100 + 150
 
         wait_until(is_done, "the new topic to be read")
     finally:

@@ -5,7 +5,7 @@ import itertools
 from collections import defaultdict
 
 from chaos.batches.encoding import TIME_DELTAS, newest_time
-from chaos.batches.facts import Event, Facts, Highest, Violations, claim_about_batches
+from chaos.batches.facts import Event, Facts, Highest, Violations, claim_about_batches, name_and_life
 from chaos.batches.plan import EARLIEST, GROWING_TOPIC, LASTING, LATEST, RETENTION_BYTES, RETENTION_MS, SHRINKING, topic_of
 from chaos.batches.roles import FATAL_TO_A_PRODUCER, OFFSET_OUT_OF_RANGE
 from chaos.plan import split
@@ -45,6 +45,20 @@ def an_offset_holds_one_batch(facts: Facts) -> Violations:
     for ack in facts.acks:
         if ack.offset < (end := facts.ends.before((ack.partition, ack.generation), facts.first_sent(ack.digest))):
             yield f"a new batch got an offset below {end}, which was known as the end", [ack]
+
+
+@claim_about_batches
+def a_name_never_reuses_an_offset(facts: Facts) -> Violations:
+    """A disaster may bring an earlier topic back, and the history then takes that for a later one."""
+    highest: dict[str, dict[int, Event]] = defaultdict(dict)
+    for ack in sorted(facts.acks, key=lambda ack: ack.offset + ack.count):
+        name, life = name_and_life(ack.partition)
+        highest[name][life] = ack
+    for ack in [] if facts.had_previous_build else facts.acks:
+        name, life = name_and_life(ack.partition)
+        for earlier in (it for its_life, it in highest[name].items() if its_life < life and it.generation == ack.generation):
+            if ack.offset < earlier.offset + earlier.count and not any(earlier.start < it.end and it.start < ack.end for it in facts.disasters):
+                yield f"{ack.partition} has the offset {ack.offset}, which is below the end of {earlier.partition}", [earlier, ack]
 
 
 @claim_about_batches
@@ -187,7 +201,7 @@ def a_start_moves_only_as_asked_and_for_good(facts: Facts) -> Violations:
     for event, partition, start in least_starts(facts):
         if topic_of(partition) == "trim" and start > (most := asked.before(partition, event.end)) and not facts.disasters:
             yield f"{partition} was deleted up to {start}, not {most}", [event]
-        if partition not in SHRINKING and start and not facts.is_a_hole(0, start):
+        if partition not in SHRINKING and start > facts.first_starts.get(partition, 0) and not facts.is_a_hole(0, start):
             yield f"the start of {partition} moved to {start} for no reason", [event]
     for fetch, partition, offset, row in facts.fetched:
         was_served = row.batches and row.batches[0].records and row.batches[0].offset <= offset

@@ -67,6 +67,11 @@ def reuse_an_offset(events: Events) -> None:
     last_ack(events)["offset"] = 0
 
 
+@breaks(check_records.a_name_never_reuses_an_offset)
+def begin_a_namesake_at_an_old_offset(events: Events) -> None:
+    events += [last_ack(events) | {"partition": f"phoenix#{life}/0"} for life in (0, 1)]
+
+
 @breaks(check_records.a_connections_batches_keep_their_order)
 def overtake_on_one_connection(events: Events) -> None:
     ack = last_ack(events)

@@ -8,7 +8,7 @@ from types import SimpleNamespace as Event
 from typing import Any, NamedTuple
 
 from chaos.batches.encoding import StoredBatch
-from chaos.batches.plan import LATEST
+from chaos.batches.plan import EARLIEST, LATEST
 from chaos.batches.wire import Fetched, Listed
 from chaos.facts import Floor, History, claim
 
@@ -28,6 +28,12 @@ class Highest:
 
     def before(self, key: Hashable, time: float) -> int:
         return max(self.floor.before(key, time)[0], self.default)
+
+
+def name_and_life(partition: str) -> tuple[str, int]:
+    """Its topic's name, and how many topics have had that before."""
+    name, _, life = partition.rpartition("/")[0].partition("#")
+    return name, int(life or 0)
 
 
 class Sighting(NamedTuple):
@@ -81,6 +87,14 @@ class Facts:
         ends += [(listing, partition, row.offset) for listing, partition, asked, row in self.listed if (asked, row.error) == (LATEST, 0)]
         self.ends = Highest((proof.end, (partition, proof.generation), end) for proof, partition, end in ends)
 
+        # Where each partition begins whose topic has taken the name of an earlier one.
+        self.first_starts: dict[str, int] = {}
+        starts = [(partition, row.log_start) for _, partition, _, row in self.fetched if row.error == 0 and row.preferred_replica < 0]
+        starts += [(partition, row.offset) for _, partition, asked, row in self.listed if (asked, row.error) == (EARLIEST, 0)]
+        for partition, start in starts + [(ack.partition, ack.offset) for ack in self.acks]:
+            if name_and_life(partition)[1]:
+                self.first_starts[partition] = min(start, self.first_starts.get(partition, start))
+
         # For each partition and offset, the first sighting.
         self.known: dict[str, dict[int, Sighting]] = defaultdict(dict)
         for seen in self.sightings():
@@ -115,7 +129,9 @@ class Facts:
         return bool(self.disasters) and end - start > LEAST_HOLE
 
     def may_skip(self, partition: str, start: int, end: int) -> bool:
-        """Whether a disaster explains that step: no batch that had to be kept lies within it."""
+        """Whether an earlier topic of its name or a disaster explains that step: no batch that had to be kept lies within it."""
+        if end <= self.first_starts.get(partition, 0):
+            return True
         if not self.disasters:
             return False
         offsets = self.last_offsets_to_keep(partition)

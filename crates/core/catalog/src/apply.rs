@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use weir_access::AccessChange;
 use weir_group::NotNow;
-use weir_types::{CatalogVersion, ShardId, format};
+use weir_types::{CatalogVersion, Offset, ShardId, format};
 
 use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
@@ -112,13 +112,14 @@ impl Catalog {
         command: Command,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        self.execute_avoiding(command, &[], version)
+        self.execute_avoiding(command, &[], false, version)
     }
 
     pub(crate) fn execute_avoiding(
         &mut self,
         command: Command,
         avoid: &[ShardId],
+        reuses_offsets: bool,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_size_after(&command)?;
@@ -130,7 +131,17 @@ impl Catalog {
             Command::Place { shard, replicas } => self.place(shard, replicas),
             Command::CreateTopic { name, partitions, settings, validate_only } => {
                 self.check_room_for_ids()?;
-                self.create_topic(&name, partitions, &settings, validate_only, avoid, version)
+                let floor =
+                    if reuses_offsets { Offset(0) } else { self.topics.used_names.floor(&name) };
+                self.check_room_for_offsets(floor)?;
+                self.create_topic(
+                    (&name, floor),
+                    partitions,
+                    &settings,
+                    validate_only,
+                    avoid,
+                    version,
+                )
             }
             Command::DeleteTopic { name } => {
                 Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
@@ -156,6 +167,7 @@ impl Catalog {
             },
             Command::GrowsIn(_) => Ok(Accepted::Unchanged),
             Command::FreeNames { through } => Ok(self.free_names(through)),
+            Command::NoteEnds { shard, ends } => Ok(self.note_ends(shard, &ends)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, avoid, version)
             }
@@ -235,9 +247,8 @@ impl Catalog {
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)
             }
-            Command::Requested { seen, command, by, avoid } => {
-                self.execute_requested(seen, by.as_deref(), *command, &avoid, version)
-            }
+            Command::Requested { seen, command, by, avoid, reuses_offsets } => self
+                .execute_requested(seen, by.as_deref(), *command, &avoid, reuses_offsets, version),
         }
     }
 

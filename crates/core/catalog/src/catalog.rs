@@ -259,11 +259,11 @@ impl Catalog {
             .map_or(offset, |numbering| numbering.past_holes(offset, self.archive.through))
     }
 
-    /// The lowest offset from which a disaster's holes lead to the same record as from `offset`.
+    /// The lowest offset from which holes lead to the same record as from `offset`.
     pub fn before_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
         let holes =
             self.numbering(partition).into_iter().flat_map(|it| it.shown(self.archive.through));
-        let holes = Vec::from_iter(holes.filter(|hole| hole.made > CatalogVersion(0)));
+        let holes = Vec::from_iter(holes);
         holes.iter().rfold(
             offset,
             |at, hole| if (hole.from..=hole.to).contains(&at) { hole.from } else { at },

@@ -215,6 +215,11 @@ pub enum Command {
     FreeNames {
         through: CatalogVersion,
     },
+    /// A shard's: it has logged these deletions, and none of its partitions of each topic ends any higher.
+    NoteEnds {
+        shard: ShardId,
+        ends: Vec<(TopicDeletion, Offset)>,
+    },
     /// A shard's: it has logged this topic, or its deletion, from a catalog that was then lost.
     RecoverTopic {
         id: TopicId,
@@ -244,6 +249,8 @@ pub enum Command {
         by: Option<Box<weir_access::Requester>>,
         /// New partitions go to these shards only if there is no other.
         avoid: Vec<ShardId>,
+        /// The topic that it creates or brings back may have offsets which its name has had before.
+        reuses_offsets: bool,
     },
 }
 
@@ -257,6 +264,7 @@ impl Command {
                 | Self::Fence { .. }
                 | Self::Supersede { .. }
                 | Self::FreeNames { .. }
+                | Self::NoteEnds { .. }
         );
         matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
     }

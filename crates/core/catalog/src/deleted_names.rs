@@ -24,6 +24,10 @@ impl Catalog {
         let logs = logs.map(|(shard, progress)| LogId::Shard(ShardId(shard), progress.incarnation));
         // This copy may not know of every shard that there was at a later deletion.
         let through = logs.map(adopted).fold(self.version, Ord::min);
+        let mut awaited = self.topics.used_names.awaited.iter();
+        let awaited = awaited.find(|(_, shards)| shards.iter().any(|it| has_a_say(it.0)));
+        let through =
+            awaited.map_or(through, |(it, _)| through.min(CatalogVersion(it.version.0 - 1)));
         (oldest <= through).then_some(Command::FreeNames { through })
     }
 
@@ -40,6 +44,7 @@ impl Catalog {
         if !ends_revival && self.deleted_names.values().all(|&deleted| deleted > through) {
             return Accepted::Unchanged;
         }
+        self.assume_ends(|it| it.version <= through);
         Arc::make_mut(&mut self.deleted_names).retain(|_, deleted| *deleted > through);
         Accepted::DONE
     }

@@ -286,11 +286,16 @@ impl Catalog {
             .map(|(partition, _)| (partition, self.sealed_end_past_holes(partition)))
             .collect();
         let topics = Arc::make_mut(&mut self.topics);
+        let (names, is_restored) =
+            (topics.used_names.clone(), matches!(self.writes, Writes::AwaitResume { .. }));
         for (partition, from) in ends {
             if let Some(topic) = topics.get_mut(partition.topic) {
                 let to = from.max(topic.unseen_offsets_end)
                     + u64::from(disasters) * UNSEALED_OFFSET_LIMIT;
-                let hole = Hole::new(from, to, version);
+                // The lost cluster may have given a deleted topic's name to another.
+                let name =
+                    names.get(&topic.name).filter(|it| is_restored && it.holder == Some(topic.id));
+                let hole = Hole::new(from, name.map_or(to, |it| to.max(it.floor)), version);
                 topic.numberings[partition.index as usize].holes.push(hole);
             }
         }

@@ -128,6 +128,7 @@ impl Catalog {
         self.next_producer = self.next_producer.max(ProducerId(floor.producer));
         let topics = Arc::make_mut(&mut self.topics);
         topics.purged = Arc::default();
+        topics.used_names.raise_all(|it| it.max(era.first_offset()));
         topics.next_id = topics.next_id.max(TopicId(floor.topic as u32));
         for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
@@ -166,6 +167,11 @@ impl Catalog {
         self.check_room(has_producers && u64::from(self.topics.next_id.0) < topic)
     }
 
+    /// For a topic that is to begin at that offset.
+    pub(crate) fn check_room_for_offsets(&self, first: Offset) -> Result<(), Rejection> {
+        self.check_room((first + UNSEALED_OFFSET_LIMIT).0 <= self.era().ceiling().offset)
+    }
+
     fn check_room(&self, has_room: bool) -> Result<(), Rejection> {
         match has_room {
             true => Ok(()),
@@ -186,11 +192,12 @@ impl Catalog {
     /// Bounds on what the logs may have given out, also in a partition that is added to any shard.
     fn used(&self) -> Numbers {
         let purged = self.topics.purged.iter().flat_map(|it| it.places.iter().map(|it| it.1));
-        let (mut offset, mut shift) = (Offset(0), purged.fold(EpochShift(0), Ord::max));
+        let floors = self.topics.used_names.iter().map(|(_, it)| it.floor);
+        let (mut offset, mut shift) =
+            (floors.max().unwrap_or_default(), purged.fold(EpochShift(0), Ord::max));
         for topic in self.topics.iter() {
             let ends = topic.partitions().map(|it| self.sealed_end_past_holes(it));
-            offset =
-                ends.fold(offset.max(topic.unseen_offsets_end + topic.fresh_start.0), Ord::max);
+            offset = ends.fold(offset.max(topic.new_numbering(topic.fresh_start).start), Ord::max);
             let shifts = topic.placement_epochs.iter().map(|it| it.shift);
             let added = PlacementEpoch::first(topic.fresh_start);
             shift = shifts

@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | brokers | `broker` | `broker_commands`, `size`, `upgrade` |
 //! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
-//! | topics | `topics`, `lifecycle`, `settings`, `numbering` | `topic_commands`, `deleted_names`, `undelete` |
+//! | topics | `topics`, `lifecycle`, `settings`, `numbering`, `used_names` | `topic_commands`, `deleted_names`, `name_floors`, `undelete` |
 //! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
@@ -54,6 +54,7 @@ mod lifecycle;
 mod limits;
 mod move_commands;
 mod moves;
+mod name_floors;
 mod namesakes;
 mod numbering;
 mod placement;
@@ -75,6 +76,7 @@ mod transactional_inputs;
 mod unarchived;
 mod undelete;
 mod upgrade;
+mod used_names;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};

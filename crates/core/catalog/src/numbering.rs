@@ -1,7 +1,7 @@
 //! Which of a partition's offsets exist: those from its log start on, but for the holes.
 //!
-//! A hole is offsets that a lost log may have used, and that are therefore skipped. Invariant:
-//! nobody is shown a hole before it is archived, or a second disaster could forget it after the
+//! A hole is offsets that a lost log, or an earlier topic of the name, may have used, and that are
+//! therefore skipped. Invariant: nobody is shown a hole before it is archived, or a second disaster could forget it after the
 //! offsets beyond it had been handed out.
 
 use std::ops::Range;
@@ -32,7 +32,7 @@ impl Hole {
 }
 
 impl Numbering {
-    /// A partition that begins above 0 does so because of a restore, whose claim is archived.
+    /// A partition that begins above 0 does so because of a restore or a namesake, and says so at once.
     pub fn starting_at(start: Offset) -> Self {
         let hole = Hole::new(Offset(0), start, CatalogVersion(0));
         Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
@@ -48,10 +48,11 @@ impl Numbering {
         self
     }
 
-    /// What it was `starting_at`.
-    pub fn first(&self) -> Offset {
-        let before_any_command = self.holes.first().filter(|hole| hole.made == CatalogVersion(0));
-        before_any_command.map_or(Offset(0), |hole| hole.to)
+    /// How far above its name's floor it began.
+    pub fn first(&self, name_floor: Offset) -> Offset {
+        let mut before_any_command = self.holes.iter().filter(|it| it.made == CatalogVersion(0));
+        let hole = before_any_command.find(|it| it.from == name_floor);
+        hole.map_or(Offset(0), |it| Offset(it.to.0 - it.from.0))
     }
 
     /// The end of the last hole that is shown.

@@ -131,6 +131,16 @@ pub enum Rejection {
     )]
     NameHeldBack(String),
     #[error(
+        "the deletion of the last topic named {0} has yet to reach the bucket; use another name, \
+         or see in `weir status` that the bucket answers"
+    )]
+    DeletionNotArchived(String),
+    #[error(
+        "another topic has had the name {0}, and its consumers would skip records of this one; \
+         choose a new name with --as, or stop those consumers and give --consumers-stopped"
+    )]
+    NameWasAnothers(String),
+    #[error(
         "a shard has yet to log the last {MAX_TOPICS} deletions of topics; see in `weir status` \
          that every shard has a leader that hears the catalog's"
     )]
@@ -168,6 +178,7 @@ impl Rejection {
                 | Self::BacklogFull
                 | Self::NotArchivedYet
                 | Self::NameHeldBack(_)
+                | Self::DeletionNotArchived(_)
                 | Self::TooManyNamesHeldBack
                 | Self::TooManyUnanswered
                 | Self::Superseded

@@ -34,7 +34,16 @@ impl Catalog {
             command: Box::new(command),
             by: by.map(Box::new),
             avoid: Vec::new(),
+            reuses_offsets: false,
         }
+    }
+
+    /// Lets a requested creation or undeletion reuse the offsets of its name, as Kafka would.
+    pub fn reusing_offsets(&self, mut requested: Command) -> Command {
+        if let Command::Requested { reuses_offsets, .. } = &mut requested {
+            *reuses_offsets = self.cluster_version.continues_offsets_of_names();
+        }
+        requested
     }
 
     /// Its broker has allowed the command, but perhaps by rules that no longer hold.
@@ -187,6 +196,7 @@ impl Catalog {
         by: Option<&Requester>,
         command: Command,
         avoid: &[ShardId],
+        reuses_offsets: bool,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let (mut assumed, mut subjects) = (self.assumes(&command), self.changes(&command));
@@ -213,7 +223,10 @@ impl Catalog {
         if seen >= version || self.recent(is_access).any_since(seen, &assumed) {
             return Err(Rejection::Outdated);
         }
-        let accepted = self.execute_avoiding(command, avoid, version)?;
+        if !reuses_offsets {
+            self.check_offsets_stay_unique(&command)?;
+        }
+        let accepted = self.execute_avoiding(command, avoid, reuses_offsets, version)?;
         if let Some(by) = by {
             self.note_deleter(&by.principal.user, version);
         }

@@ -199,6 +199,7 @@ impl Catalog {
     pub(crate) fn skip_unarchived_ids(&mut self) {
         self.next_producer =
             self.next_producer + u64::from(MAX_UNARCHIVED_COMMANDS) * PRODUCER_ID_BLOCK;
+        self.skip_offsets_of_lost_namesakes();
         let skip = self.skip_for_added_partitions();
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
@@ -272,6 +273,7 @@ impl Catalog {
                 let topics = Arc::make_mut(&mut self.topics);
                 topics.change(id, name_as_logged);
                 topics.note_namesake(|it| it.id == id);
+                self.note_used_name(id, version);
             }
             // Its deletion was lost too. That comes first, since another topic may have taken its name.
             Lifecycle::Undeleted { .. } if topic.is_live() => {
@@ -298,7 +300,8 @@ impl Catalog {
         outline: TopicOutline,
         as_of: Option<CatalogVersion>,
     ) -> Result<(), Rejection> {
-        let TopicOutline { name, renamed_at, settings, mut partitions, shifts, .. } = outline;
+        let TopicOutline { name, renamed_at, settings, name_floor, mut partitions, shifts, .. } =
+            outline;
         // Earlier versions guessed, and took a shard that was revived before a second revival of
         // the catalog for one that had lost the partition.
         let guess = || self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
@@ -319,7 +322,8 @@ impl Catalog {
             topics.create_as(id, &free, settings);
             let is_renamed = free != name;
             let renamed_at = is_renamed.then(|| topics.take_id()).or(renamed_at);
-            topics.get_mut(id).expect("it was just created").renamed_at = renamed_at;
+            let topic = topics.get_mut(id).expect("it was just created");
+            (topic.renamed_at, topic.name_floor) = (renamed_at, name_floor);
         }
         let known = topics.get(id).map_or(0, |it| it.shards.len());
         topics.extend(id, &partitions, fresh_start);
@@ -401,6 +405,7 @@ fn is_repeated(command: &Command) -> bool {
         | DateDeletions { .. }
         | DeletionsAnswered(_)
         | FreeNames { .. }
+        | NoteEnds { .. }
         | SearchedForOrphans { .. }
         | ListTransactionalInputs { .. }
         | SplitGroups { .. } => false,

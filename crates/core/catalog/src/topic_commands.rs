@@ -11,7 +11,7 @@ use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 impl Catalog {
     pub(crate) fn create_topic(
         &mut self,
-        name: &str,
+        (name, name_floor): (&str, Offset),
         partitions: u32,
         settings: &[(String, String)],
         validate_only: bool,
@@ -29,6 +29,7 @@ impl Catalog {
         }
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
+        topics.get_mut(id).expect("it was just created").name_floor = name_floor;
         topics.note_twin(name);
         self.add_partitions(id, partitions, avoid);
         self.assignments_version = version;

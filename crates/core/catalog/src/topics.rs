@@ -11,6 +11,7 @@ use weir_types::{CatalogVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId
 
 use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
+use crate::used_names::UsedNames;
 use crate::{EpochShift, Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub struct Topic {
     /// A cluster of which a restored copy had no trace may have used the offsets below this. A
     /// disaster's hole and an added partition skip from here (`era`).
     pub(crate) unseen_offsets_end: Offset,
+    /// Earlier topics of its first name had the offsets below this, so each of its partitions skips them.
+    pub(crate) name_floor: Offset,
 }
 
 impl Topic {
@@ -69,6 +72,12 @@ impl Topic {
     /// Whether it is deleted, and its name has meant no other topic since.
     pub fn is_deleted_without_heir(&self) -> bool {
         !self.is_live() && self.sole_holder_since.is_some()
+    }
+
+    /// Of a partition that would begin at `first`, but for earlier topics and eras.
+    pub(crate) fn new_numbering(&self, first: Offset) -> Numbering {
+        let unseen = Offset(self.unseen_offsets_end.0.saturating_sub(self.name_floor.0));
+        Numbering::starting_at(self.name_floor).raised_by(first).raised_by(unseen)
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
@@ -110,6 +119,7 @@ pub(crate) struct Topics {
     pub next_id: TopicId,
     /// Oldest first.
     pub purged: Arc<VecDeque<PurgedTopic>>,
+    pub used_names: UsedNames,
 }
 
 impl Topics {
@@ -212,6 +222,7 @@ impl Topics {
             numberings: Vec::new(),
             fresh_start: Offset(0),
             unseen_offsets_end: Offset(0),
+            name_floor: Offset(0),
         }));
     }
 
@@ -227,9 +238,7 @@ impl Topics {
             topic.shards.push(shard);
             let epoch = PlacementEpoch::first(first);
             topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
-            topic
-                .numberings
-                .push(Numbering::starting_at(first).raised_by(topic.unseen_offsets_end));
+            topic.numberings.push(topic.new_numbering(first));
         }
     }
 
@@ -268,8 +277,7 @@ impl Topics {
             topic.shards.push(load.shard);
             let epoch = PlacementEpoch::first(topic.fresh_start);
             topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
-            let numbering = Numbering::starting_at(topic.fresh_start);
-            topic.numberings.push(numbering.raised_by(topic.unseen_offsets_end));
+            topic.numberings.push(topic.new_numbering(topic.fresh_start));
         }
     }
 

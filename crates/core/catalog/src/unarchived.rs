@@ -29,7 +29,8 @@ pub struct TopicOutline {
     pub(crate) lifecycle: Lifecycle,
     pub(crate) renamed_at: Option<TopicId>,
     pub(crate) settings: TopicSettings,
-    /// Each partition's shard and first offset.
+    pub(crate) name_floor: Offset,
+    /// Each partition's shard, and how far above that its first offset is.
     pub(crate) partitions: Vec<(ShardId, Offset)>,
     /// Each one's, which it may have from a namesake. Empty if all are 0, and before cluster version 6.
     pub(crate) shifts: Vec<EpochShift>,
@@ -37,7 +38,7 @@ pub struct TopicOutline {
 
 impl TopicOutline {
     pub(crate) fn of(topic: &Topic) -> Self {
-        let firsts = topic.numberings.iter().map(|numbering| numbering.first());
+        let firsts = topic.numberings.iter().map(|numbering| numbering.first(topic.name_floor));
         let partitions = topic.shards.iter().copied().zip(firsts).collect();
         let (name, lifecycle) = (topic.name.clone(), topic.lifecycle.clone());
         Self {
@@ -45,6 +46,7 @@ impl TopicOutline {
             lifecycle,
             renamed_at: topic.renamed_at,
             settings: topic.settings.clone(),
+            name_floor: topic.name_floor,
             partitions,
             shifts: Vec::new(),
         }

@@ -48,6 +48,7 @@ impl Catalog {
         let is_expired =
             |it: &Topic| it.lifecycle.deleted_at().is_some_and(|at| Some(at) <= expired);
         let old = self.deleted_topics().filter(|(_, it)| is_expired(it)).map(|(it, _)| it);
+        let old = old.filter(|it| !self.topics.used_names.awaited.contains_key(it));
         old.take(PURGES_AT_ONCE).map(Command::PurgeTopic).collect()
     }
 
@@ -113,12 +114,17 @@ impl Catalog {
             let moving = &catalog.moves[&it];
             it.topic == id && moving.producers.is_none() && moving.doubted_since().is_none()
         });
+        self.note_used_name(id, version);
         self.assignments_version = version;
     }
 
     /// For good, whether it is live or deleted.
     pub(crate) fn remove_topic(&mut self, id: TopicId, version: CatalogVersion) {
         self.hold_back_name(id, version);
+        match self.topic_by_id(id) {
+            Some(_) => self.note_used_name(id, version),
+            None => self.assume_ends(|it| it.topic == id),
+        }
         self.remember_places(id);
         Arc::make_mut(&mut self.topics).remove(id);
         self.forget_moves(|_, partition| partition.topic == id);
@@ -203,7 +209,7 @@ impl Catalog {
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(deletion.topic)))
     }
 
-    fn still_deleted(&self, deletion: TopicDeletion) -> Result<&Topic, Rejection> {
+    pub(crate) fn still_deleted(&self, deletion: TopicDeletion) -> Result<&Topic, Rejection> {
         // The lost catalog may have brought it back, or purged it.
         if self.revival.is_some() {
             return Err(Rejection::AwaitsShards);

@@ -36,6 +36,9 @@ impl Catalog {
         if to.holds_after_disasters() && !self.cluster_version.holds_after_disasters() {
             self.ask_for_transactional_inputs(version);
         }
+        if to.continues_offsets_of_names() && !self.cluster_version.continues_offsets_of_names() {
+            self.note_names_of_deleted_topics();
+        }
         self.cluster_version = to;
         self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)

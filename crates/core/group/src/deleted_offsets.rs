@@ -38,6 +38,9 @@ pub(crate) struct KeptDeletions {
     by_group: PersistentMap<(Arc<str>, Option<TopicId>, DeletionId), ()>,
     weights: Shares,
     counts: Shares,
+    /// The part of those that went with topics.
+    pub aside_weights: Shares,
+    pub aside_counts: Shares,
     pub last_id: DeletionId,
 }
 
@@ -108,6 +111,10 @@ impl KeptDeletions {
     pub fn insert(&mut self, deleted: DeletedOffsets) {
         self.weights.replace(&deleted.owner, 0, deleted.weight());
         self.counts.replace(&deleted.owner, 0, 1);
+        if deleted.topic.is_some() {
+            self.aside_weights.replace(&deleted.owner, 0, deleted.weight());
+            self.aside_counts.replace(&deleted.owner, 0, 1);
+        }
         self.by_owner.insert_cow((deleted.owner.clone(), deleted.id), deleted.topic);
         self.by_group.insert_cow((deleted.group.clone(), deleted.topic, deleted.id), ());
         let earlier = self.by_topic.insert_cow((deleted.topic, deleted.id), Arc::new(deleted));
@@ -120,6 +127,10 @@ impl KeptDeletions {
             self.by_group.remove_cow(&(deleted.group.clone(), topic, id));
             self.weights.replace(&deleted.owner, deleted.weight(), 0);
             self.counts.replace(&deleted.owner, 1, 0);
+            if topic.is_some() {
+                self.aside_weights.replace(&deleted.owner, deleted.weight(), 0);
+                self.aside_counts.replace(&deleted.owner, 1, 0);
+            }
         }
     }
 
@@ -146,6 +157,23 @@ impl KeptDeletions {
     pub fn thin_out(&mut self) {
         while self.by_topic.len() > limits::KEPT_DELETIONS {
             self.purge_oldest_of(self.counts.largest_holder());
+        }
+    }
+
+    /// Like both of those, but it spares the offsets that went with topics.
+    pub fn purge_what_clients_deleted(&mut self, room: usize) {
+        loop {
+            let count = self.counts.total() - self.aside_counts.total();
+            let (all, aside) = match count {
+                1.. if self.weight() > room => (&self.weights, &self.aside_weights),
+                _ if count > limits::KEPT_DELETIONS => (&self.counts, &self.aside_counts),
+                _ => return,
+            };
+            let owner = all.users().max_by_key(|it| all.held(it) - aside.held(it));
+            let first = (owner.expect("each has an owner").into(), DeletionId(0));
+            let oldest = self.by_owner.range(first..).find(|(_, topic)| topic.is_none());
+            let (&(_, id), _) = oldest.expect("the owner has some");
+            self.remove(None, id);
         }
     }
 

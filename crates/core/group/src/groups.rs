@@ -37,6 +37,8 @@ pub struct Groups {
     pub(crate) split: Split,
     pub(crate) backward_commits: u64,
     pub(crate) keeps_deleted_topics: bool,
+    /// Since cluster version 7, the offsets that are set aside keep their room.
+    pub(crate) reserves_for_deleted_topics: bool,
     /// The most room that they have had. Their limit falls when a broker takes on more replicas,
     /// and a member that is refused for that ends with a fatal error.
     pub(crate) kept_room: usize,
@@ -251,7 +253,8 @@ impl Groups {
 
     /// The owner who is nearest to being refused new groups, and how near, in percent.
     pub(crate) fn fullest_owner(&self, rules: Rules, limit: usize) -> Option<(&str, usize)> {
-        let owners = self.counts.users().map(|user| (user, self.percent_used(rules, user, limit)));
+        let owners = self.counts.users().chain(self.deleted.aside_counts.users());
+        let owners = owners.map(|user| (user, self.percent_used(rules, user, limit)));
         owners.max_by_key(|&(_, percent)| percent)
     }
 
@@ -260,12 +263,14 @@ impl Groups {
     fn percent_used(&self, rules: Rules, user: &str, limit: usize) -> usize {
         let reserved = rules.reserved(user);
         let percent = |held: usize, most: usize| (held * 100).checked_div(most).unwrap_or(100);
-        let for_new_groups = rules.share(&self.weights, user, self.left_by_split(limit)) / 3 * 2;
+        let (own, others) = self.reserved_for_deleted_topics(user);
+        let limit = self.left_by_split(limit).saturating_sub(others);
+        let for_new_groups = rules.share(&self.weights, user, limit) / 3 * 2;
         let by_count = percent(
             self.counts.held(user) + reserved.1,
             rules.share(&self.counts, user, limits::GROUPS),
         );
-        percent(self.weights.held(user) + reserved.0, for_new_groups).max(by_count)
+        percent(self.weights.held(user) + own + reserved.0, for_new_groups).max(by_count)
     }
 
     pub(crate) fn left_by_split(&self, limit: usize) -> usize {
@@ -441,8 +446,9 @@ impl Groups {
         reserve: usize,
     ) -> usize {
         let owner = self.get(name).map_or(user, |it| &it.owner);
-        let share =
-            rules.share(&self.weights, owner, self.left_by_split(limit).max(self.kept_room));
+        let (own, others) = self.reserved_for_deleted_topics(owner);
+        let limit = self.left_by_split(limit).max(self.kept_room).saturating_sub(others);
+        let share = rules.share(&self.weights, owner, limit).saturating_sub(own);
         let bare = limits::GROUP_OVERHEAD + name.len() + user.len();
         let new = if self.get(name).is_none() { bare } else { 0 };
         let reserved = rules.reserved(owner).0.max(rules.reserved(user).0);

@@ -31,7 +31,8 @@ pub(crate) struct Outbox {
     pub metadata_pace: MetadataPace,
     /// The last group that had no room for new topics or partitions, and until when that is news.
     pub short_of_room: Option<(Arc<str>, Moment)>,
-    pub lapsed: Lapsed,
+    /// Only at cluster version 6.
+    pub lapsed: Option<Lapsed>,
     proposals: u64,
 }
 

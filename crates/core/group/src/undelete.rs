@@ -1,7 +1,8 @@
 //! Keeps the offsets that are deleted, and brings them back.
 //!
-//! Invariants: bringing offsets back lowers none (P7). Deleted offsets count against nobody's share,
-//! and have only the room that the live ones leave.
+//! Invariants: bringing offsets back lowers none (P7). Those that a client has deleted count against
+//! nobody's share, and have only the room that the live ones leave. Those that went with a topic count
+//! against their owner's, and so always come back with it.
 
 use std::cmp::Reverse;
 use std::ops::Bound;
@@ -59,10 +60,28 @@ impl Groups {
         }
     }
 
+    /// For good, once the log is at cluster version 7.
+    pub fn reserve_room_for_deleted_topics(&mut self) {
+        self.reserves_for_deleted_topics = true;
+    }
+
+    /// What the user's offsets in deleted topics take of its room, and what the other users' take of theirs.
+    pub(crate) fn reserved_for_deleted_topics(&self, user: &str) -> (usize, usize) {
+        let aside = Some(&self.deleted.aside_weights).filter(|_| self.reserves_for_deleted_topics);
+        aside.map_or((0, 0), |it| (it.held(user), it.total() - it.held(user)))
+    }
+
     /// Gives the groups their offsets in a topic that is back.
     pub fn undelete_topic(&mut self, topic: TopicId) {
         for deleted in Vec::from_iter(self.deleted.of(Some(topic), DeletionId(0)).cloned()) {
             self.deleted.remove(Some(topic), deleted.id);
+            let DeletedOffsets { group, owner, offsets, .. } = &*deleted;
+            let raise = |group: &mut Group, most| group.raise_to(offsets, most);
+            if self.reserves_for_deleted_topics
+                && self.grow_within(group, owner, |_, _| limits::GROUP_BYTES, raise) == Ok(Ok(()))
+            {
+                continue;
+            }
             // Its owner has filled the room meanwhile. They wait as if a client had deleted them.
             // Running consumers need them, so they go by the more generous rule.
             if self.merge(Rules::Generous, &deleted).is_err() {
@@ -84,6 +103,14 @@ impl Groups {
         topic: TopicId,
     ) -> Result<GroupOutcome, GroupRefusal> {
         let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let taken = self.weight() + self.deleted.aside_weights.total();
+        let is_full = taken + limits::DELETION_OVERHEAD + name.len() + group.owner.len()
+            > self.logged_room()
+            || self.deleted.aside_counts.total() >= limits::KEPT_DELETIONS;
+        // They take less room where they are.
+        if self.reserves_for_deleted_topics && is_full {
+            return Ok(GroupOutcome::Done);
+        }
         let partitions = Vec::from_iter(group.partitions_of(topic));
         let partitions = &partitions[..];
         self.keeping(name, Some(partitions), Some(topic), CatalogVersion(0), |it| {
@@ -121,7 +148,9 @@ impl Groups {
                 catalog_version,
                 offsets: taken.into(),
             });
-            self.deleted.thin_out();
+            if !self.reserves_for_deleted_topics {
+                self.deleted.thin_out();
+            }
         }
         Ok(outcome)
     }
@@ -169,7 +198,11 @@ impl Groups {
 
     /// Purges as much as it takes for all to fit in a checkpoint.
     pub(crate) fn make_room(&mut self) {
-        self.deleted.shrink_to(self.logged_room().saturating_sub(self.weight()));
+        let room = self.logged_room().saturating_sub(self.weight());
+        if self.reserves_for_deleted_topics {
+            self.deleted.purge_what_clients_deleted(room);
+        }
+        self.deleted.shrink_to(room);
     }
 
     /// Until the log has a [`GroupChange::KeepRoom`], the groups are so small that they fit anywhere.
@@ -193,11 +226,13 @@ impl Groups {
         if self.get(name).is_none() && room(&self.counts, owner, limits::GROUPS) == 0 {
             return Err(GroupRefusal::Full);
         }
-        let limit = self.logged_room();
+        let (own, others) =
+            self.reserved_for_deleted_topics(self.get(name).map_or(owner, |it| &it.owner));
+        let limit = self.logged_room().saturating_sub(others);
         self.grow_within(
             name,
             owner,
-            |weights, owner| room(weights, owner, limit),
+            |weights, owner| room(weights, owner, limit).saturating_sub(own),
             |group, most| group.raise_to(offsets, most),
         )?
     }

@@ -89,6 +89,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a topic begins above every offset that its name has had.
+    pub fn continues_offsets_of_names(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether assignments tell shards to apply their logs by the rules of version 7.
     pub fn has_seventh_ledger_rules(self) -> bool {
         self >= Self::SEVENTH

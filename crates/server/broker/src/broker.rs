@@ -420,6 +420,7 @@ fn wire_config(settings: &Settings) -> WireConfig {
     WireConfig {
         me: BrokerId(settings.id),
         auto_create_topics: settings.topics.auto_create,
+        reuse_offsets: settings.topics.reuse_offsets,
         default_partitions: settings.topics.partitions,
         crowd: Arc::new(weir_kafka::Crowd::new(settings.tuning.fetch_pace)),
         ..WireConfig::default()

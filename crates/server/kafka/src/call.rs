@@ -54,6 +54,8 @@ pub struct Call<'a, B> {
     pub frame: Frame,
     /// The version of the catalog in which it has taken records or rights away, with its deadline.
     pub has_taken_away: Cell<Option<(CatalogVersion, Instant)>>,
+    /// The topic that it creates or brings back may have offsets which its name has had before.
+    pub reuses_offsets: Cell<bool>,
     /// Whether it may go ahead, once it has waited for `controller_mutation_rate`.
     pub turn_to_mutate: OnceCell<bool>,
     decoded: Cell<Option<OwnedSemaphorePermit>>,
@@ -68,6 +70,7 @@ impl<'a, B: Backend> Call<'a, B> {
             frame,
             turn_to_mutate: OnceCell::new(),
             has_taken_away: Cell::new(None),
+            reuses_offsets: Cell::new(wire.config.reuse_offsets),
             decoded: Cell::new(None),
         }
     }
@@ -241,7 +244,10 @@ impl<'a, B: Backend> Call<'a, B> {
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         let by = self.client.pass.as_ref().map(|pass| pass.requester());
-        let command = self.view().catalog.requested_by(by, command, seen);
+        let mut command = self.view().catalog.requested_by(by, command, seen);
+        if self.reuses_offsets.get() {
+            command = self.view().catalog.reusing_offsets(command);
+        }
         let takes_away = self.view().catalog.takes_away(&command);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {

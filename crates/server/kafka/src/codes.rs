@@ -366,9 +366,11 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::TooFewVoters
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
+        | Rejection::DeletionNotArchived(_)
         | Rejection::TooManyUnanswered
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
+        Rejection::NameWasAnothers(_) => Code::PolicyViolation,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
         Rejection::UnknownDeletion => Code::ResourceNotFound,

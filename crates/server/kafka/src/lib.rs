@@ -107,6 +107,8 @@ pub use transactions::newest_connections::NewestConnections;
 pub struct WireConfig {
     pub me: BrokerId,
     pub auto_create_topics: bool,
+    /// A topic that is created again begins at 0.
+    pub reuse_offsets: bool,
     /// For a topic whose creator does not say.
     pub default_partitions: u32,
     /// A connection is not read while its unanswered requests and unsent responses exceed this.
@@ -143,6 +145,7 @@ impl Default for WireConfig {
         Self {
             me: BrokerId(0),
             auto_create_topics: false,
+            reuse_offsets: false,
             default_partitions: 1,
             connection_bytes: 2 << 20,
             thread_bytes: 256 << 20,

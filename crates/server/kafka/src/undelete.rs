@@ -32,11 +32,24 @@ const HAS_LATER_RIGHTS: &str =
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 enum Asked {
     ListTopics,
-    UndeleteTopic { id: u64, name: String },
-    PurgeTopic { id: u64 },
+    UndeleteTopic {
+        id: u64,
+        name: String,
+        #[serde(default)]
+        consumers_stopped: bool,
+    },
+    PurgeTopic {
+        id: u64,
+    },
     ListGroups,
-    UndeleteGroup { id: u64, name: String },
-    PurgeGroup { id: u64, name: String },
+    UndeleteGroup {
+        id: u64,
+        name: String,
+    },
+    PurgeGroup {
+        id: u64,
+        name: String,
+    },
 }
 
 #[derive(Default, Serialize)]
@@ -112,7 +125,8 @@ async fn carry_out<B: Backend>(
     match asked {
         Asked::ListTopics => return list_topics(call),
         Asked::ListGroups => return list_groups(call).await.map_err(unexplained),
-        Asked::UndeleteTopic { id, name } => {
+        Asked::UndeleteTopic { id, name, consumers_stopped } => {
+            call.reuses_offsets.update(|it| it || consumers_stopped);
             submit(call, deadline, || undeletion(call, id, &name)).await?;
             wait_until_topics_have_spread(call).await;
         }

@@ -70,8 +70,12 @@ impl Client {
         &self,
         deletion: &Deletion<DeletedTopic>,
         name: &str,
+        consumers_stopped: bool,
     ) -> Result<()> {
-        let asked = json!({"undelete_topic": {"id": deletion.id, "name": name}});
+        let mut asked = json!({"undelete_topic": {"id": deletion.id, "name": name}});
+        if consumers_stopped {
+            asked["undelete_topic"]["consumers_stopped"] = true.into();
+        }
         let is_back = |it: &Topic| it.name == name && deletion.of.is(it);
         let is_done = async || Ok(self.topics().await?.iter().any(is_back));
         self.settle(async || self.responsive().await, &asked, is_done).await

@@ -17,6 +17,7 @@ var job struct {
 	Partitions, Partition, Wait                                                   int32
 	ID, Output                                                                    string
 	Idempotent                                                                    bool
+	DefaultReset                                                                  bool `json:"default_reset"`
 	Timestamp                                                                     int64
 	Count                                                                         int
 	Login                                                                         *struct{ User, Password, Mechanism, CA string }

@@ -95,7 +95,9 @@ func saramaProduce() {
 
 func saramaConsume() {
 	config := sarama.NewConfig()
-	config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	if !job.DefaultReset {
+		config.Consumer.Offsets.Initial = sarama.OffsetOldest
+	}
 	config.Consumer.Group.InstanceId = job.Instance
 	config.RackID = job.Rack
 	if job.Assignor == "cooperative" {

@@ -151,7 +151,7 @@ public class JavaClient {
 
     static void consume() {
         settings.put("group.id", job.get("group").asText());
-        settings.put("auto.offset.reset", "earliest");
+        if (!job.has("default_reset")) settings.put("auto.offset.reset", "earliest");
         if (job.has("rack")) settings.put("client.rack", job.get("rack").asText());
         if (job.has("instance")) settings.put("group.instance.id", job.get("instance").asText());
         var assignor = job.path("assignor").asText();

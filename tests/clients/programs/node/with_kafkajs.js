@@ -84,7 +84,7 @@ async function produce(producer) {
 // KafkaJS reads only as a member of a group, so a seek leaves the other partitions at their ends.
 async function read(consumer, seek) {
   consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || fail(payload.error));
-  await consumer.subscribe({ topic, fromBeginning: !seek });
+  await consumer.subscribe({ topic, fromBeginning: !seek && !job.default_reset });
   const running = consumer.run({
     // A seek that is committed is read back, and another broker's fetcher can overwrite it with an older answer.
     autoCommit: job.mode !== "seek",

@@ -5,7 +5,7 @@ import sys
 import threading
 from types import SimpleNamespace
 
-OPTIONAL = dict.fromkeys(["codec", "assignor", "instance", "rack", "pattern", "login", "reset"]) | {"idempotent": False}
+OPTIONAL = dict.fromkeys(["codec", "assignor", "instance", "rack", "pattern", "login", "reset", "default_reset"]) | {"idempotent": False}
 job = SimpleNamespace(**OPTIONAL | json.loads(sys.argv[1]))
 output = threading.Lock()
 

@@ -62,7 +62,9 @@ class Listener(ConsumerRebalanceListener):
 
 async def consume():
     settings.update(group_id=job.group, group_instance_id=job.instance)
-    consumer = AIOKafkaConsumer(**settings, auto_offset_reset="earliest")
+    if not job.default_reset:
+        settings["auto_offset_reset"] = "earliest"
+    consumer = AIOKafkaConsumer(**settings)
     consumer.subscribe([job.topic], listener=Listener())
     async with consumer:
         await read(consumer)

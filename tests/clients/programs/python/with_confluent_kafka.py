@@ -105,7 +105,9 @@ def produce():
 
 
 def consume():
-    settings.update({"group.id": job.group, "auto.offset.reset": "earliest"})
+    settings["group.id"] = job.group
+    if not job.default_reset:
+        settings["auto.offset.reset"] = "earliest"
     if job.rack:
         settings["client.rack"] = job.rack
     if job.instance:

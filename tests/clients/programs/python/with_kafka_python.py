@@ -60,7 +60,9 @@ def consume():
     settings.update(group_id=job.group, group_instance_id=job.instance)
     if job.assignor == "cooperative":
         settings["partition_assignment_strategy"] = [CooperativeStickyAssignor]
-    consumer = KafkaConsumer(**settings, auto_offset_reset="earliest")
+    if not job.default_reset:
+        settings["auto_offset_reset"] = "earliest"
+    consumer = KafkaConsumer(**settings)
     consumer.subscribe([job.topic], listener=Listener())
     read(consumer)
 

@@ -30,7 +30,7 @@ def produce():
 
 
 def consume():
-    flags = ["-X", "auto.offset.reset=earliest"]
+    flags = [] if job.default_reset else ["-X", "auto.offset.reset=earliest"]
     if job.instance:
         flags += ["-X", f"group.instance.id={job.instance}"]
     if job.assignor == "cooperative":

@@ -205,7 +205,7 @@ impl Format for TopicOutline {
     type Proto = proto::TopicOutline;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { name, lifecycle, renamed_at, settings, partitions, shifts } = self;
+        let Self { name, lifecycle, renamed_at, settings, name_floor, partitions, shifts } = self;
         let (shard, first_offset) =
             partitions.iter().map(|(shard, first)| (shard.to_proto(), first.to_proto())).unzip();
         let settings = Some(settings.to_proto());
@@ -216,6 +216,7 @@ impl Format for TopicOutline {
             lifecycle,
             renamed_at: renamed_at.to_proto(),
             shard,
+            name_floor: name_floor.to_proto(),
             first_offset,
             leader_epoch_shift: shifts.iter().map(|it| it.0).collect(),
         }
@@ -229,6 +230,7 @@ impl Format for TopicOutline {
             lifecycle,
             renamed_at: live(proto.renamed_at)?,
             settings: required(proto.settings)?,
+            name_floor: live(proto.name_floor)?,
             shifts: proto.leader_epoch_shift.into_iter().map(EpochShift).collect(),
             partitions,
         })

@@ -9,7 +9,9 @@ use weir_proto::catalog::shard::Placement;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{ShardId, Timestamp};
 
-use super::topics::{pack_move, unpack_move, unpack_topics};
+use super::topics::{
+    pack_awaited_ends, pack_move, pack_used_names, unpack_move, unpack_topics, unpack_used_names,
+};
 use super::{require, rows};
 use crate::broker::ForkEvidence;
 use crate::broker::Roles;
@@ -94,6 +96,8 @@ impl Format for Catalog {
             assignments_version: assignments_version.to_proto(),
             topics: topics.iter().map(Format::to_proto).collect(),
             purged_topics: topics.purged.iter().map(Format::to_proto).collect(),
+            used_names: pack_used_names(&topics.used_names),
+            awaited_ends: pack_awaited_ends(&topics.used_names),
             next_topic_id: topics.next_id.to_proto(),
             last_undeletion_version: topics.last_undeletion.to_proto(),
             deleted_topic_names: deleted_names.to_proto(),
@@ -120,6 +124,7 @@ impl Format for Catalog {
         let mut topics = unpack_topics(proto.topics, live(proto.next_topic_id)?)?;
         topics.purged =
             Arc::new(proto.purged_topics.into_iter().map(live).collect::<Decoded<_>>()?);
+        topics.used_names = unpack_used_names(proto.used_names, proto.awaited_ends, &topics)?;
         topics.last_undeletion = live(proto.last_undeletion_version)?;
         Ok(Self {
             founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },

@@ -106,6 +106,11 @@ impl Format for Command {
                     user: user.clone(),
                 })
             }
+            Self::NoteEnds { shard, ends } => Kind::NoteEnds(NoteEnds {
+                shard: shard.to_proto(),
+                deletion: ends.iter().map(|(it, _)| it.to_proto()).collect(),
+                end_offset: ends.iter().map(|(_, it)| it.to_proto()).collect(),
+            }),
             Self::AlterQuotas { entity, changes } => {
                 Kind::AlterQuotas(pack_quotas(entity, changes))
             }
@@ -212,12 +217,15 @@ impl Format for Command {
                 Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
             }
 
-            Self::Requested { seen, command, by, avoid } => Kind::Requested(Box::new(Requested {
-                seen_version: seen.to_proto(),
-                command: Some(Box::new(Self::to_proto(command))),
-                requester: by.as_deref().map(Format::to_proto),
-                avoided_shards: avoid.to_proto(),
-            })),
+            Self::Requested { seen, command, by, avoid, reuses_offsets } => {
+                Kind::Requested(Box::new(Requested {
+                    seen_version: seen.to_proto(),
+                    command: Some(Box::new(Self::to_proto(command))),
+                    requester: by.as_deref().map(Format::to_proto),
+                    avoided_shards: avoid.to_proto(),
+                    reuses_offsets: *reuses_offsets,
+                }))
+            }
         };
         proto::Command { kind: Some(kind) }
     }
@@ -286,6 +294,10 @@ impl Format for Command {
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
             Kind::AlterGroup(proto::GroupSetting { name, allows_rewind, user }) => {
                 Self::AlterGroup { name, allows_rewind, user }
+            }
+            Kind::NoteEnds(it) => {
+                let ends = rows(live(it.deletion)?, live(it.end_offset)?)?;
+                Self::NoteEnds { shard: live(it.shard)?, ends }
             }
             Kind::AlterQuotas(it) => {
                 let (entity, changes) = unpack_quotas(it)?;
@@ -382,6 +394,7 @@ impl Format for Command {
                     command: Box::new(command),
                     by: it.requester.map(live).transpose()?.map(Box::new),
                     avoid: live(it.avoided_shards)?,
+                    reuses_offsets: it.reuses_offsets,
                 }
             }
         })

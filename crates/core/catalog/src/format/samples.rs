@@ -80,6 +80,7 @@ fn outline() -> TopicOutline {
         name: "scans".into(),
         lifecycle: Lifecycle::Created,
         renamed_at: None,
+        name_floor: Offset(0),
         settings: settings(),
         partitions,
     }
@@ -122,6 +123,7 @@ fn topics() -> Topics {
         lifecycle: Lifecycle::Created,
         renamed_at: None,
         sole_holder_since: None,
+        name_floor: Offset(0),
         has_later_twin: false,
         shards: vec![ShardId(0), SHARD],
         placement_epochs: vec![PlacementEpoch::default(), PLACEMENT_EPOCH],
@@ -309,6 +311,7 @@ fn commands() -> Vec<(&'static str, Command)> {
                 command: Box::new(Drain(broker)),
                 by: None,
                 avoid: Vec::new(),
+                reuses_offsets: false,
             },
         ),
         (
@@ -318,6 +321,7 @@ fn commands() -> Vec<(&'static str, Command)> {
                 command: Box::new(Resume),
                 by: Some(requester()),
                 avoid: Vec::new(),
+                reuses_offsets: false,
             },
         ),
     ]
@@ -455,6 +459,27 @@ fn the_places_of_namesakes_keep_their_encoding() {
     );
     let shifts = vec![EpochShift(1030); outline().partitions.len()];
     check_sample("catalog/outline-with-shifts", &TopicOutline { shifts, ..outline() });
+}
+
+#[test]
+fn used_names_keep_their_encoding() {
+    let (mut topics, name_floor, version) = (topics(), Offset(700), CatalogVersion(45));
+    topics.change(TOPIC, |it| {
+        (it.name_floor, it.lifecycle) = (name_floor, Lifecycle::deleted(version))
+    });
+    let (deletion, floor) = (TopicDeletion { version, topic: TOPIC }, Offset(900));
+    let used = crate::used_names::UsedName { floor, holder: Some(TOPIC), deleted_at: version };
+    topics.used_names.insert("scans", used);
+    topics.used_names.awaited = Arc::new([(deletion, [SHARD].into())].into());
+    let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };
+    check_sample("catalog/used-names", &catalog);
+    check_sample("catalog/outline-with-name-floor", &TopicOutline { name_floor, ..outline() });
+    let ends = Command::NoteEnds { shard: SHARD, ends: vec![(deletion, floor)] };
+    check_sample("catalog/commands/note-ends", &ends);
+    let command = Box::new(Command::UndeleteTopic { deletion, name: "scans".into() });
+    let (seen, avoid) = (version, Vec::new());
+    let reusing = Command::Requested { seen, command, by: None, avoid, reuses_offsets: true };
+    check_sample("catalog/commands/requested-reusing-offsets", &reusing);
 }
 
 #[test]

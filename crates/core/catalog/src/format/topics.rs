@@ -15,6 +15,7 @@ use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 use super::{require, rows};
 use crate::numbering::{Hole, Numbering};
 use crate::topics::{PurgedTopic, Topics};
+use crate::used_names::{UsedName, UsedNames};
 use crate::{EpochShift, Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
@@ -46,6 +47,7 @@ impl Format for Topic {
             numberings,
             fresh_start,
             unseen_offsets_end,
+            name_floor,
         } = self;
         let (mut log_start_offset, mut table) = (Vec::new(), proto::Holes::default());
         for (partition, Numbering { start, holes }) in (0..).zip(numberings) {
@@ -75,6 +77,7 @@ impl Format for Topic {
             holes: Some(table),
             new_partition_offset: fresh_start.to_proto(),
             unseen_offsets_end: unseen_offsets_end.to_proto(),
+            name_floor: name_floor.to_proto(),
         }
     }
 
@@ -118,6 +121,7 @@ impl Format for Topic {
             numberings,
             fresh_start: live(proto.new_partition_offset)?,
             unseen_offsets_end: live(proto.unseen_offsets_end)?,
+            name_floor: live(proto.name_floor)?,
         })
     }
 }
@@ -209,6 +213,43 @@ impl Format for PurgedTopic {
         let places = rows(live(proto.shard)?, shifts)?.into();
         Ok(Self { id: live(proto.id)?, name_checksum: proto.name_checksum, places })
     }
+}
+
+pub(super) fn pack_used_names(names: &UsedNames) -> Vec<proto::UsedName> {
+    let pack =
+        |(name, UsedName { floor, holder, deleted_at }): (&Arc<str>, &UsedName)| proto::UsedName {
+            name: name.to_string(),
+            floor: floor.to_proto(),
+            last_topic: holder.to_proto(),
+            deleted_at_version: deleted_at.to_proto(),
+        };
+    names.iter().map(pack).collect()
+}
+
+pub(super) fn pack_awaited_ends(names: &UsedNames) -> Vec<proto::AwaitedEnd> {
+    let awaited = names.awaited.iter().map(|(deletion, shards)| proto::AwaitedEnd {
+        topic: deletion.topic.to_proto(),
+        shards: shards.to_proto(),
+    });
+    awaited.collect()
+}
+
+pub(super) fn unpack_used_names(
+    used: Vec<proto::UsedName>,
+    awaited: Vec<proto::AwaitedEnd>,
+    topics: &Topics,
+) -> Decoded<UsedNames> {
+    let mut names = UsedNames::default();
+    for it in used {
+        let (floor, holder) = (live(it.floor)?, live(it.last_topic)?);
+        names
+            .insert(&it.name, UsedName { floor, holder, deleted_at: live(it.deleted_at_version)? });
+    }
+    for it in awaited {
+        let deletion = topics.get(live(it.topic)?).and_then(Topic::deletion).ok_or(Malformed)?;
+        Arc::make_mut(&mut names.awaited).insert(deletion, live(it.shards)?);
+    }
+    Ok(names)
 }
 
 pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {

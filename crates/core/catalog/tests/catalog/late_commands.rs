@@ -16,6 +16,7 @@ fn scans() -> Catalog {
 
 fn ask(catalog: &mut Catalog, command: Command) -> Result<Outcome, Rejection> {
     let outcome = catalog.apply(catalog.requested(command, catalog.version()));
+    crate::used_names::report_ends(catalog, 0);
     catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
     outcome
 }

@@ -7,3 +7,4 @@ mod revocations;
 mod size;
 mod topics;
 mod undelete;
+mod used_names;

@@ -38,6 +38,7 @@ fn a_name_is_used_again_only_once_every_shard_has_logged_its_deletion() {
     let stale = catalog.assignment_version(SHARD);
     catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
     let assignment_version = catalog.clone();
+    crate::used_names::report_ends(&mut catalog, 0);
     let adopted = |log| match log {
         LogId::Shard(shard, _) => assignment_version.assignment_version(shard),
         LogId::Catalog => unreachable!(),

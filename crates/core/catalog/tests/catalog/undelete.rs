@@ -16,6 +16,7 @@ fn delete_as(user: &str, catalog: &mut Catalog, name: &str) -> TopicDeletion {
     catalog
         .apply(Command::Requested {
             avoid: Vec::new(),
+            reuses_offsets: false,
             seen: catalog.version(),
             command: delete.into(),
             by: Some(Box::new(by)),
@@ -77,11 +78,22 @@ fn a_late_purge_undeletion_or_deletion_does_nothing_to_a_topic_that_was_brought_
     catalog.apply(create("scans", 1, &[])).unwrap();
     let first = delete(&mut catalog, "scans");
     let command = Command::DeleteTopic { name: "scans".into() }.into();
-    let repeat =
-        Command::Requested { seen: catalog.version(), command, by: None, avoid: Vec::new() };
+    let repeat = Command::Requested {
+        seen: catalog.version(),
+        command,
+        by: None,
+        avoid: Vec::new(),
+        reuses_offsets: false,
+    };
     let command = undelete(first, "scans").into();
     catalog
-        .apply(Command::Requested { seen: catalog.version(), command, by: None, avoid: Vec::new() })
+        .apply(Command::Requested {
+            seen: catalog.version(),
+            command,
+            by: None,
+            avoid: Vec::new(),
+            reuses_offsets: false,
+        })
         .unwrap();
     assert_eq!(catalog.apply(repeat), Err(Rejection::Outdated));
     assert_eq!(catalog.apply(Command::PurgeTopic(first)), Err(Rejection::UnknownDeletion));

@@ -227,7 +227,9 @@ impl ClassicGroup {
     }
 
     /// What its members hold in topics that are deleted, or have come back since they were assigned.
-    pub fn interrupted(&self, topics: &dyn KnownTopics) -> PartitionSet {
+    /// `with_heirs` adds all of each topic that has taken the name of such a one.
+    pub fn interrupted(&self, topics: &dyn KnownTopics, with_heirs: bool) -> PartitionSet {
+        let mut heirs = BTreeSet::new();
         let (mut found, mut lost) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for member in self.members.values() {
             let Some(fence) = member.fence.0 else { continue };
@@ -239,7 +241,10 @@ impl ClassicGroup {
                     Some((id, age)) if age != id => {
                         found.push((id, topics.partition_count(id).unwrap_or(0), indexes));
                     }
-                    _ => lost.entry(name).or_default().push((fence, indexes)),
+                    heir => {
+                        heirs.extend(heir.filter(|_| with_heirs).map(|(id, _)| id));
+                        lost.entry(name).or_default().push((fence, indexes));
+                    }
                 }
             }
         }
@@ -261,7 +266,11 @@ impl ClassicGroup {
             let indexes = indexes.iter().map(|it| u32::from_be_bytes(*it));
             indexes.filter(move |&it| it < count).map(move |it| PartitionId::new(topic, it))
         });
-        partitions.take(MOST_INTERRUPTED).collect()
+        let of_heirs = heirs.into_iter().flat_map(|topic| {
+            (0..topics.partition_count(topic).unwrap_or(0))
+                .map(move |it| PartitionId::new(topic, it))
+        });
+        partitions.chain(of_heirs).take(MOST_INTERRUPTED).collect()
     }
 
     /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.

@@ -208,7 +208,9 @@ impl ClassicGroup {
         let gone = self.members.iter().filter(|(_, member)| is_gone(member));
         for id in Vec::from_iter(gone.map(|(id, _)| id.clone())) {
             let Member { fence, profile, .. } = &self.members[&id];
-            out.lapsed.note(now, &self.name, *fence, &profile.assignment);
+            out.lapsed
+                .iter_mut()
+                .for_each(|it| it.note(now, &self.name, *fence, &profile.assignment));
             self.remove(now, &id, GroupRefusal::UnknownMember, out);
             self.rebalance(now, out);
         }

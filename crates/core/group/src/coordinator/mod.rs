@@ -10,6 +10,7 @@ mod offsets;
 mod places;
 mod roll_call;
 mod schedule;
+mod version_6;
 
 use std::ops::Bound;
 use std::sync::LazyLock;
@@ -51,6 +52,8 @@ pub struct Coordinator {
 impl Coordinator {
     /// `groups` must have applied every entry of earlier terms.
     pub fn new(groups: &Groups, term: Term, expiry: ExpiryRules, now: Moment) -> Self {
+        let mut outbox = Outbox::default();
+        outbox.lapsed = Some(Default::default());
         Self {
             live: LiveGroups::default(),
             load_from: Some(String::new()),
@@ -61,7 +64,7 @@ impl Coordinator {
             schedule: Schedule::default(),
             queue: Queue::default(),
             expiry: Expiry::new(expiry, groups, now),
-            outbox: Outbox::default(),
+            outbox,
         }
     }
 
@@ -73,6 +76,8 @@ impl Coordinator {
     /// It proposes nothing that this version does not allow.
     pub fn set_version(&mut self, version: ClusterVersion) {
         self.version = version;
+        let lapsed = self.outbox.lapsed.take();
+        self.outbox.lapsed = self.guesses_at_stale_positions().then(|| lapsed.unwrap_or_default());
     }
 
     pub fn request(

@@ -26,6 +26,7 @@ impl Coordinator {
         self.put_out_if_past_lost_output(now, groups, &commit)?;
         let caller = commit.caller.as_ref();
         let instance = commit.transactor.as_ref().map(|it| it.instance);
+        let guesses = self.guesses_at_stale_positions();
         let member = caller.map(|it| &*it.member).or_else(|| self.stale_holder(&commit, topics));
         let member = member.map(str::to_owned);
         let fence = match self.live.get_mut(&commit.group) {
@@ -49,8 +50,8 @@ impl Coordinator {
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,
         };
-        let lapsed = self.outbox.lapsed.doubt(now, &commit, topics);
-        let lapsed = lapsed.or_else(|| self.fence_of_nobody(groups, &commit, topics));
+        let fence = if commit.caller.is_some() || guesses { fence } else { TopicIdFence::NONE };
+        let lapsed = self.fence_of_lapsed_member(now, groups, &commit, topics);
         let stale = std::mem::take(&mut commit.stale);
         let is_fenced = |it: PartitionId| {
             stale.contains(&it)
@@ -63,7 +64,7 @@ impl Coordinator {
         let (deleted, given_up) = self.deleted_topics_in(&commit, topics)?;
         if is_a_members && !fenced.is_empty() {
             self.start_the_rest(now, groups, topics, (&commit.group, &commit.user), &fenced)?;
-            self.outbox.lapsed.note_refusal(now, &commit, topics);
+            self.outbox.lapsed.iter_mut().for_each(|it| it.note_refusal(now, &commit, topics));
         }
         let Screened { results, offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced, &given_up);
@@ -107,6 +108,9 @@ impl Coordinator {
         } else {
             Awaited::Items { ticket, screened: results }
         };
+        if lower != LowerCommits::Taken {
+            self.bring_starts_up_to_date(groups, topics, (&group, &user), &offsets);
+        }
         let set_aside = |topic| GroupChange::SetAside { group: group.clone(), topic };
         let set_aside = Vec::from_iter(deleted.into_iter().map(set_aside));
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
@@ -129,33 +133,6 @@ impl Coordinator {
             true if topics.allows_rewind(group) => LowerCommits::Taken,
             true => LowerCommits::RefusedAndCounted,
         }
-    }
-
-    /// With no member left, a transaction may work for one that lapsed long ago, or under another coordinator.
-    /// The log start that its refusal stores lets the next one through.
-    fn fence_of_nobody(
-        &self,
-        groups: &Groups,
-        commit: &Commit,
-        topics: &dyn KnownTopics,
-    ) -> Option<TopicIdFence> {
-        let group = &*commit.group;
-        if commit.transactor.is_none() || self.live.get(group).is_some_and(LiveGroup::has_members) {
-            return None;
-        }
-        let had_offsets_in = |topic| {
-            groups.get(group).is_some_and(|it| it.partitions_of(topic).next().is_some())
-                || groups.deleted.of_group(group, Some(topic)..=Some(topic)).next().is_some()
-        };
-        let firsts = commit.offsets.iter().filter(|(it, _)| groups.position(group, *it).is_none());
-        let firsts = BTreeSet::from_iter(firsts.map(|(it, _)| it.topic));
-        firsts.first()?;
-        let mut recreated = Vec::new();
-        topics.each_deleted(&mut |name, old, _| {
-            recreated
-                .extend(topics.named(name).filter(|it| firsts.contains(it) && had_offsets_in(old)))
-        });
-        Some(TopicIdFence(Some(recreated.into_iter().map(|it| topics.named_at(it)).min()?)))
     }
 
     /// Nothing less makes a consumer drop its positions. A transaction that names no member may be any of theirs.
@@ -244,17 +221,6 @@ impl Coordinator {
         let given = commit.offsets.iter().map(|(partition, _)| partition);
         let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
         partitions.any(|it| commit.stale.contains(it) || fence.excludes(it.topic, topics))
-    }
-
-    /// A transaction need not name its member. It is then taken to work for the one that holds its
-    /// partitions, which matters only if that one may have a position in an earlier topic of the same name.
-    fn stale_holder(&self, commit: &Commit, topics: &dyn KnownTopics) -> Option<&str> {
-        let (LiveGroup::Classic(live), Some(_)) =
-            (self.live.get(&commit.group)?, &commit.transactor)
-        else {
-            return None;
-        };
-        live.stale_holder(commit.offsets.iter().map(|(it, _)| *it), topics)
     }
 
     pub(super) fn delete_offsets(

@@ -3,6 +3,7 @@
 //! A deletion makes members forget their positions: they are relieved of the partitions, are put out, or
 //! restart by themselves. Once the topic is back, they might start at the end wherever their group has no
 //! offset. So each such partition gets its start, before the request that could take it from its member.
+//! So does a new topic that has taken the name of one which a classic member still holds.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -76,6 +77,22 @@ impl Coordinator {
         Ok(())
     }
 
+    /// A stored log start is read as the present one, so a commit must be compared with that too.
+    pub(super) fn bring_starts_up_to_date(
+        &mut self,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        (group, user): (&str, &str),
+        offsets: &[(PartitionId, Committed)],
+    ) {
+        let outdated = offsets.iter().filter(|(id, new)| {
+            groups.committed(group, *id).is_some_and(|old| {
+                old.is_log_start() && old.offset.max(new.offset) < topics.log_start(*id)
+            })
+        });
+        self.store_starts(topics, (group, user), &Vec::from_iter(outdated.map(|(id, _)| *id)));
+    }
+
     fn store_starts(
         &mut self,
         topics: &dyn KnownTopics,
@@ -124,7 +141,8 @@ impl Coordinator {
             GroupRequest::Heartbeat(_) => self.queue.is_open(now),
             _ => false,
         };
-        let interrupted = is_due.then(|| live.interrupted(topics))?;
+        let interrupted =
+            is_due.then(|| live.interrupted(topics, self.version.continues_offsets_of_names()))?;
         let (members, weight) = self.live.size(name);
         self.queue.charge_for_reading(now, members + interrupted.count(), weight);
         Some(interrupted)

@@ -343,3 +343,9 @@ fn rewinds_and_ignored_commits_are_read_as_they_were_written() {
     check_sample("group/groups-with-ignored-commits", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
 }
+
+#[test]
+fn the_room_for_deleted_topics_keeps_its_encoding() {
+    let groups = Groups { reserves_for_deleted_topics: true, ..Groups::default() };
+    check_sample("group/reserving-for-deleted-topics", &groups);
+}

@@ -2,7 +2,7 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_types::PartitionId;
+use weir_types::{ClusterVersion, Offset, PartitionId};
 
 use crate::stage::*;
 
@@ -132,34 +132,6 @@ fn an_expelled_member_cannot_commit_as_an_outsider_while_its_session_would_have_
     assert_eq!(stage.committed(recreated), Some(0));
     stage.wait(SESSION);
     assert_eq!(stage.ask(commit(None, &[(recreated, 4)])), accepted());
-}
-
-/// aiokafka forgets its id when it is told that it is no member, and then commits its positions.
-fn commits_as_an_outsider_after(put_out: impl Fn(&mut Stage, &Caller, PartitionId)) {
-    let mut stage = Stage::new();
-    let member = take(&mut stage, newcomer(), &["scans"]);
-    let recreated = stage.topics.create("scans");
-    put_out(&mut stage, &member, recreated);
-    stage.ask(commit(None, &[(recreated, 900)]));
-    assert_ne!(stage.committed(recreated), Some(900), "the old topic's position was stored");
-}
-
-#[test]
-#[should_panic(expected = "the old topic's position was stored")] // A known issue.
-fn an_expelled_member_cannot_commit_as_an_outsider_at_the_next_coordinator() {
-    commits_as_an_outsider_after(|stage, member, recreated| {
-        stage.ask(commit(Some(member), &[(recreated, 900)]));
-        stage.fail_over();
-    });
-}
-
-#[test]
-#[should_panic(expected = "the old topic's position was stored")] // A known issue.
-fn a_member_whose_session_ran_out_cannot_commit_as_an_outsider() {
-    commits_as_an_outsider_after(|stage, member, _| {
-        stage.wait(10 * SESSION);
-        assert_eq!(stage.heartbeat(member), refused(UnknownMember));
-    });
 }
 
 #[test]
@@ -423,15 +395,6 @@ fn a_transaction_that_may_be_a_lapsed_members_is_refused_once_in_a_recreated_top
 }
 
 #[test]
-#[should_panic(expected = "its old position is let through")] // A known issue.
-fn a_lapsed_members_transaction_is_refused_in_a_recreated_topic_by_the_next_coordinator_too() {
-    let (mut stage, refusal) = (Stage::new(), GroupReply::Each(vec![Err(UnknownMember)]));
-    let late = lapse_in_a_recreated_topic(&mut stage);
-    stage.fail_over();
-    assert_eq!(stage.ask(late), refusal, "its old position is let through");
-}
-
-#[test]
 fn a_refused_commit_does_not_undo_one_in_another_partition_that_is_still_on_its_way() {
     let mut stage = Stage::new();
     let (late, recreated) =
@@ -490,4 +453,49 @@ fn no_start_replaces_a_commit_in_flight_even_in_a_group_that_allows_rewinds() {
         stage.decide(true);
     }
     assert_eq!(both.map(|it| stage.committed(it)), [Some(12); 2]);
+}
+
+/// The new topic begins above every old position, so to store one skips nothing.
+#[test]
+fn at_version_7_a_commit_that_names_no_member_is_not_refused_and_puts_nobody_out() {
+    for has_lapsed in [false, true] {
+        let mut stage = Stage::new();
+        stage.coordinator.set_version(ClusterVersion::SEVENTH);
+        let mut member = take(&mut stage, newcomer(), &["scans"]);
+        let recreated = stage.topics.create("scans");
+        stage.topics.start = Offset(900);
+        if has_lapsed {
+            stage.wait(SESSION * 2);
+            member = take(&mut stage, newcomer(), &["scans"]);
+        }
+        stage.is_slow = true;
+        stage.send(in_transaction(commit(None, &[(recreated, 900)])));
+        assert!(matches!(stage.log.back(), Some((_, GroupChange::CommitInTransaction { .. }))));
+        assert_ne!(stage.heartbeat(&member), refused(UnknownMember));
+    }
+}
+
+#[test]
+fn a_commit_is_compared_with_the_start_that_a_kept_place_is_read_as() {
+    let mut stage = Stage::new();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.ask(commit(Some(&member), &[(recreated, 900)]));
+    stage.wait(SESSION);
+    stage.topics.start = Offset(50);
+    assert_eq!(stage.ask(commit(None, &[(recreated, 10)])), GroupReply::Each(vec![Err(Backward)]));
+    assert_eq!(stage.committed(recreated), Some(50));
+}
+
+#[test]
+fn a_member_that_joins_again_before_it_commits_finds_the_start_of_the_new_topic() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::SEVENTH);
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    stage.topics.resize(recreated.topic, 2);
+    stage.topics.start = Offset(900);
+    take(&mut stage, again(&member), &["scans"]);
+    let offsets = [0, 1].map(|it| stage.committed(PartitionId::new(recreated.topic, it)));
+    assert_eq!(offsets, [Some(900); 2]);
 }

@@ -125,7 +125,30 @@ fn very_many_small_deletions_push_out_no_other_users_large_ones() {
 }
 
 #[test]
-fn offsets_that_no_longer_fit_when_their_topic_is_back_wait_until_there_is_room() {
+fn offsets_come_back_with_their_topic_whatever_the_users_have_committed_and_deleted_meanwhile() {
+    let mut stage = stage();
+    stage.groups.reserve_room_for_deleted_topics();
+    assert!(commits_widely(&mut stage, "ann", GROUP, 1500));
+    stage.groups.set_topics_aside(|_| true);
+    for user in ["ann", "bob", "cat", "dan"] {
+        for _ in 0..100 {
+            if commits_widely(&mut stage, user, "churn", 100) {
+                delete(&mut stage, "churn");
+            }
+        }
+        let mut partitions = 0;
+        while commits_widely(&mut stage, user, user, partitions + 50) {
+            partitions += 50;
+        }
+    }
+    stage.fail_over();
+    stage.groups.undelete_topic(SCANS.topic);
+    assert_eq!(stage.groups.offsets(GROUP).count(), 1500);
+    assert!(stage.groups.weight() <= limits::stored_bytes(QUOTA));
+}
+
+#[test]
+fn at_version_6_offsets_that_no_longer_fit_when_their_topic_is_back_wait_until_there_is_room() {
     let mut stage = stage();
     assert!(commits_widely(&mut stage, "", GROUP, 2000));
     stage.groups.set_topics_aside(|_| true);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `read_index` | holds readers until a quorum has confirmed the leader |
 //! | `assignment_proposer` | copies the catalog's assignments into the log |
+//! | `deleted_topics` | tells the catalog where deleted topics end |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
 //! | `transactions` | coordinates transactions, and sees to those that write here |
@@ -16,6 +17,7 @@
 
 mod assignment_proposer;
 mod coordination;
+mod deleted_topics;
 mod mover;
 pub(crate) mod producers;
 mod read_index;
@@ -37,6 +39,7 @@ use weir_types::{Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, 
 
 use self::assignment_proposer::AssignmentProposer;
 use self::coordination::{Coordination, can_read};
+use self::deleted_topics::EndReporter;
 use self::mover::Mover;
 use self::producers::ProducerKeeper;
 use self::read_index::ReadIndexQueue;
@@ -70,6 +73,7 @@ pub(crate) struct ShardLeader {
     id: ShardId,
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
+    end_reporter: EndReporter,
     is_seal_overdue: bool,
 }
 
@@ -98,6 +102,7 @@ impl ShardLeader {
             assignment_proposer: AssignmentProposer::new(shard),
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard)
                 .succeeding(turn.view.shard(id)),
+            end_reporter: EndReporter::default(),
             is_seal_overdue: false,
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, (id, incarnation), term, shard),
@@ -164,6 +169,7 @@ impl ShardLeader {
         self.tail.budget = replica.memory().applied - checkpoints - producers;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
+        self.end_reporter.poll(turn, self.id, shard);
         self.gauge.poll(turn.now, shard);
         let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
         self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;

@@ -75,6 +75,9 @@ impl Ledger {
                 self.unarchived.extend(unarchived);
             }
         }
+        if self.is_at_version_7 {
+            self.groups.reserve_room_for_deleted_topics();
+        }
         self.follow_with_offsets(&live, &deleted);
         self.doubt_sequences_in_undeleted(&live);
         (self.topics, self.deleted_topics) = (live, deleted);

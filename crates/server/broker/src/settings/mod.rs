@@ -168,6 +168,9 @@ pub struct Topics {
     pub auto_create: bool,
     /// For a topic whose creator does not say.
     pub partitions: u32,
+    /// Begin a topic that is created again at offset 0, as Kafka does. It is for test suites that
+    /// expect that. A consumer that keeps its position can then skip the new topic's first records.
+    pub reuse_offsets: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
@@ -308,7 +311,7 @@ impl Default for Balance {
 
 impl Default for Topics {
     fn default() -> Self {
-        Self { auto_create: false, partitions: 1 }
+        Self { auto_create: false, partitions: 1, reuse_offsets: false }
     }
 }
 

@@ -24,7 +24,7 @@ use weir_node::View;
 use weir_types::{Offset, PartitionId, TopicId};
 
 use super::membership::{caller, same_client};
-use super::{REWIND_TAG, TOPIC_IDS_FROM, ask_each, code_for_member};
+use super::{REWIND_TAG, TOPIC_IDS_FROM, ask_each, code_for_member, guards_old_positions};
 use crate::admin::{archiving, deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
@@ -100,7 +100,10 @@ async fn commit_each<B: Backend>(
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
     }
-    if is_member && call.client.profile.get().keeps_positions_through_any_rebalance() {
+    if is_member
+        && call.client.profile.get().keeps_positions_through_any_rebalance()
+        && guards_old_positions(call)
+    {
         head.stale = stale_positions(call, &request.topics, &parts);
     }
     // A rewind is one step, so none of it goes ahead unless all of it can.

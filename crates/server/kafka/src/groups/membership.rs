@@ -14,7 +14,7 @@ use weir_group::{
     Leave, Leaver, Protocol, SyncGroup,
 };
 
-use super::{ask, ask_each, authorize, code_for_member};
+use super::{ask, ask_each, authorize, code_for_member, guards_old_positions};
 use crate::call::{Call, mismatched, text};
 use crate::codec::millis;
 use crate::version_6::kafkajs_reconnects::Presence;
@@ -49,8 +49,8 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
     if let Err(forbidden) = authorize(call, &join) {
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
-    let would_commit_as_an_outsider =
-        call.client.profile.get().commits_after_it_is_put_out(ApiKey::JoinGroup, call.version());
+    let would_commit_as_an_outsider = guards_old_positions(call)
+        && call.client.profile.get().commits_after_it_is_put_out(ApiKey::JoinGroup, call.version());
     let (code, member) = match call.ask_group(join).await {
         Ok(GroupReply::Joined(joined)) if !call.has_room_for(joined.bytes()) => {
             (codes::TOO_MUCH_UNREAD, text(joined.member))

@@ -94,7 +94,17 @@ pub(crate) async fn ask<B: Backend>(
 }
 
 fn code_for_member<B: Backend>(call: &Call<B>, api: ApiKey, code: i16) -> i16 {
-    forgotten_ids::code_for_member(call.client.profile.get(), api, call.version(), code)
+    match guards_old_positions(call) {
+        true => {
+            forgotten_ids::code_for_member(call.client.profile.get(), api, call.version(), code)
+        }
+        false => code,
+    }
+}
+
+/// Only at cluster version 6 can a position in an earlier topic of the same name skip records.
+fn guards_old_positions<B: Backend>(call: &Call<B>) -> bool {
+    !call.view().catalog.cluster_version().continues_offsets_of_names()
 }
 
 /// A group has no version, so a deletion that is late or repeated would take later commits.

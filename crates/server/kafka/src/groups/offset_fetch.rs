@@ -21,7 +21,7 @@ use weir_node::{Refusal, View};
 use weir_types::PartitionId;
 
 use super::membership::{caller, same_client};
-use super::{ResponseSize, TOPIC_IDS_FROM, authorize, each_group, make_room};
+use super::{ResponseSize, TOPIC_IDS_FROM, authorize, each_group, guards_old_positions, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::current_view::current_view;
@@ -98,7 +98,9 @@ async fn fetch_group<B: Backend>(
     only_stable: bool,
     size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
-    if call.client.profile.get().keeps_positions_through_any_rebalance() {
+    if call.client.profile.get().keeps_positions_through_any_rebalance()
+        && guards_old_positions(call)
+    {
         note_dropped_positions(call, &asked);
     }
     let asked = asked.map(each_once);

@@ -144,7 +144,14 @@ impl Fake {
         .unwrap();
     }
 
+    /// The deleted topics have had no records.
     pub fn free_names(&self) {
+        let catalog = self.view().catalog.clone();
+        for &shard in catalog.shards().keys() {
+            if let Some(ends) = catalog.ends_to_report(shard, catalog.version(), |_| None) {
+                self.apply(ends).unwrap();
+            }
+        }
         self.apply(Command::FreeNames { through: self.view().catalog.version() }).unwrap();
     }
 

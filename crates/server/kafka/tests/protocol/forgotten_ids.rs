@@ -1,4 +1,4 @@
-//! aiokafka is never told that it is no member. Everybody else is.
+//! At cluster version 6, aiokafka is never told that it is no member. Everybody else is.
 
 use kafka_protocol::messages::*;
 use weir_group::{GroupRefusal, GroupReply, Joined, Synced};
@@ -9,6 +9,12 @@ use crate::fake::Fake;
 use crate::groups::commit;
 
 const UNKNOWN: GroupReply = GroupReply::Refused(GroupRefusal::UnknownMember);
+
+fn at_version_6() -> Fake {
+    let fake = Fake::of_version(weir_types::ClusterVersion::SIXTH);
+    fake.by_hand.set(true);
+    fake
+}
 
 async fn greeting_in(version: i16, fake: &Fake) -> Client {
     let mut client = Client::of(fake);
@@ -35,7 +41,7 @@ async fn code_of_commit(
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn only_aiokafkas_members_hear_of_a_rebalance_when_they_are_put_out() {
-    let fake = Fake::by_hand();
+    let fake = at_version_6();
     for (greeting, version, code) in [(0, 1, 27), (0, 0, 25), (0, 3, 25), (2, 1, 25), (3, 1, 25)] {
         let mut client = greeting_in(greeting, &fake).await;
         client.send(&HeartbeatRequest::default().with_group_id(name("billing")), version).await;
@@ -56,7 +62,7 @@ async fn only_aiokafkas_members_hear_of_a_rebalance_when_they_are_put_out() {
 async fn aiokafka_comes_back_as_a_newcomer_and_commits_only_once_it_has_dropped_its_positions() {
     let joined = || GroupReply::Joined(Joined { member: "new".into(), ..Joined::default() });
     let taken = || Some(GroupReply::Each(vec![Ok(())]));
-    let fake = Fake::by_hand();
+    let fake = at_version_6();
     let mut client = greeting_in(0, &fake).await;
     client.send(&join(), 5).await;
     fake.answer(Reply::Group(Ok(UNKNOWN))).await;

@@ -91,6 +91,9 @@ enum Command {
         /// Give it this name. No live topic is ever replaced [default: the name that it had]
         #[arg(long = "as", value_name = "NAME")]
         new_name: Option<String>,
+        /// Take a name that another topic has had meanwhile. Stop that topic's consumers first, or they can skip records
+        #[arg(long)]
+        consumers_stopped: bool,
     },
     /// Give up the deleted topics of this name for good. A live one is left alone
     #[command(after_help = "Example:\n  weir topic purge scans")]
@@ -149,9 +152,9 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             client.decide(delete).await?;
             (name, "deleted")
         }
-        Command::Undelete { which, new_name } => {
+        Command::Undelete { which, new_name, consumers_stopped } => {
             let name = new_name.unwrap_or_else(|| which.name.clone());
-            undelete::undelete_topic(&client, &which, &name).await?;
+            undelete::undelete_topic(&client, &which, &name, consumers_stopped).await?;
             (name, "brought back")
         }
         Command::Purge { which, confirmation } => {

@@ -57,13 +57,18 @@ pub(super) async fn list_topics(client: &Client, json: bool) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn undelete_topic(client: &Client, which: &Deleted, name: &str) -> Result<()> {
+pub(super) async fn undelete_topic(
+    client: &Client,
+    which: &Deleted,
+    name: &str,
+    consumers_stopped: bool,
+) -> Result<()> {
     let deletion = which.latest(client.deleted_topics().await?, "topic")?;
     ensure!(
         client.topics().await?.iter().all(|it| it.name != name),
         "another topic is named {name} now; choose a name with --as NAME"
     );
-    client.undelete_topic(&deletion, name).await
+    client.undelete_topic(&deletion, name, consumers_stopped).await
 }
 
 pub(super) async fn purge_topics(

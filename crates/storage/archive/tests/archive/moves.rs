@@ -384,7 +384,8 @@ async fn a_partition_that_takes_its_namesakes_place_after_a_restore_reuses_no_of
     let new = old.restored().await;
     let grow = Command::GrowTopic { name: "scans".into(), partitions: 2, validate_only: false };
     new.apply(grow).unwrap();
-    assert_eq!(new.now().start(added), Some(Offset(HOLE)));
+    // One hole is for the namesake, whose end no shard has told, and one for the restore.
+    assert_eq!(new.now().start(added), Some(Offset(2 * HOLE)));
 }
 
 #[tokio::test(start_paused = true)]

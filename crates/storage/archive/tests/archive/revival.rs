@@ -160,8 +160,12 @@ async fn a_shard_gives_back_the_topics_that_were_created_grown_and_deleted_in_lo
     );
     assert_eq!(now.topic("clash").unwrap().id, rival);
     assert_eq!(now.topic(&format!("clash.recovered-{clashing}")).unwrap().id, clashing);
-    for partition in [PartitionId::new(grown, 2), PartitionId::new(successor, 1)] {
-        assert!(new.read(partition).await.into_keys().eq([Offset(0)]));
+    // No shard has told where the first topic of that name ended.
+    for (partition, first) in
+        [(PartitionId::new(grown, 2), 0), (PartitionId::new(successor, 1), HOLE)]
+    {
+        assert_eq!(new.now().start(partition), Some(Offset(first)));
+        assert!(new.read(partition).await.into_keys().eq([Offset(first)]));
     }
 
     // A late shard brings back nothing that has been deleted since.

@@ -128,10 +128,19 @@ struct Passing {
     id: Option<TopicId>,
     /// The last topic of this name, and when it was deleted.
     deleted: Option<(TopicId, Era)>,
+    /// Those of this name whose offsets the cluster must not use again.
+    earlier: Vec<TopicId>,
+    /// The archive has the deletion of one of those.
+    is_archived: bool,
 }
 
 impl Passing {
     async fn come_or_go(&mut self, world: &Rc<World>) {
+        self.is_archived |= world.cluster().catalog().is_some_and(|catalog| {
+            let mut deletions = catalog.deleted_topics().map(|(it, _)| it);
+            let through = catalog.archive_end().through;
+            deletions.any(|it| self.earlier.contains(&it.topic) && it.version <= through)
+        });
         if let Some(id) = self.id.take() {
             self.go(world, id).await;
             // Otherwise it is back at once, before every broker has heard that it went.
@@ -143,7 +152,11 @@ impl Passing {
     }
 
     async fn come(&mut self, world: &Rc<World>) {
-        self.id = create(world, self.name(), world.dice.within(1..=2), retention(world)).await;
+        let (partitions, settings) = (world.dice.within(1..=2), retention(world));
+        self.id = create_by(world, true, self.name(), partitions, settings).await;
+        if let Some((id, (_, era))) = self.id.zip(self.deleted) {
+            self.hold_above_namesakes(world, id, era);
+        }
         if let Some((old, era)) = self.deleted.take_if(|_| self.id.is_some())
             && era == world.oracle.borrow().era()
         {
@@ -152,9 +165,24 @@ impl Passing {
         }
     }
 
+    /// A disaster may have lost all trace of the name, unless one of its deletions was archived.
+    fn hold_above_namesakes(&mut self, world: &World, id: TopicId, deleted_in: Era) {
+        let mut oracle = world.oracle.borrow_mut();
+        let is_founding_era = world.cluster().catalog().is_some_and(|it| it.era().0 == 0);
+        let is_archived = self.is_archived && is_founding_era && world.plan.upgrade_after.is_none();
+        if deleted_in != oracle.era() && !is_archived {
+            (self.earlier, self.is_archived) = (Vec::new(), false);
+        }
+        oracle.records.follows(id, self.earlier.clone());
+    }
+
     async fn go(&mut self, world: &Rc<World>, id: TopicId) {
         let (era, asked_at) = (world.oracle.borrow().era(), world.wall());
         let keeper = world.cluster().catalog().filter(|it| it.topic_by_id(id).is_some());
+        let is_remembered = keeper.as_ref().is_some_and(|it| {
+            it.cluster_version().continues_offsets_of_names()
+                && it.topic(&self.name()).is_some_and(|it| it.id == id)
+        });
         world.oracle.borrow_mut().topics.may_be_deleted(id);
         // A revived catalog gives a topic back under another name, if its own has been taken.
         let named = world.cluster().catalog().and_then(|it| Some(it.topic(&self.name())?.id));
@@ -169,9 +197,10 @@ impl Passing {
                     world.oracle.borrow_mut().topics.kept_from(id, asked_at, catalog.incarnation());
                 }
                 self.deleted = Some((id, era));
+                self.earlier.extend(is_remembered.then_some(id));
             }
             // The deletion may come later, and take a successor of the same name.
-            _ => self.number += 1,
+            _ => *self = Self { number: self.number + 1, deleted: self.deleted, ..Self::default() },
         }
     }
 
@@ -186,11 +215,23 @@ pub async fn create(
     partitions: u32,
     settings: Vec<(String, String)>,
 ) -> Option<TopicId> {
+    create_by(world, false, name, partitions, settings).await
+}
+
+async fn create_by(
+    world: &Rc<World>,
+    is_dated: bool,
+    name: String,
+    partitions: u32,
+    settings: Vec<(String, String)>,
+) -> Option<TopicId> {
     let era = world.oracle.borrow().era();
     let create = Command::CreateTopic { name, partitions, settings, validate_only: false };
-    let Ok(Outcome::Created(id)) = command(world, &world.cluster(), create).await? else {
-        return None;
+    let outcome = match is_dated {
+        true => dated_command(world, &*any_broker(world, &world.cluster())?, create).await?,
+        false => command(world, &world.cluster(), create).await?,
     };
+    let Ok(Outcome::Created(id)) = outcome else { return None };
     let mut oracle = world.oracle.borrow_mut();
     let is_promised = era == oracle.era();
     oracle.topics.created(id, is_promised);

@@ -1,0 +1,142 @@
+"""A topic that is created again begins above every offset that its name has had, so no consumer skips any of it (T7)."""
+
+import contextlib
+
+import pytest
+from confluent_kafka import Consumer, TopicPartition
+
+from cluster import SMALL_LOG, wait_until, weir
+from kits import any_request
+from kits.late_commands import Operator
+from kits.restores import HOLE, QUICK, lose_every_disk_and_restore
+from stock import LIBRDKAFKA, each_client
+from test_groups import replace
+from topic import PARTITIONS, check_read_once
+
+pytestmark = pytest.mark.weir_only
+
+
+def commit_everywhere(topic, offset):
+    for partition in range(PARTITIONS):
+        assert any_request.commit(topic.bootstrap.split(",")[0], topic.group, topic.name, partition, offset) == 0
+
+
+@each_client()
+def test_a_group_that_has_committed_its_old_positions_reads_all_of_the_new_topic(topic, client):
+    """Most clients would go to the end if they were told that such a position is out of range."""
+    topic.produce(LIBRDKAFKA)
+    replace(topic)
+    stored = topic.produce(LIBRDKAFKA, count=400)
+    commit_everywhere(topic, 7)
+    check_read_once(stored, topic.start(client, "consume", default_reset=True))
+    topic.wait_committed(stored)
+
+
+def test_a_consumer_that_assigns_itself_partitions_reads_all_of_the_new_topic(topic):
+    def has_read(stored):
+        read.update(it.key().decode() for it in consumer.consume(1000, 0.1) if not it.error())
+        return {it.key for it in stored} <= read
+
+    read = set()
+    with contextlib.closing(Consumer({"bootstrap.servers": topic.bootstrap, "group.id": topic.group})) as consumer:
+        old = topic.produce(LIBRDKAFKA)
+        consumer.assign([TopicPartition(topic.name, it, 0) for it in range(PARTITIONS)])
+        wait_until(lambda: has_read(old), "the old topic")
+        replace(topic)
+        new = topic.produce(LIBRDKAFKA, count=400)
+        wait_until(lambda: has_read(new), "the new topic")
+
+
+def starts(operator):
+    return [it["start"] for it in operator.json("topic describe scans")["partitions"]]
+
+
+def with_100_scans(cluster):
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic create scans --partitions 1")
+    operator.write("scans", 100)
+    return operator
+
+
+@pytest.mark.parametrize("latency_ms", [1, 2000])
+def test_every_partition_begins_right_after_the_highest_end_that_its_name_has_had(start_cluster, latency_ms):
+    cluster = start_cluster(settings=SMALL_LOG)
+    operator = with_100_scans(cluster)
+    cluster.bucket.set_faults(latency_ms={"p50": latency_ms, "p99": latency_ms})
+    operator.run("topic delete scans")
+    operator.run("topic purge scans")
+    operator.run("topic create scans --partitions 2")
+    operator.run("topic alter scans --partitions 3")
+    assert starts(operator) == [100] * 3
+    weir("produce", "scans", "--partition=2", f"--bootstrap={cluster.bootstrap}", input="a\nb\n")
+    operator.run("topic delete scans")
+    operator.run("topic create scans --partitions 1")
+    assert starts(operator) == [102]
+    operator.write("scans", 1, "new")
+    assert operator.read("scans") == ["new-0"]
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    cluster.verify()
+
+
+def test_one_setting_makes_it_begin_at_0_as_on_kafka(start_cluster):
+    operator = with_100_scans(start_cluster(brokers=1, settings=SMALL_LOG | {"topics.reuse_offsets": "true"}))
+    operator.run("topic delete scans")
+    operator.run("topic create scans --partitions 1")
+    assert starts(operator) == [0]
+
+
+def test_a_restore_that_has_lost_the_deletion_too_reuses_no_offset_of_the_namesake(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator = with_100_scans(cluster)
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    operator.run("topic delete scans")
+    operator.run("topic create scans --partitions 2")
+    assert starts(operator) == [100, 100]
+    operator.write("scans", 50, "lost")
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic alter scans --partitions 2")
+    assert all(it["end"] >= HOLE for it in operator.json("topic describe scans")["partitions"])
+    assert operator.count("scans") == 100
+
+
+@pytest.mark.parametrize("next_topic", ["create scans --partitions 1", "undelete scans"])
+def test_a_restore_that_has_lost_a_namesake_reuses_none_of_its_offsets(start_cluster, next_topic):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator = with_100_scans(cluster)
+    for line in "topic delete scans", "topic create scans --partitions 1", "topic delete scans":
+        operator.run(line)
+    operator.run("topic create later")
+    operator.write("later", 1)
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    operator.run("topic create scans --partitions 1")
+    operator.write("scans", 50, "lost")
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    operator = Operator(cluster.brokers[0])
+    assert "scans" not in operator.topics()
+    operator.run(f"topic {next_topic}")
+    operator.write("scans", 1, "new")
+    assert operator.json("topic describe scans")["partitions"][0]["end"] > 100 + HOLE
+    assert operator.read("scans") == ["new-0"]
+
+
+def test_a_topic_that_was_deleted_before_the_upgrade_is_not_followed_at_its_offsets(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"tuning.newest_version": "6"})
+    operator = with_100_scans(cluster)
+    for line in "topic delete scans", "topic create scans --partitions 1":
+        operator.run(line)
+    assert starts(operator) == [0]
+    operator.run("topic delete scans")
+    (broker,) = cluster.brokers
+    broker.kill()
+    broker.command.append("--set=tuning.newest_version=7")
+    broker.restart()
+    cluster.wait_in_sync()
+    weir("upgrade", "finish", f"--dir={cluster.dir}")
+    operator.run("topic create scans --partitions 1")
+    assert starts(operator)[0] >= 100
