@@ -32,7 +32,6 @@ mod format;
 mod group_metadata;
 mod groups;
 mod inspection;
-mod lapsed;
 pub mod limits;
 mod live;
 mod metadata_pace;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
-use crate::lapsed::Lapsed;
 use crate::metadata_pace::MetadataPace;
+use crate::version_6::lapsed::Lapsed;
 use crate::{AssignmentJob, ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,8 @@
 //! offsets while it has a member from before the disaster, and for as long afterwards as a trim may be repeated.
 //! At version 7 the catalog holds trims instead, and a hold from before the upgrade only runs out.
 
+pub mod lapsed;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;

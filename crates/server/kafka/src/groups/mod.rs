@@ -25,7 +25,7 @@ use crate::admin::repeated_deletions;
 use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
-use crate::quirks::forgotten_ids;
+use crate::version_6::forgotten_ids;
 
 /// From this version, OffsetCommit and OffsetFetch name topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;

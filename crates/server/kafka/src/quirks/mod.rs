@@ -4,12 +4,10 @@
 //! | module | client | what it would do |
 //! |---|---|---|
 //! | `awaited_coordinators` | librdkafka | drop one coordinator after another, if it learns of each only after a fetch's wait |
-//! | `forgotten_ids` | aiokafka | commit its old positions as an outsider, if told that it is no member |
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `held_commits` | librdkafka | fail a commit as soon as the partition's shard has paused for a second |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
-//! | `kept_positions` | kafka-python | commit its old positions in a recreated topic, once it has joined again |
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
@@ -18,12 +16,10 @@
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod awaited_coordinators;
-pub mod forgotten_ids;
 pub mod gaps;
 pub mod hang_ups;
 pub mod held_commits;
 pub mod kafkajs;
-pub mod kept_positions;
 pub mod pipelining;
 pub mod profile;
 pub mod reconnecting;
