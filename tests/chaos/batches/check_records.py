@@ -51,10 +51,10 @@ def an_offset_holds_one_batch(facts: Facts) -> Violations:
 def a_name_never_reuses_an_offset(facts: Facts) -> Violations:
     """A disaster may bring an earlier topic back, and the history then takes that for a later one."""
     highest: dict[str, dict[int, Event]] = defaultdict(dict)
-    for ack in sorted(facts.acks, key=lambda ack: ack.offset + ack.count):
+    for ack in sorted((it for it in facts.acks if it.start > facts.upgraded_at), key=lambda ack: ack.offset + ack.count):
         name, life = name_and_life(ack.partition)
         highest[name][life] = ack
-    for ack in [] if facts.had_previous_build else facts.acks:
+    for ack in facts.acks:
         name, life = name_and_life(ack.partition)
         for earlier in (it for its_life, it in highest[name].items() if its_life < life and it.generation == ack.generation):
             if ack.offset < earlier.offset + earlier.count and not any(earlier.start < it.end and it.start < ack.end for it in facts.disasters):

@@ -61,6 +61,9 @@ class Facts:
         self.resumed_at = {event["generation"]: event["start"] for event in history.of("resume")}
         self.pauses = [Event(**event) for event in history.of("silence") if "host" in event]
         self.spells_of_too_few_brokers = [Event(**event) for event in history.of("too_few_brokers")]
+        # From then on the cluster is at the newest version.
+        finishes = [it["end"] for it in history.of("step") if it["what"] == "finish the upgrade"]
+        self.upgraded_at = min(finishes, default=float("inf")) if any(it["name"] == "upgrade" for it in history.of("scenario")) else 0
         self.had_wrong_clocks = any(fault["name"] == "wrong_clock" for fault in history.of("fault"))
 
         self.attempts: dict[str, list[Event]] = defaultdict(list)
