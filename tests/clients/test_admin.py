@@ -1,5 +1,6 @@
 """Libraries manage topics, and are told at once of the settings that Weir will not honour."""
 
+import contextlib
 import re
 
 import pytest
@@ -9,7 +10,7 @@ from confluent_kafka.admin import ConfigResource, NewTopic
 import raw_kafka
 from cluster import wait_until
 from stock import CLIENTS, LIBRDKAFKA, each_client
-from topic import PARTITIONS, check_read_once
+from topic import PARTITIONS, Topic, check_read_once
 
 
 @each_client(able_to="admin")
@@ -141,9 +142,12 @@ CALLS_FOR_WHAT_IS_LEFT_OUT = [
 
 @pytest.mark.weir_only
 @pytest.mark.parametrize("client, mode, words", CALLS_FOR_WHAT_IS_LEFT_OUT)
-def test_what_is_left_out_is_refused_by_name(topic, tmp_path, client, mode, words):
+def test_what_is_left_out_is_refused_by_name(topic, start_cluster, tmp_path, client, mode, words):
     """What Weir leaves out reaches each client's user as an error that names it: no `EOF`, and no silence."""
-    with open(tmp_path / "said", "w") as said:
+    with contextlib.ExitStack() as stack, open(tmp_path / "said", "w") as said:
+        if mode == "transact":
+            cluster = start_cluster("--set=producers.transactions=false", brokers=1, shards=1)
+            topic = stack.enter_context(Topic(cluster.bootstrap).create())
         assert topic.start(client, mode, stderr=said).exit_code() != 0
     # Lines of a stack trace are indented, and name the call whatever the error was.
     lines = (tmp_path / "said").read_text().lower().splitlines()

@@ -5,9 +5,9 @@ import re
 
 import pytest
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from stock import LIBRDKAFKA
-from topic import PARTITIONS, check_read_once, tool
+from topic import PARTITIONS, Topic, check_read_once, tool
 
 
 def get_offsets(topic, time):
@@ -72,14 +72,27 @@ def test_log_dirs_gives_the_size_of_what_was_written(topic):
 
 
 @pytest.mark.weir_only
-def test_tools_are_told_why_a_deadline_for_compaction_and_transactions_are_refused(topic):
+def test_tools_are_told_why_a_deadline_for_compaction_is_refused(topic):
     for line in (
         "topics --create --topic TOPIC-compact --config cleanup.policy=compact --config max.compaction.lag.ms=1000",
         "configs --topic TOPIC --alter --add-config cleanup.policy=compact,max.compaction.lag.ms=1000",
     ):
         assert "Weir never compacts" in tool(topic, line, succeeds=False)
+
+
+@pytest.mark.weir_only
+def test_transactions_are_off_by_default_only_until_the_upgrade_is_finished(start_cluster):
+    cluster = start_cluster("--set=tuning.newest_version=6", brokers=1, shards=1)
+    (broker,) = cluster.brokers
+    broker.kill()
+    broker.command.append("--set=tuning.newest_version=7")
+    broker.restart()
+    cluster.wait_in_sync()
     line = "producer-perf --topic TOPIC --num-records 1 --record-size 1 --throughput -1 --transactional-id t"
-    assert "transactions are off at this broker" in tool(topic, line, succeeds=False)
+    with Topic(cluster.bootstrap).create() as topic:
+        assert "transactions are off at this broker" in tool(topic, line, succeeds=False)
+        weir("upgrade", "finish", f"--admin={broker.admin}")
+        assert "1 records sent" in tool(topic, line)
 
 
 @pytest.mark.parametrize("assignor, kind", [(None, "Classic"), ("uniform", "Consumer")])

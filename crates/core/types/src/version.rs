@@ -104,6 +104,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a broker offers transactions unless `producers.transactions` says otherwise.
+    pub fn has_transactions_by_default(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether the catalog notes how far the clocks have stepped back, and heartbeats carry the agreed time.
     pub fn notes_clock_steps(self) -> bool {
         self >= Self::SEVENTH

@@ -183,7 +183,7 @@ impl<'a> Broker<'a> {
         pools
             .background
             .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
-        if settings.producers.transactions {
+        if settings.producers.transactions != Some(false) {
             pools.background.spawn(crate::open_transactions::report(node.clone()));
         }
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
@@ -215,9 +215,14 @@ impl<'a> Broker<'a> {
             let section = settings.section();
             let KafkaListener { name, tls, has_logins, .. } = settings;
             let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
-            let (name, has_transactions) =
-                (name.map(Arc::from), self.settings.producers.transactions);
-            let listener = Listener { name, has_tls: tls.is_some(), has_transactions, has_logins };
+            let transactions = self.settings.producers.transactions;
+            let listener = Listener {
+                name: name.map(Arc::from),
+                has_tls: tls.is_some(),
+                has_transactions: transactions != Some(false),
+                has_transactions_by_default: transactions.is_none(),
+                has_logins,
+            };
             Ok(Port { socket, section, listener, tls })
         };
         bound.into_iter().map(port).collect()

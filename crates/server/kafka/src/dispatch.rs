@@ -33,7 +33,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ApiVersions => {
             let (is_secured, mut profile) =
                 (call.wire.config.security.is_some(), call.client.profile.get());
-            let has_transactions = call.client.listener.has_transactions;
+            let has_transactions = call.client.listener.offers_transactions(&call.view());
             let response = api_versions(&call.frame, is_secured, has_transactions, &mut profile);
             call.client.profile.set(profile);
             async { response }.boxed_local()

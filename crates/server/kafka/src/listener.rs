@@ -14,13 +14,21 @@ pub struct Listener {
     pub has_tls: bool,
     /// The broker offers transactions. A client hears that before it logs in.
     pub has_transactions: bool,
+    /// The operator has not asked for them, so they wait for a cluster version that has them by default.
+    pub has_transactions_by_default: bool,
     /// Of no effect on an open cluster.
     pub has_logins: bool,
 }
 
 impl Default for Listener {
     fn default() -> Self {
-        Self { name: None, has_tls: false, has_transactions: false, has_logins: true }
+        Self {
+            name: None,
+            has_tls: false,
+            has_transactions: false,
+            has_transactions_by_default: false,
+            has_logins: true,
+        }
     }
 }
 
@@ -33,9 +41,10 @@ pub(crate) struct Endpoint {
 }
 
 impl Listener {
-    /// Why its clients can have no transaction, if they cannot.
-    pub(crate) fn refuses_transactions(&self) -> Option<&'static str> {
-        (!self.has_transactions).then_some(crate::codes::NO_TRANSACTIONS_HERE)
+    pub(crate) fn offers_transactions(&self, view: &View) -> bool {
+        self.has_transactions
+            && (!self.has_transactions_by_default
+                || view.catalog.cluster_version().has_transactions_by_default())
     }
 
     pub(crate) fn reaches(&self, view: &View, id: BrokerId) -> bool {

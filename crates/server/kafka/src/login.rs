@@ -70,6 +70,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
         }
         Some(security) => {
             let (stream, profile, has_tls) = (&mut stream, &mut profile, listener.has_tls);
+            let has_transactions = listener.offers_transactions(&view());
             let mut login = Login {
                 view,
                 has_advanced,
@@ -77,7 +78,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
                 stream,
                 profile,
                 has_tls,
-                has_transactions: listener.has_transactions,
+                has_transactions,
                 from: peer.ip(),
                 user: String::new(),
                 is_bare: false,

@@ -180,14 +180,14 @@ pub struct Producers {
     /// shard could take writes counts. Keep it above the clients' `delivery.timeout.ms`.
     #[serde(with = "duration")]
     pub retry_window: Duration,
-    /// Offer transactions, which exactly-once applications need. Set it alike on every broker. It is off
-    /// while the README's known issues include some of transactions. Turn it on if none concerns you.
-    pub transactions: bool,
+    /// Offer transactions, which exactly-once applications need. Set it alike on every broker. Unless it
+    /// is set, they are on from cluster version 7.
+    pub transactions: Option<bool>,
 }
 
 impl Default for Producers {
     fn default() -> Self {
-        Self { retry_window: weir_node::RETRY_WINDOW, transactions: false }
+        Self { retry_window: weir_node::RETRY_WINDOW, transactions: None }
     }
 }
 

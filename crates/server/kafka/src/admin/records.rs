@@ -114,7 +114,8 @@ async fn still_needed<B: Backend>(
 ) -> BTreeMap<PartitionId, Option<Offset>> {
     let unknown = || starts.keys().map(|&id| (id, None)).collect();
     let has_holds = call.view().catalog.cluster_version().holds_after_disasters();
-    if starts.is_empty() || (!has_holds && call.client.listener.refuses_transactions().is_some()) {
+    if starts.is_empty() || (!has_holds && !call.client.listener.offers_transactions(&call.view()))
+    {
         return BTreeMap::new();
     }
     if has_holds && !catch_up(call, deadline).await {

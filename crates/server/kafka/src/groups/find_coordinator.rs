@@ -22,7 +22,9 @@ pub async fn find<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let response = find_each(call, call.decode().await?).await;
     let (client, code) = (call.client, response.coordinators.first().map(|it| it.error_code));
     let code = code.unwrap_or(response.error_code);
-    if client.listener.has_transactions && client.member.vain_lookups.are_too_many(code) {
+    if client.listener.offers_transactions(&call.view())
+        && client.member.vain_lookups.are_too_many(code)
+    {
         return Err(Closed::CoordinatorMoved);
     }
     call.encode(&response, call.version())
@@ -53,7 +55,8 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
             Err((forbidden, "no ACL lets this user describe the group"))
         }
-        TRANSACTION if let Some(why) = call.client.listener.refuses_transactions() => {
+        TRANSACTION if !call.client.listener.offers_transactions(view) => {
+            let why = codes::NO_TRANSACTIONS_HERE;
             Err((codes::transaction_coordinator(call.version()), why))
         }
         TRANSACTION

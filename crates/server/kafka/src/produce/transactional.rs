@@ -33,7 +33,7 @@ impl InTransaction {
         view: &View,
         batch: &[u8],
     ) -> Result<(), Unfit> {
-        if client.listener.refuses_transactions().is_some() {
+        if !client.listener.offers_transactions(view) {
             return Err(Unfit::NoTransactions);
         }
         let id = self.id.as_deref().ok_or(Unfit::TransactionalId(Code::InvalidRequest))?;

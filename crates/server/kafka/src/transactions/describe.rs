@@ -94,7 +94,7 @@ pub async fn list<B: Backend>(
     request: ListTransactionsRequest,
 ) -> ListTransactionsResponse {
     let (view, now) = (call.view(), call.wire.backend.wall());
-    if call.client.listener.refuses_transactions().is_some() {
+    if !call.client.listener.offers_transactions(&view) {
         return ListTransactionsResponse::default().with_error_code(codes::NO_TRANSACTIONS.code());
     }
     let states = BTreeSet::from_iter(request.state_filters.iter().map(|it| it.as_str()));
@@ -176,7 +176,7 @@ async fn producers_of<B: Backend>(
     partition: PartitionId,
 ) -> Result<Vec<ProducerState>, Code> {
     let view = call.view();
-    if call.client.listener.refuses_transactions().is_some() {
+    if !call.client.listener.offers_transactions(&view) {
         return Err(codes::LEFT_OUT);
     }
     let shard = view.catalog.shard_of(partition).ok_or(Code::NotLeaderOrFollower)?;

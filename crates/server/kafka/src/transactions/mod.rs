@@ -26,7 +26,7 @@ pub fn authorize<B>(
     operation: Operation,
     id: &str,
 ) -> Result<(), Code> {
-    if client.listener.refuses_transactions().is_some() {
+    if !client.listener.offers_transactions(view) {
         return Err(codes::NO_TRANSACTIONS);
     }
     wire.authorize(client, view, operation, Resource::TransactionalId(id))?;
