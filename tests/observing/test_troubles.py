@@ -134,7 +134,9 @@ def test_a_healthy_cluster_on_a_slow_bucket_is_never_told_that_its_disks_are_old
         for number in itertools.count(1 << 20):
             change = ConfigEntry("max.message.bytes", str(number), incremental_operation=AlterConfigOpType.SET)
             resource = ConfigResource("topic", topic.name, incremental_configs=[change])
-            admin.incremental_alter_configs([resource])[resource].result()
+            failure = admin.incremental_alter_configs([resource])[resource].exception()
+            # One in 10,000 of this bucket's answers takes longer than a change waits for the archive.
+            assert not failure or "a restore would undo it" in str(failure), failure
             if number % 100 == 0 and (false_alarms() or time.monotonic() > deadline):
                 break
     assert not false_alarms(), false_alarms()[0]
