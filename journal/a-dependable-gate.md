@@ -27,3 +27,8 @@ The gain of each change by itself was not measured, since that would take dozens
 
 Ctrl-C and `timeout` signal a process group, so they no longer reach the brokers. Each worker therefore leaves a shell waiting on a pipe, which kills the worker's group when the worker ends.
 After a SIGINT or a SIGKILL to pytest, the broker of a running test was gone.
+
+## What failed on the way
+
+`test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_killed` failed once, at a load near 70. Every line was stored once, but Connect then did not exit within 400 s of its SIGTERM.
+It usually takes 3 s. That did not recur in 48 runs, 30 of them under `--stalls`, so the cause is unknown, and may be Weir's. The test now has Java print its threads before it fails.

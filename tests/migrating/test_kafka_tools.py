@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from collections import Counter
@@ -30,6 +31,11 @@ def java(*arguments):
         yield program
         program.terminate()
         program.wait(PATIENCE_S)
+    except subprocess.TimeoutExpired:
+        # It then prints its threads, for the failure's report.
+        program.send_signal(signal.SIGQUIT)
+        time.sleep(3)
+        raise
     finally:
         program.kill()
 
