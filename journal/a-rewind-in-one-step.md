@@ -45,3 +45,9 @@ At first one user could take all 10,000 settings. Each now counts against the sh
 
 **Tests.** The simulator's `--wild rewind` repeats each rewind until it is answered, takes the group back to where it was, and sends the rewind once more.
 With `transactions` too, one copier seeks back at random, and no input before its final offset may lack its output. `scripts/chaos --rewinds` does the former with real brokers.
+
+The cures for reserved room, for starts, for late transactions and for torn ones were taken out in turn, and each time a unit test failed.
+The simulator is weak on the last. With no fallback at all for that copier, 3 of 48 seeds fail. With only the rule of the partition's start taken out, none of 133 does, so that rule rests on its unit test.
+
+Two tests were wrong at first. The copier shared the other copiers' mishaps, and sought back 6 times in four stories, where it now does so 163 times.
+And the test of restores killed the brokers one by one. It passed without the wait for the seal, and fails without it now that it freezes them all at once.

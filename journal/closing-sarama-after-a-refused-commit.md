@@ -1,6 +1,7 @@
 # sarama's Close hangs after a refused commit
 
 **Open, and no broker can fix it.** `test_sarama_can_close_after_a_refused_commit` shows it.
+Since cluster version 7 a group can [allow rewinds](a-rewind-in-one-step.md). The commit is then taken, and `Close` returns.
 
 **How it showed.** An application outside a group moved its offset backward, which P7 refuses. `PartitionOffsetManager.Close` had not returned after 30 s.
 

@@ -98,5 +98,6 @@ Each argument gives two histories that the brokers cannot tell apart, and that n
   So a broker takes both or ends KafkaJS's producer. [Two narrower rules](clients-mistaken-for-kafkajs.md) were built, and each failed KafkaJS's sends.
 - **KafkaJS's seek back is lost if its coordinator dies.** The commit of a seek and a harmless late commit are the same bytes, and so are the join and the question that follow. Offsets may not go back, so a broker answers both or ends both.
   [Three ways to end both](a-seek-over-a-broken-connection.md) were built, and each ended sound consumers. If the commit never arrives, no broker hears of the seek at all.
+  Cluster version 7 takes the first of those ways, now that a group can [allow rewinds](a-rewind-in-one-step.md).
 - **KafkaJS's `fetchOffsets` is refused for a minute after a member was killed.** A monitor with that member's user, address and client id asks just what the member would ask on a new connection.
   To answer it is to let a member whose connection broke skip records in silence. A shorter time would only move the line between the two.
