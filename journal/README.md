@@ -759,6 +759,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The last seal does not always tell a rehearsal from the real history](a-rehearsal-and-its-last-seal.md).
 - [A restore guesses nothing](a-restore-guesses-nothing.md).
 - [An empty shard spoiled a restore's advice](an-empty-shard-in-a-restores-advice.md).
+- [A store that began to overwrite](a-store-that-began-to-overwrite.md).
 - [Open: a growth stalls if two new brokers were started before it](two-brokers-that-started-before-a-growth.md).
 - [A restore went by its own backup window, and not by the cluster's](a-restore-with-a-shorter-window.md).
 - [A retry that names no member took its group past lost output](a-retry-that-names-no-member.md).

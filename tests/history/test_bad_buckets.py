@@ -126,6 +126,25 @@ def test_a_bucket_that_ignores_create_only_is_not_sealed_to(start_cluster, tmp_p
     assert "If-None-Match" in weir(*found, "--set=bucket.prefix=other", succeeds=False)
 
 
+@pytest.mark.parametrize("seconds", [0, 2], ids=["quick bucket", "slow bucket"])
+def test_a_bucket_that_begins_to_ignore_create_only_is_named_and_not_sealed_to(start_cluster, moto, seconds):
+    """Ceph's gateway does that from the moment at which a bucket's versioning is turned on."""
+    cluster = start_cluster(shards=1, settings=QUICK | moto.settings)
+    topic = Topic(cluster)
+    topic.write(100)
+    cluster.wait_sealed()
+    moto.honours_create_only, moto.seconds_per_request = False, seconds
+    topic.write(100)
+    cluster.wait_for_trouble("If-None-Match.*versioning")
+    topic.write(100)
+    wait_until(lambda: (cluster.status()["shards"][0]["unsealed_ms"] or 0) > 3000, "the range to be overdue")
+
+    moto.honours_create_only, moto.seconds_per_request = True, 0
+    cluster.wait_sealed()
+    wait_until(lambda: "If-None-Match" not in " ".join(cluster.status()["troubles"]), "the trouble to end")
+    topic.check()
+
+
 def test_the_region_comes_from_the_environment_though_the_keys_are_in_the_settings():
     with socket.create_server(("127.0.0.1", 0)) as store:
         endpoint = f"http://127.0.0.1:{store.getsockname()[1]}"

@@ -28,7 +28,7 @@ pub enum BucketError {
     Misconfigured(String),
     #[error(
         "the bucket let an object be overwritten, so it is not safe to seal to; use a store that \
-         honours If-None-Match on PUT"
+         honours If-None-Match on PUT. Some, such as Ceph's, ignore that in a bucket with versioning"
     )]
     IgnoresCreateOnly,
 }

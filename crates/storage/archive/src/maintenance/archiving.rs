@@ -20,6 +20,9 @@ use crate::store::Archive;
 pub(super) const TASK: &str = "archive";
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+const PROBE_EVERY: Duration = Duration::from_secs(30);
+/// A bucket that overwrites may keep each probe as a version.
+const PROBE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
@@ -35,7 +38,9 @@ pub(super) async fn wait_for_usable_bucket(maintenance: &Maintenance<'_>) {
         probe(maintenance.bucket).await.map_err(ArchiveError::from)
     };
     while let Err(error) = check().await {
-        maintenance.rest(TASK, Err(error.into()), RETRY_AFTER).await;
+        let overwrites = error == BucketError::IgnoresCreateOnly.into();
+        let wait = if overwrites { PROBE_AGAIN_AFTER } else { RETRY_AFTER };
+        maintenance.rest(TASK, Err(error.into()), wait).await;
     }
     maintenance.broker.alarm(TASK, None);
 }
@@ -90,7 +95,38 @@ pub(super) async fn forestall_a_late_claim(maintenance: &Maintenance<'_>) {
     }
 }
 
+/// Archives while the bucket honours create-only PUTs. A change of its settings can end that at any time.
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
+    loop {
+        tokio::select! {
+            biased;
+            () = until_it_overwrites(maintenance) => {}
+            () = write_segments(maintenance) => unreachable!("archiving never ends"),
+        }
+        maintenance.rest(TASK, Err(BucketError::IgnoresCreateOnly.into()), PROBE_AGAIN_AFTER).await;
+        wait_for_usable_bucket(maintenance).await;
+    }
+}
+
+/// An idle cluster needs no fence, and so makes no request.
+async fn until_it_overwrites(maintenance: &Maintenance<'_>) {
+    let mut probed_at = maintenance.broker.catalog().archive_end().next_segment;
+    loop {
+        sleep(PROBE_EVERY).await;
+        while let catalog = maintenance.broker.catalog()
+            && catalog.archive_end().next_segment == probed_at
+        {
+            maintenance.broker.changed(catalog.version()).await;
+        }
+        probed_at = maintenance.broker.catalog().archive_end().next_segment;
+        // Archiving raises the alarm for a bucket that fails.
+        if probe(maintenance.bucket).await == Err(BucketError::IgnoresCreateOnly) {
+            return;
+        }
+    }
+}
+
+async fn write_segments(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
     let (mut found_before, mut found_after) = Default::default();

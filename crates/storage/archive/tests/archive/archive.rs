@@ -222,6 +222,33 @@ async fn nothing_is_sealed_to_a_bucket_that_ignores_create_only() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sealing_stops_while_a_bucket_that_honoured_create_only_ignores_it() {
+    for latency in [Duration::ZERO, Duration::from_secs(2)] {
+        let cluster = Cluster::found(1);
+        let honours = || Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() };
+        cluster.bucket.set_faults(honours());
+        let _maintenance = cluster.maintenance();
+        cluster.seal(SHARD, 1).await;
+        settle().await;
+        assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+
+        cluster.bucket.set_faults(Faults { ignores_create_only: true, ..honours() });
+        cluster.seal(SHARD, 1).await;
+        sleep(Duration::from_secs(40)).await;
+        assert!(cluster.trouble("archive").contains("versioning"));
+        let segments = cluster.keys("slots/");
+        cluster.seal(SHARD, 1).await;
+        settle().await;
+        assert_eq!(cluster.keys("slots/"), segments);
+
+        cluster.bucket.set_faults(honours());
+        settle().await;
+        assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(30));
+        assert_eq!(cluster.trouble("archive"), "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_leader_whose_commands_are_answered_calls_its_disks_old() {
     let cluster = Cluster::found(1);
     let maintenance = cluster.maintenance();
