@@ -62,7 +62,7 @@ async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
 }
 
 async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), Trouble> {
-    let _turn = maintenance.deleting.lock().await;
+    let turn = maintenance.deleting.lock().await;
     let archived = maintenance.archived_catalog().await;
     let horizon = maintenance.horizon(&archived);
     let mut judge = judge_by(maintenance, &archived);
@@ -111,6 +111,8 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
             Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(spans) };
         maintenance.broker.propose(Command::Swept(swept)).await;
     }
+    // Keys that deletion has taken since the listing count as orphans. Over a slow bucket those take minutes.
+    drop(turn);
     maintenance.delete(&archived, &[orphans], &Pace::default()).await
 }
 
