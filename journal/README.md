@@ -439,6 +439,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Expired records stayed beside a neighbour whose retention was lengthened](erasure-beside-a-lengthened-neighbour.md).
 - [Commits between two cluster versions diverged in silence](commits-between-two-versions.md).
 - [A build runs at two cluster versions](running-at-two-versions.md).
+- [Dropping cluster versions 4 and 5](dropping-versions-4-and-5.md).
 - [Healthy brokers exited beside builds that they took for early ones](finished-builds-taken-for-early-ones.md).
 - [A PUT for every topic filled the log](a-put-for-every-topic.md).
 - [Expired records stayed in a shard with a hundred topics](erasure-among-hundreds-of-topics.md).

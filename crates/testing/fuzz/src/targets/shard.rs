@@ -90,8 +90,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
         Vec::new(),
     ];
     let (opening, ending) = transaction();
-    let cut = 4 + opening.len();
-    entries.splice(4..4, opening);
+    let cut = 5 + opening.len();
+    entries.splice(5..5, opening);
     entries.extend(ending);
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     assert!(entries[..=cut].iter().all(|entry| apply(&mut shard, entry.clone())));
