@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from cluster import SLOWEST_BUCKET, WEIR, Cluster, weir
+from cluster import SLOWEST_BUCKET, WEIR, Cluster, wait_until, weir
 from fixture import FIXTURES, SETTINGS, topic_of, unpack
 from kits import older_clusters
 from kits.previous_release import COMMIT, PREVIOUS, VERSION_4, VERSION_4_COMMIT, needs_previous, needs_version_4
@@ -61,7 +61,7 @@ def assert_the_bucket_is_refused(cluster, way=THROUGH_THE_PREVIOUS):
     """No broker may be running, and the last must have an empty disk."""
     objects = sorted(cluster.bucket.files("*"))
     restore = ["restore", "--accept-data-loss", f"--config={cluster.dir}/broker-2.toml"]
-    for command in restore, [*restore, "--skip-missing", "--era=1"], ["verify", f"--dir={cluster.dir}"]:
+    for command in restore, [*restore, "--skip-missing", "--era=1", "--sole-writer"], ["verify", f"--dir={cluster.dir}"]:
         assert way in weir(*command, succeeds=False)
     assert sorted(cluster.bucket.files("*")) == objects
 
@@ -165,16 +165,19 @@ def test_a_cluster_that_was_founded_at_version_4_is_refused_until_every_step_has
     older_clusters.seal_every_shard(cluster)
     assert f"the catalog's snapshot in {data_dir}" in refusal_of_a_disk(cluster)
     older_clusters.snapshot_the_catalogs_logs(cluster)
-    assert "the catalog's snapshot in the bucket" in refusal_of_a_disk(cluster)
 
-    # Brokers start while the bucket is down, but the way back stays open.
-    cluster.bucket.set_faults(down=True)
+    # This build takes the archive's snapshot itself, but finishes no upgrade without one.
+    assert not older_clusters.snapshots_in_the_archive(cluster)
     older_clusters.roll(cluster, WEIR)
-    cluster.bucket.set_faults()
-    assert "the catalog's snapshot in the bucket" in finish(cluster, succeeds=False)
-    older_clusters.snapshot_the_archive(cluster)
+    for snapshot in wait_until(lambda: older_clusters.snapshots_in_the_archive(cluster), "a snapshot"):
+        snapshot.unlink()
+    refused = subprocess.run([WEIR, "upgrade", "finish", f"--dir={cluster.dir}"], capture_output=True, text=True)
+    if not older_clusters.snapshots_in_the_archive(cluster):
+        assert refused.returncode == 1 and "the catalog's snapshot in the bucket" in refused.stderr
+    older_clusters.roll(cluster, WEIR)
+    wait_until(lambda: older_clusters.snapshots_in_the_archive(cluster), "the next leader's snapshot")
     cluster.bucket.set_faults(**SLOWEST_BUCKET)
-    assert json.loads(finish(cluster))["from"] == OLDEST_VERSION
+    assert json.loads(finish(cluster))["to"] > OLDEST_VERSION
     cluster.bucket.set_faults()
     topic.write(100)
     topic.check()

@@ -241,7 +241,7 @@ def test_a_copy_of_the_previous_version_that_is_older_than_a_revival_uses_no_off
     shutil.rmtree(cluster.bucket.dir)
     shutil.move(tmp_path / "copy", cluster.bucket.dir)
     cluster.bucket.restart()
-    weir("restore", "--accept-data-loss", "--skip-missing", "--era=1", f"--config={cluster.dir}/broker-0.toml")
+    weir("restore", "--accept-data-loss", "--skip-missing", "--era=1", "--sole-writer", f"--config={cluster.dir}/broker-0.toml")
     # The restore leaves the bucket at its version, so the previous release can still read it.
     weir("verify", f"--config={cluster.dir}/broker-1.toml", executable=PREVIOUS)
     for broker in cluster.brokers:
@@ -264,7 +264,7 @@ def test_offsets_rise_through_restores_of_a_bucket_that_version_4_restored_by_th
     cluster = start_cluster(binary=VERSION_4, brokers=1, shards=1, settings=SETTINGS | {"seal.interval": "1s"})
     topic, (broker,) = Topic(cluster, "scans", partitions=1), cluster.brokers
     topic.write(1)
-    for binary, flags in (VERSION_4, ["--skip-missing"]), (WEIR, ["--original"]), (WEIR, ["--era=1"]):
+    for binary, flags in (VERSION_4, ["--skip-missing"]), (WEIR, ["--original"]), (WEIR, ["--era=1", "--sole-writer"]):
         verify = ["verify", "--json", f"--dir={cluster.dir}"]
         wait_until(lambda: json.loads(weir(*verify, executable=binary))["records"] == topic.count(), "the seal")
         broker.kill()

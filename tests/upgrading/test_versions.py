@@ -17,6 +17,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, wait_until, weir
 from kits.old_disks import holds_within, status_of, troubles_of
+from kits.older_clusters import snapshots_in_the_archive
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -111,6 +112,21 @@ def test_a_group_is_rewound_or_altered_only_once_the_upgrade_is_finished(old_clu
     for change in changes:
         run(change)
     assert run("consume scans --group billing") == "b\nc\n"
+
+
+def test_finishing_an_upgrade_makes_every_idle_shard_seal_and_the_archive_take_a_snapshot(start_cluster):
+    cluster = start_cluster(OLD, shards=2, settings=SMALL_LOG | {"seal.interval": "1h", "tuning.chore_interval": "1s"})
+    Topic(cluster, partitions=2)
+    cluster.wait_in_sync()
+    for broker in cluster.brokers:
+        restart(broker, NEW)
+    cluster.wait_for_all(lambda seen: all(map(is_new, seen["brokers"])), "them all")
+    assert not snapshots_in_the_archive(cluster)
+
+    finish(cluster)
+    wait_until(lambda: snapshots_in_the_archive(cluster), "a snapshot")
+    sealed = lambda: {re.search(r"-s(\d+)-", str(it.parent.name))[1] for it in cluster.bucket.files("*.checkpoint*")}
+    wait_until(lambda: sealed() == {"0", "1"}, "a checkpoint of each shard")
 
 
 def test_a_build_that_is_too_old_for_its_disk_or_cluster_says_so_and_changes_nothing(start_cluster):

@@ -210,7 +210,7 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Adopt(assignment)) => {
                 // A later one that is too old is from a revived catalog, which had lost the upgrade.
-                if !self.is_at_version_6() && assignment.is_too_old {
+                if !self.is_assigned() && assignment.is_too_old {
                     return Err(Undecodable::TooOld);
                 }
                 self.open.last_assignment = footprint(entry.data.len());
@@ -305,10 +305,10 @@ impl Shard {
             let last = self.last_aborts.entry(told.id).or_default();
             *last = told.placement_epoch.from.max(*last);
         }
-        let was_at_version_6 = self.is_at_version_6() && !self.is_at_version_7();
+        let was_before_version_7 = self.is_assigned() && !self.is_at_version_7();
         self.ledger.adopt(assignment);
         // So that no later build needs the rules by which the entries before this one were applied.
-        if was_at_version_6 && self.is_at_version_7() {
+        if was_before_version_7 && self.is_at_version_7() {
             (self.open.dirty, self.open.has_upgrade) = (true, true);
         }
         self.release(sealed)
@@ -334,7 +334,7 @@ impl Shard {
         self.last_aborts
             .extend(aborted.iter().filter_map(|(id, all)| Some((*id, all.last()?.marker))));
         let log_digest = self.log_digest();
-        let retries_after = self.is_at_version_6().then(|| self.ledger.date_range(from, to.index));
+        let retries_after = self.is_assigned().then(|| self.ledger.date_range(from, to.index));
         self.unsealed.push_back(Range {
             from,
             to,
@@ -465,8 +465,8 @@ impl Shard {
     }
 
     /// False only until its first assignment.
-    pub fn is_at_version_6(&self) -> bool {
-        self.ledger.is_at_version_6
+    pub fn is_assigned(&self) -> bool {
+        self.ledger.is_assigned
     }
 
     /// Whether its log is applied by the rules of cluster version 7.

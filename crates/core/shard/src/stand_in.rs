@@ -58,7 +58,7 @@ impl StandIn {
             adopted: _,
             writable: _,
             is_too_old: _,
-            is_at_version_6: _,
+            is_assigned: _,
             is_at_version_7: _,
             outgoing_moves: _,
             last_undeletion: _,

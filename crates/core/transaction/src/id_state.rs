@@ -82,7 +82,7 @@ impl IdState {
         self.ending.iter().map(|(_, it)| it).chain(&self.open)
     }
 
-    pub fn init(&mut self, init: &Init, is_at_version_6: bool) -> Judged<()> {
+    pub fn init(&mut self, init: &Init, is_assigned: bool) -> Judged<()> {
         let is_repeat = init.was.is_some() && init.was == self.previous;
         // A repeat that comes after the next transaction has opened is too late for anyone to hear.
         if init.was.is_some_and(|was| was != self.instance) && (!is_repeat || self.open.is_some()) {
@@ -93,7 +93,7 @@ impl IdState {
             && self.instance.producer.pipelining() == init.fresh.pipelining();
         if is_repeat && id_will_do && self.instance.epoch <= LAST_EPOCH {
             // The first after a transaction has timed out looks like a repeat too.
-            if is_at_version_6 {
+            if is_assigned {
                 self.timeout = init.timeout;
             }
             return Ok(());

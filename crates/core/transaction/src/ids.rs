@@ -36,7 +36,7 @@ impl TransactionalIds {
         now: Timestamp,
         limit: usize,
         split: &Split,
-        is_at_version_6: bool,
+        is_assigned: bool,
         notes_aborts: bool,
     ) -> Outcome {
         let id = change.id().expect("it is a coordinator's change");
@@ -51,11 +51,11 @@ impl TransactionalIds {
         }
         let user = &self.find(id, split)?.user;
         // The limit falls when shards are added, while idle ids stay for a week.
-        let kept = if is_at_version_6 { self.busy.room(user, limit / 2) } else { 0 };
+        let kept = if is_assigned { self.busy.room(user, limit / 2) } else { 0 };
         let room = self.weights.room(user, limit).max(kept);
         let outcome = self.edit(id, |state| {
             match change {
-                Change::Init(init) => state.init(init, is_at_version_6)?,
+                Change::Init(init) => state.init(init, is_assigned)?,
                 Change::Add(from, all) => state.add((id, from.instance), all, now, room)?,
                 Change::Doom(from, all) => {
                     match from.protocol {

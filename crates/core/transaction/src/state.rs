@@ -32,8 +32,8 @@ pub trait Partitions {
     /// The topic may be brought back, and its offsets wait for that.
     fn is_deleted(&self, topic: TopicId) -> bool;
 
-    /// False only until the log's first assignment. Until then, ids are judged as version 5 judged them.
-    fn is_at_version_6(&self) -> bool;
+    /// False only until the log's first assignment. Until then every build judges ids as cluster version 5 did.
+    fn is_assigned(&self) -> bool;
 
     fn is_at_version_7(&self) -> bool;
 }
@@ -77,7 +77,7 @@ impl Transactions {
             Change::Locate(outputs) => self.fallbacks.locate(outputs, limit),
             Change::Settle => self.fallbacks.settle(),
             _ => {
-                if partitions.is_at_version_6() {
+                if partitions.is_assigned() {
                     self.note_if_it_completes_a_commit(change);
                 }
                 return Some(self.ids.apply(
@@ -85,7 +85,7 @@ impl Transactions {
                     now,
                     limit,
                     groups.split(),
-                    partitions.is_at_version_6(),
+                    partitions.is_assigned(),
                     partitions.is_at_version_7(),
                 ));
             }

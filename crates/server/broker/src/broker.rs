@@ -61,7 +61,6 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
 
     let boot_id = BootId(rand::random());
     let (log, recovered) = founding::open_log(settings, boot_id)?;
-    pools.background.block_on(crate::too_old::check_archive_at_start(settings, &recovered))?;
     // Until here a signal may end the process at once. Now the node claims the proof of the last
     // clean stop, so the next stop must leave another.
     let told_to_stop = weir_process::told_to_stop()?;

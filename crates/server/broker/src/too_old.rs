@@ -9,7 +9,6 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_archive::check_starting_point;
@@ -18,11 +17,6 @@ use weir_catalog::{ArchiveError, Catalog, CatalogHeader};
 use weir_log::Recovered;
 use weir_types::format::Undecodable;
 use weir_types::{ClusterVersion, LogId, format};
-
-use crate::Settings;
-
-/// A broker must start while the bucket is down.
-const AWAITS_THE_BUCKET: Duration = Duration::from_secs(5);
 
 pub(crate) fn check_disk(dir: &Path, logs: &BTreeMap<LogId, Recovered>) -> Result<()> {
     let dir = dir.display();
@@ -39,21 +33,6 @@ pub(crate) fn check_disk(dir: &Path, logs: &BTreeMap<LogId, Recovered>) -> Resul
     let header = checkpoint(logs).and_then(|state| format::decode(state).ok());
     let Some(CatalogHeader(version)) = header else { return Ok(()) };
     version.check_runs().with_context(|| format!("cannot use the catalog's snapshot in {dir}"))
-}
-
-/// A bucket that does not answer passes. The upgrade then cannot be finished until it does.
-pub(crate) async fn check_archive_at_start(
-    settings: &Settings,
-    logs: &BTreeMap<LogId, Recovered>,
-) -> Result<()> {
-    let is_unfinished = logs.values().all(|log| log.cluster_version == ClusterVersion::OLDEST);
-    let state = checkpoint(logs).filter(|_| is_unfinished);
-    let Some(Ok(catalog)) = state.map(Catalog::decode) else { return Ok(()) };
-    let bucket = S3Bucket::new(&settings.bucket)?;
-    match tokio::time::timeout(AWAITS_THE_BUCKET, check_archive(&bucket, &catalog)).await {
-        Ok(Err(refusal @ ArchiveError::TooOld(_))) => Err(refusal.into()),
-        _ => Ok(()),
-    }
 }
 
 /// Only a cluster that was founded at an earlier version, and is being upgraded, asks its bucket.

@@ -78,7 +78,7 @@ impl ProducerKeeper {
         shard: &Shard,
         replica: &mut Replica,
     ) {
-        if !shard.is_at_version_6() {
+        if !shard.is_assigned() {
             return;
         }
         if turn.now >= self.report_at {

@@ -221,7 +221,7 @@ impl TransactionLead {
             // Even a shard that has forgotten its transactions may have a copier's group.
             self.log_ends_at = now;
         }
-        self.coordinator.gives_proofs = shard.is_at_version_6() || ends > 0;
+        self.coordinator.gives_proofs = shard.is_assigned() || ends > 0;
     }
 
     pub fn receive(
@@ -303,7 +303,7 @@ impl TransactionLead {
         let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
         self.changes
             .extend(leaving.changes.into_iter().chain(settle).map(|it| (it, Asker::Nobody)));
-        if shard.is_at_version_6() {
+        if shard.is_assigned() {
             let locate = self.locator.poll(now, &state.fallbacks, routes, &mut self.outbox);
             self.changes.extend(locate.map(|it| (it, Asker::Nobody)));
         }

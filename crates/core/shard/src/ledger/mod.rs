@@ -49,7 +49,7 @@ pub(crate) struct Ledger {
     pub groups: Groups,
     pub transactions: Transactions,
     /// From the first assignment on. A cluster that has never had a topic may have made none.
-    pub is_at_version_6: bool,
+    pub is_assigned: bool,
     /// It was decoded from a checkpoint of an earlier version. It may be read, but takes no entry.
     pub is_too_old: bool,
     /// From the first assignment that says so. Until then version 6's rules hold, as at an older build.
@@ -273,7 +273,7 @@ impl Ledger {
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
         self.transactions.fallbacks.retain(&self.groups);
-        if !self.is_at_version_6 {
+        if !self.is_assigned {
             let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
             self.clock.now = Uptime(self.clock.now.0.saturating_add(millis / 1000));
             self.odd_millis = (millis % 1000) as u16;
@@ -296,7 +296,7 @@ impl Ledger {
         if assignment.keeps_log_digest {
             self.log_digest.get_or_insert_default();
         }
-        (self.is_at_version_6, self.odd_millis) = (true, 0);
+        (self.is_assigned, self.odd_millis) = (true, 0);
         self.is_at_version_7 |= assignment.is_at_version_7;
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves

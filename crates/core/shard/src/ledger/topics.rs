@@ -40,7 +40,7 @@ impl Ledger {
                 self.groups.split_keeping(shard, shards, self.transactions.names());
                 GroupOutcome::Done
             }
-            _ if !self.is_at_version_6 => self.groups.apply_by(Rules::Generous, change),
+            _ if !self.is_assigned => self.groups.apply_by(Rules::Generous, change),
             _ => self.groups.apply_by(self.transactions.parts.rules(), change),
         };
         if let GroupChange::Commit { group, lower: LowerCommits::Taken, offsets, .. } = change

@@ -143,7 +143,7 @@ impl Partitions for Ledger {
         self.is_at_version_7
     }
 
-    fn is_at_version_6(&self) -> bool {
-        self.is_at_version_6
+    fn is_assigned(&self) -> bool {
+        self.is_assigned
     }
 }

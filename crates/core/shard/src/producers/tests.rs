@@ -26,7 +26,7 @@ struct Partition {
     id: u64,
     epoch: i16,
     terms: Terms,
-    is_at_version_6: bool,
+    is_assigned: bool,
 }
 
 impl Partition {
@@ -37,7 +37,7 @@ impl Partition {
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let sent = (batch, content, UserKey::default());
-        let terms = Terms { is_at_version_7: !self.is_at_version_6, ..self.terms };
+        let terms = Terms { is_at_version_7: !self.is_assigned, ..self.terms };
         let check = match self.producers.continue_steadily((batch, content), self.end, self.clock) {
             true => New,
             false => self.producers.admit(sent, self.end, self.clock, &mut self.census, terms),

@@ -20,7 +20,7 @@ impl Partitions for Everywhere {
         false
     }
 
-    fn is_at_version_6(&self) -> bool {
+    fn is_assigned(&self) -> bool {
         false
     }
 

@@ -20,13 +20,13 @@ struct Stage {
     ids: TransactionalIds,
     last_producer: u64,
     now: Timestamp,
-    is_at_version_6: bool,
+    is_assigned: bool,
 }
 
 impl Stage {
     fn apply(&mut self, change: Change) -> Answer {
         self.ids
-            .apply(&change, self.now, LIMIT, &Split::default(), true, !self.is_at_version_6)
+            .apply(&change, self.now, LIMIT, &Split::default(), true, !self.is_assigned)
             .map(|(instance, _)| instance)
     }
 
@@ -195,17 +195,14 @@ fn a_commit_that_comes_after_the_timeout_is_fenced_in_either_protocol() {
 
 #[test]
 fn a_producer_that_starts_again_after_a_timeout_gets_the_timeout_that_it_asks_for() {
-    for (is_at_version_6, expected) in [(false, 60), (true, 300)] {
+    for (is_assigned, expected) in [(false, 60), (true, 300)] {
         let mut stage = Stage::default();
         let first = stage.init(ID, "", None).unwrap();
         stage.add(first, 1).unwrap();
         stage.time_out(1);
         let (timeout, was, fresh) = (Duration::from_secs(300), Some(first), stage.fresh());
         let init = Change::Init(Init { id: ID.into(), user: "".into(), timeout, was, fresh });
-        stage
-            .ids
-            .apply(&init, stage.now, LIMIT, &Split::default(), is_at_version_6, false)
-            .unwrap();
+        stage.ids.apply(&init, stage.now, LIMIT, &Split::default(), is_assigned, false).unwrap();
         assert_eq!(stage.ids.describe(&ID.into()).unwrap().timeout.as_secs(), expected);
     }
 }
@@ -222,8 +219,8 @@ fn last_abort_named(stage: &Stage, instance: ProducerEpoch) -> Option<u64> {
 
 #[test]
 fn an_abort_is_named_to_every_later_write_of_its_epoch_from_version_7() {
-    for (is_at_version_6, named) in [(true, None), (false, Some(2))] {
-        let mut stage = Stage { is_at_version_6, ..Stage::default() };
+    for (is_assigned, named) in [(true, None), (false, Some(2))] {
+        let mut stage = Stage { is_assigned, ..Stage::default() };
         let first = stage.init(ID, "", None).unwrap();
         let steps = [(1, None, Commit), (2, None, Abort), (3, named, Commit), (4, named, Abort)];
         for (number, expected, decision) in steps {

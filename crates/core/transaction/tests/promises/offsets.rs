@@ -31,7 +31,7 @@ impl Partitions for Shard {
         false
     }
 
-    fn is_at_version_6(&self) -> bool {
+    fn is_assigned(&self) -> bool {
         true
     }
 }

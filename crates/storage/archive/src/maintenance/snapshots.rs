@@ -37,8 +37,7 @@ async fn snapshot_if_due(
     };
     let own = maintenance.broker.catalog();
     let since = own.archive_end().next_segment.0.saturating_sub(last.number.0);
-    let follows_an_upgrade =
-        since > 0 && own.cluster_version() > last.version.max(ClusterVersion::OLDEST);
+    let follows_an_upgrade = since > 0 && own.cluster_version() > last.version;
     drop(own);
     if since < maintenance.config.segments_per_snapshot && !follows_an_upgrade {
         return Ok(());

@@ -313,6 +313,8 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
         );
         earlier.config.segments_per_snapshot = 1000;
         earlier.apply(Command::Upgrade { to: ClusterVersion::OLDEST }).unwrap();
+        archive(&earlier).await;
+        lose(&earlier, "snapshots/", 0);
         earlier.topic("scans", 1, &[]);
         for _ in 0..30 {
             apply_and_archive(&earlier, Command::ReserveProducerIds).await;

@@ -10,7 +10,7 @@ use super::*;
 const GROUP: &str = "billing";
 
 fn with_the_group_at(offset: u64) -> Ledger {
-    let mut ledger = Ledger { is_at_version_6: true, is_at_version_7: true, ..with_scans() };
+    let mut ledger = Ledger { is_assigned: true, is_at_version_7: true, ..with_scans() };
     commit(&mut ledger, Taken, offset);
     ledger
 }

@@ -53,7 +53,7 @@ fn an_unknown_producers_attempts_add_up_only_on_one_connection_from_version_7() 
     partition.terms.is_first_attempt = false;
     assert_eq!(partition.hears([6]), [New]);
 
-    let mut partition = Partition { is_at_version_6: true, ..Partition::default() };
+    let mut partition = Partition { is_assigned: true, ..Partition::default() };
     partition.terms.is_first_attempt = true;
     assert_eq!(partition.hears([6, 6]), [UNKNOWN, New]);
 }

@@ -98,11 +98,11 @@ fn kafkajs_may_leave_the_very_last_number_out() {
 #[test]
 fn at_version_6_any_gap_is_stored_and_its_like_batches_are_in_doubt_at_version_7() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
-    partition.is_at_version_6 = true;
+    partition.is_assigned = true;
     // Batch 1 is at another broker. When it fails, the next has the numbers of the last.
     assert_eq!([0, 2, 3, 3].map(|first| partition.says(first, "a")), [New; 4]);
     partition.restart();
-    partition.is_at_version_6 = false;
+    partition.is_assigned = false;
     assert_eq!([3, 4, 4].map(|it| partition.says(it, "a")), [IN_DOUBT, New, duplicate(Offset(4))]);
 }
 
