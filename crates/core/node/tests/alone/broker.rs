@@ -115,12 +115,15 @@ impl Broker {
     /// the other's registration.
     pub async fn found_beside(other: BrokerId, then: &[Command]) -> Self {
         use weir_types::format::Format;
-        let mut catalog = Catalog::found(Founding { brokers: 2, ..founded_catalog().founding() });
-        for broker in [ME, other] {
-            catalog.apply(Command::Register { broker, info: BrokerInfo::default() }).unwrap();
-        }
+        let register = |broker| Command::Register { broker, info: BrokerInfo::default() };
+        let mut catalog = founded_catalog();
+        catalog.apply(register(ME)).unwrap();
         let mut stored = catalog.to_proto();
-        stored.founding.as_mut().unwrap().broker_count = 1;
+        stored.generation_broker_count = 2;
+        let mut catalog = Catalog::from_proto(stored).unwrap();
+        catalog.apply(register(other)).unwrap();
+        let mut stored = catalog.to_proto();
+        stored.generation_broker_count = 1;
         // No drain of so small a cluster is accepted any more.
         let (drains, then): (Vec<_>, Vec<_>) =
             then.iter().partition(|it| matches!(it, Command::Drain(_)));

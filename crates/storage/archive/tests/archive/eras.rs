@@ -277,7 +277,8 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
         2,
     );
     earlier.config.segments_per_snapshot = 1000;
-    snapshot(&mut earlier).await;
+    earlier.apply(Command::Upgrade { to: ClusterVersion::OLDEST }).unwrap();
+    archive(&earlier).await;
     let late = earlier.keys("snapshots/").pop().unwrap();
 
     let (mut own, scans) = founded_at_version_4(0).await;
@@ -313,8 +314,6 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
         );
         earlier.config.segments_per_snapshot = 1000;
         earlier.apply(Command::Upgrade { to: ClusterVersion::OLDEST }).unwrap();
-        archive(&earlier).await;
-        lose(&earlier, "snapshots/", 0);
         earlier.topic("scans", 1, &[]);
         for _ in 0..30 {
             apply_and_archive(&earlier, Command::ReserveProducerIds).await;
@@ -322,6 +321,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
         apply_and_archive(&earlier, Command::DeleteTopic { name: "scans".into() }).await;
         let mut late = earlier.keys("slots/").pop().unwrap();
         if part == "snapshots/" {
+            lose(&earlier, "snapshots/", 0);
             snapshot(&mut earlier).await;
             late = earlier.keys(part).pop().unwrap();
         }
