@@ -278,6 +278,8 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
     );
     earlier.config.segments_per_snapshot = 1000;
     earlier.apply(Command::Upgrade { to: ClusterVersion::OLDEST }).unwrap();
+    apply_and_archive(&earlier, Command::ReserveProducerIds).await;
+    lose(&earlier, "snapshots/", 0);
     archive(&earlier).await;
     let late = earlier.keys("snapshots/").pop().unwrap();
 
@@ -287,11 +289,10 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
         own.seal(SHARD, 1).await;
         archive(&own).await;
     }
-    let of_the_upgrade = own.keys("snapshots/").remove(0);
-    own.bucket.replace(&of_the_upgrade, None);
-    snapshot(&mut own).await;
+    own.config.segments_per_snapshot = 1;
+    archive(&own).await;
     own.bucket.replace(&late, earlier.bucket.peek(&late));
-    assert!(matches!(&own.keys("snapshots/")[..], [first, _] if *first == late));
+    assert!(matches!(&own.keys("snapshots/")[..], [_, second, _] if *second == late));
     lose(&own, ".data", 0);
 
     let error = Arrived::find(&own.bucket, NO_WINDOW)
