@@ -42,7 +42,8 @@ A restore that has lost the first creation of a name knows nothing of that name,
 We meant to allow an undeletion after a namesake that never had a record. But an empty namesake still moves its consumers to its start, which is the old topic's end. Back in the old topic, they would commit past its backlog.
 
 We expected the floor alone to keep running members from skipping. Paused across a recreation and left on their defaults, seven of eight clients read all 400 new records. KafkaJS did not.
-A member that joins again before it commits finds no offset, and goes to the end. So a classic group that still holds the name now gets the new topic's start at its next request.
+The cause was inferred: a member that joins again before it commits finds no offset, and goes to the end. So a classic group that still holds the name now gets the new topic's start at its next request.
+All eight then read everything, in one run each. That probe is not kept, because a member whose session runs out in the pause may rightly begin at the end.
 
 The floor needs a hole of its own. It could not go into the hole that a restore leaves before an added partition. A revived catalog works leader epochs out from that hole's size.
 

@@ -51,6 +51,13 @@ def starts(operator):
     return [it["start"] for it in operator.json("topic describe scans")["partitions"]]
 
 
+def take_away(operator, line):
+    """Over a slow or dead bucket, a change that is made may be answered with a timeout."""
+    command = operator.begin(line)
+    said = command.stdout.read()
+    assert command.wait() == 0 or "may be in force" in said, said
+
+
 def with_100_scans(cluster):
     operator = Operator(cluster.brokers[0])
     operator.run("topic create scans --partitions 1")
@@ -63,13 +70,13 @@ def test_every_partition_begins_right_after_the_highest_end_that_its_name_has_ha
     cluster = start_cluster(settings=SMALL_LOG)
     operator = with_100_scans(cluster)
     cluster.bucket.set_faults(latency_ms={"p50": latency_ms, "p99": latency_ms})
-    operator.run("topic delete scans")
-    operator.run("topic purge scans")
+    take_away(operator, "topic delete scans")
+    take_away(operator, "topic purge scans")
     operator.run("topic create scans --partitions 2")
     operator.run("topic alter scans --partitions 3")
     assert starts(operator) == [100] * 3
     weir("produce", "scans", "--partition=2", f"--bootstrap={cluster.bootstrap}", input="a\nb\n")
-    operator.run("topic delete scans")
+    take_away(operator, "topic delete scans")
     operator.run("topic create scans --partitions 1")
     assert starts(operator) == [102]
     operator.write("scans", 1, "new")
@@ -91,7 +98,7 @@ def test_a_restore_that_has_lost_the_deletion_too_reuses_no_offset_of_the_namesa
     operator = with_100_scans(cluster)
     cluster.wait_sealed()
     cluster.bucket.set_faults(down=True)
-    operator.run("topic delete scans")
+    take_away(operator, "topic delete scans")
     operator.run("topic create scans --partitions 2")
     assert starts(operator) == [100, 100]
     operator.write("scans", 50, "lost")
