@@ -150,6 +150,9 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Changes that a disaster would undo](changes-that-a-disaster-would-undo.md). Hold expiry, repeat uncertain entries, and confirm nothing that the bucket lacks.
 - [The status page](the-status-page.md). Searching one shared survey, saying a trouble once, and what looking at it found.
 - [A lease on users and ACLs](a-lease-on-access-rules.md). Why a broker that is cut off reads the archive, and closes its port in place of denying.
+- [Client certificates and OAUTHBEARER](certificates-and-tokens.md). Names, keys, when an expired token ends its connection, and files that are read whole.
+- [The audit log](the-audit-log.md).
+- [Sending clients back to their bootstrap list](sending-clients-back-to-their-bootstrap-list.md), and why Metadata v13 never does.
 
 ## Testing and measuring
 

@@ -78,6 +78,11 @@ def test_a_name_that_no_topic_can_have_is_invalid_and_not_unknown(absent_topic, 
     assert ask(absent_topic, "IncrementalAlterConfigs", 1, Resources=[resource])["Responses"][0]["ErrorCode"] == INVALID_TOPIC
 
 
+def test_metadata_v13_has_no_error_of_its_own_for_a_topic_that_is_unknown(absent_topic):
+    answer = ask(absent_topic, "Metadata", 13, Topics=[{"Name": absent_topic.name}], AllowAutoTopicCreation=False)
+    assert (answer["ErrorCode"], answer["Topics"][0]["ErrorCode"]) == (0, UNKNOWN_TOPIC)
+
+
 def test_names_that_differ_only_in_dots_and_underscores_collide(absent_topic):
     codes = [create(absent_topic, absent_topic.name + end) for end in [".a_b", "_a.b", "_a_b", "-a_b", "-a.b"]]
     assert codes == [0, INVALID_TOPIC, INVALID_TOPIC, 0, INVALID_TOPIC]

@@ -8,6 +8,8 @@ import ssl
 import subprocess
 import tomllib
 import uuid
+from collections.abc import Iterator
+from pathlib import Path
 
 from confluent_kafka import KafkaException, admin
 
@@ -29,9 +31,27 @@ def weir(*arguments):
     return subprocess.run([WEIR, *map(str, arguments)], capture_output=True, text=True, timeout=120)
 
 
+def refusal_to_start(directory: Path, ports: Iterator[int], settings: dict[str, object], *more: str) -> str:
+    """What a broker says of these settings, and then of `more`, which are written `KEY=VALUE`."""
+    own = {f"{port}.listen": f"127.0.0.1:{next(ports)}" for port in ("kafka", "peer", "admin")}
+    own |= {"data_dir": f"{directory}/data", "log.capacity": "16MiB", "log.mark_dir": str(directory)}
+    own |= {"bucket.name": "weir", "bucket.endpoint": f"http://127.0.0.1:{next(ports)}"}
+    own |= {"bucket.access_key": "weir", "bucket.secret_key": "weir"}
+    assignments = [*(f"{key}={value}" for key, value in (own | settings).items()), *more]
+    ended = weir("broker", *(f"--set={it}" for it in assignments))
+    assert ended.returncode == 1, ended.stderr
+    return str(ended.stderr)
+
+
 def connect(address):
     host, port = address.rsplit(":", 1)
     return socket.create_connection((host, int(port)), timeout=60)
+
+
+def is_listening(address: str) -> bool:
+    with contextlib.suppress(ConnectionRefusedError), connect(address):
+        return True
+    return False
 
 
 def read_to_end(connection):
@@ -64,6 +84,9 @@ class Secured(Cluster):
 
     def client_security(self, login=None):
         login = login or self.login("admin", self.admin_password)
+        if own := login.get("certificate"):
+            files = {"ssl.ca.location": login["ca"], "ssl.certificate.location": own, "ssl.key.location": own}
+            return {"security.protocol": "SSL"} | files
         return {
             "security.protocol": "SASL_SSL",
             "ssl.ca.location": login["ca"],
@@ -98,11 +121,15 @@ class Secured(Cluster):
             how = admin.ScramCredentialInfo(mechanism, 4096)
             new = admin.UserScramCredentialUpsertion(user, how, password.encode(), salt)
             client.alter_user_scram_credentials([new])[user].result()
+        self.allow(user, *grants)
+        return self.login(user, password)
+
+    def allow(self, user: str, *grants: tuple[str, str, str]) -> None:
+        client = self.client()
         for operation, kind, name in grants:
             acl = admin.AclBinding(kind, name, "LITERAL", f"User:{user}", "*", operation, "ALLOW")
             client.create_acls([acl])[acl].result()
         self.settle()
-        return self.login(user, password)
 
     def tls(self, address):
         return self.tls_context.wrap_socket(connect(address), server_hostname="127.0.0.1")

@@ -3,53 +3,17 @@
 import json
 import os
 import subprocess
-import time
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
 
 import raw_kafka
 from cluster import ROOT, wait_until, weir
+from logins import RECORDS, each_client, outcomes, wait_for_complaint, writes_and_reads
 from secured import Secured, make_secrets
-from stock import CLIENTS, SMALL_JVM, Program
+from stock import SMALL_JVM
 
-THREE = [client for client in CLIENTS if client.name in ("java", "confluent-kafka", "franz-go")]
-each_client = pytest.mark.parametrize("client", THREE, ids=lambda client: client.name)
 each_mechanism = pytest.mark.parametrize("mechanism", ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"])
-
-# Retention would take older records as soon as they were sealed, perhaps before they were read.
-NOW_MS = int(time.time() * 1000)
-RECORDS = [{"key": f"k{n}", "value": "v" * 9000, "header": "h", "timestamp": NOW_MS + n} for n in range(200)]
-
-
-@pytest.fixture
-def run(cluster, tmp_path):
-    """Starts a program. Its `complaints()` are all that it has said on standard error."""
-    programs = []
-
-    def start(client, mode, topic, login):
-        job = {"mode": mode, "bootstrap": cluster.bootstrap, "topic": topic, "group": topic}
-        errors = tmp_path / f"{len(programs)}.stderr"
-        with open(errors, "w") as stderr:
-            programs.append(Program(client, job | {"partitions": 1, "login": login}, stderr))
-        programs[-1].complaints = errors.read_text
-        return programs[-1]
-
-    yield start
-    for program in programs:
-        program.kill()
-        print(program.complaints()[-3000:])
-
-
-def wait_for_complaint(program, *words):
-    """Some clients give up, and others go on trying, but each says why."""
-    wait_until(lambda: any(word in program.complaints().lower() for word in words), f"one of {words}")
-
-
-def outcomes(producer, records):
-    producer.tell(records)
-    wait_until(lambda: len(producer.events("acked", "failed")) == len(records), "the outcomes")
-    return {event["event"] for event in producer.events("acked", "failed")}
 
 
 @each_client
@@ -58,13 +22,7 @@ def test_the_right_password_and_acls_let_a_client_write_and_read(cluster, run, c
     topic = cluster.create_topic()
     van = cluster.add_user(("WRITE", "TOPIC", topic))
     clerk = cluster.add_user(("READ", "TOPIC", topic), ("READ", "GROUP", topic))
-    assert outcomes(run(client, "produce", topic, van | {"mechanism": mechanism}), RECORDS) == {"acked"}
-
-    consumer = run(client, "consume", topic, clerk | {"mechanism": mechanism})
-    wait_until(lambda: len(consumer.events("record")) >= len(RECORDS), "the records")
-    consumer.finish()
-    read = sorted((event["key"], event["value"]) for event in consumer.events("record"))
-    assert read == sorted((record["key"], record["value"]) for record in RECORDS)
+    writes_and_reads(run, client, topic, van | {"mechanism": mechanism}, clerk | {"mechanism": mechanism})
 
 
 @each_client

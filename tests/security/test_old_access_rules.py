@@ -18,7 +18,7 @@ from kits.hostile_user import SETTINGS, ask
 from kits.old_disks import LOGS_ALONE, holds_within
 from kits.operating import comes_true, operate
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
-from secured import MECHANISMS, Secured, connect
+from secured import MECHANISMS, Secured, is_listening
 from traffic import Topic
 
 FETCH = 1
@@ -279,12 +279,6 @@ def test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker(deleted)
 EVERY_TOPIC = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))
 
 
-def is_listening(broker):
-    with contextlib.suppress(ConnectionRefusedError), connect(broker.kafka):
-        return True
-    return False
-
-
 @pytest.mark.parametrize("faults", [{}, SLOWEST_BUCKET], ids=["quick bucket", "slow bucket"])
 def test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing(tmp_path, ports, faults):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
@@ -306,7 +300,7 @@ def test_a_broker_that_hears_no_other_tells_a_deleted_user_nothing(tmp_path, por
         assert not answer_to(leaving, EVERY_TOPIC), "a deleted user's open connection is told of topics"
         with pytest.raises(OSError, match="401"):
             http(f"{alone.admin}/", headers=basic_login(leaver["user"], leaver["password"]))
-        assert is_listening(alone) and logs_in(cluster, alone, stayer)
+        assert is_listening(alone.kafka) and logs_in(cluster, alone, stayer)
         with cluster.logged_in(alone.kafka, stayer) as again:
             assert is_told(again), "a user who has lost nothing is turned away"
 
@@ -347,7 +341,7 @@ def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_
             cluster.bucket.set_faults(down=True)
             for broker in others:
                 broker.kill()
-            wait_until(lambda: not is_listening(last), "the port to close")
+            wait_until(lambda: not is_listening(last.kafka), "the port to close")
             wait_until(lambda: not answer_to(link, EVERY_TOPIC), "the connection to end")
         has_closed = lambda: "closed its Kafka ports" in str(last.status()["troubles"])
         wait_until(has_closed, "the status to say why")
@@ -359,7 +353,7 @@ def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_
         cluster.bucket.set_faults(down=True)
         last.kill()
         last.restart()
-        assert not holds_within(5, lambda: is_listening(last)), "a restart has made its rules look recent"
+        assert not holds_within(5, lambda: is_listening(last.kafka)), "a restart has made its rules look recent"
         others[0].restart()
         wait_until(lambda: logs_in(cluster, last, van), "the catalog's leader to open the port")
 

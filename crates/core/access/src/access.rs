@@ -12,7 +12,9 @@ use crate::{
 const MAX_USERS: usize = 200_000;
 const MAX_ACLS: usize = 400_000;
 const MAX_ACLS_PER_USER: usize = 4096;
-const LONGEST_NAME: usize = 255;
+pub const LONGEST_NAME: usize = 255;
+/// Of one that an ACL names. A certificate's subject is often longer than any other name.
+pub(crate) const LONGEST_USER: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub struct Access {
@@ -77,7 +79,9 @@ impl AccessChange {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadChange {
-    #[error("the name of a user or a resource has 1 to {LONGEST_NAME} bytes")]
+    #[error(
+        "the name of a user or a resource has 1 to {LONGEST_NAME} bytes; from cluster version 7, that of an ACL's user has up to {LONGEST_USER}"
+    )]
     BadName,
     #[error("{ADMIN} and {EVERY} cannot be given a password this way; choose another name")]
     ReservedName,
@@ -252,7 +256,9 @@ impl Access {
 
     fn add(&mut self, acl: Acl) -> Result<(), BadChange> {
         check_name(&acl.name)?;
-        check_name(&acl.user)?;
+        if !(1..=LONGEST_USER).contains(&acl.user.len()) {
+            return Err(BadChange::BadName);
+        }
         let of_user = self.acls.get(&acl.user).map_or(0, BTreeSet::len);
         if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
             return Err(BadChange::Full);

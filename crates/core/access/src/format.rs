@@ -61,7 +61,8 @@ impl Format for Requester {
     type Proto = proto::Requester;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { principal: Principal { user, is_super, since }, host } = self;
+        let Self { principal: Principal { user, is_super, since, is_external }, host } = self;
+        assert!(!is_external, "a requester is a user as the catalog knows it");
         proto::Requester {
             user: user.clone(),
             is_super_user: *is_super,
@@ -72,7 +73,12 @@ impl Format for Requester {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let proto::Requester { user, is_super_user, created_at_version, host } = proto;
-        let principal = Principal { user, is_super: is_super_user, since: created_at_version };
+        let principal = Principal {
+            user,
+            is_super: is_super_user,
+            since: created_at_version,
+            is_external: false,
+        };
         Ok(Self { principal, host: host_from_proto(host)?.ok_or(Malformed)? })
     }
 }
@@ -337,7 +343,8 @@ mod tests {
 
     #[test]
     fn a_requester_is_read_as_it_was_written() {
-        let principal = Principal { user: "van".into(), is_super: true, since: Some(7) };
+        let principal =
+            Principal { user: "van".into(), is_super: true, since: Some(7), is_external: false };
         check_sample("access/requester", &Requester { principal, host: [10, 0, 0, 9].into() });
     }
 

@@ -8,7 +8,7 @@ use crate::decoy::decoy;
 use crate::{ADMIN, Access, Credential, Mechanism, Operation, Purpose, Resource, Secret, Verifier};
 
 /// Kafka's name for whoever has not logged in.
-const ANONYMOUS: &str = "ANONYMOUS";
+pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
 
 pub struct Gate {
     secret: Secret,
@@ -23,6 +23,8 @@ pub struct Principal {
     pub is_super: bool,
     /// `None` for one who is not in the catalog, such as [`ADMIN`].
     pub(crate) since: Option<u64>,
+    /// A certificate or a token has named it, so no password's fate concerns it. Never in a [`Requester`].
+    pub(crate) is_external: bool,
 }
 
 /// Who asked for a change, so that the catalog can judge it by the rules that hold when it is made.
@@ -94,7 +96,7 @@ impl Gate {
     fn principal(&self, access: &Access, user: &str) -> Principal {
         let is_super = user == ADMIN || self.super_users.contains(user);
         let since = access.user(user).map(|user| user.since);
-        Principal { user: user.to_owned(), is_super, since }
+        Principal { user: user.to_owned(), is_super, since, is_external: false }
     }
 
     fn verifier(&self, access: &Access, user: &str, mechanism: Mechanism) -> Option<Verifier> {
@@ -130,7 +132,16 @@ impl Principal {
 
     /// False once the user is deleted, even if another is given the name.
     pub fn exists(&self, access: &Access) -> bool {
-        access.user(&self.user).map(|user| user.since) == self.since
+        self.is_external || access.user(&self.user).map(|user| user.since) == self.since
+    }
+
+    /// The catalog knows of no external users. To it, one is whoever has that name in `access`.
+    pub fn requester(&self, access: &Access, host: IpAddr) -> Requester {
+        let mut principal = self.clone();
+        if std::mem::take(&mut principal.is_external) {
+            principal.since = access.user(&self.user).map(|user| user.since);
+        }
+        Requester { principal, host }
     }
 }
 

@@ -14,6 +14,7 @@ mod access;
 mod acl;
 mod by_user;
 mod decoy;
+mod external;
 mod format;
 mod gate;
 mod lockout;
@@ -21,11 +22,12 @@ mod relocking;
 mod scram;
 mod secret;
 
-pub use access::{ADMIN, Access, AccessChange, BadChange, Credential, Relock, User};
+pub use access::{ADMIN, Access, AccessChange, BadChange, Credential, LONGEST_NAME, Relock, User};
 pub use acl::{
     Acl, EVERY, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 pub use by_user::ByUser;
+pub use external::{BadName, ExternalUsers};
 pub use gate::{Gate, Principal, Requester};
 pub use relocking::Locks;
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};

@@ -23,6 +23,11 @@ impl Catalog {
         change: AccessChange,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        if matches!(&change, AccessChange::AddAcl(acl) if acl.user.len() > weir_access::LONGEST_NAME)
+            && !self.cluster_version.has_long_user_names()
+        {
+            return Err(weir_access::BadChange::BadName.into());
+        }
         let mut revoked: BTreeSet<_> = match (&change, change.revoked_user()) {
             (AccessChange::RemoveAcls(_), _) => BTreeSet::new(),
             // A broker that misses it need not stop those who were never allowed what it denies.

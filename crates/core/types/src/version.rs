@@ -124,6 +124,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether an ACL may name a user of over 255 bytes, as a certificate's subject can have.
+    pub fn has_long_user_names(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

@@ -24,14 +24,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::BrokerInfo;
-use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
+use weir_kafka::{
+    Arrival, Closed, ConnectionId, Listener, Security, audit, log_in, log_in_by_certificate,
+};
 use weir_node::{AccessRules, Event};
 
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
-use crate::connection_slots::{ConnectionSlots, LastHeard};
+use crate::connection_slots::{ConnectionSlots, LastHeard, Login};
 use crate::node_handle::NodeHandle;
-use crate::security::ClientTls;
+use crate::security::{Certified, ClientTls};
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
 use crate::{descriptors, silent_peers};
@@ -47,6 +49,7 @@ const LEAST_GRACE: Duration = Duration::from_millis(100);
 const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Then the client is hung up on, and tries another broker. A refusal would pass for a wrong password.
 const WAITS_FOR_RULES: Duration = Duration::from_secs(2);
+const LOOKS_AT_CERTIFICATES_EVERY: Duration = Duration::from_millis(500);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
@@ -102,6 +105,9 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
+        if ports.iter().any(|port| port.listener.methods.certificate) {
+            tokio::spawn(acceptor.clone().hang_up_on_revoked_certificates());
+        }
         tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
@@ -170,13 +176,18 @@ impl Acceptor {
             let counted = self.counts.accepted();
             tokio::spawn(async move {
                 let advanced = slot.last_heard.clone();
-                match slot.during(acceptor.log_in(stream, id, from, listener, tls, advanced)).await
+                match slot
+                    .during(acceptor.log_in(stream, id, from, listener.clone(), tls, advanced))
+                    .await
                 {
-                    Ok(mut arrival) => {
+                    Ok((mut arrival, certified)) => {
                         arrival.note_connected_after(was_empty_at);
-                        acceptor.admit(arrival, id, from, counted, slot.leave()).await
+                        acceptor.admit(arrival, certified, id, from, counted, slot.leave()).await
                     }
-                    Err(why) => report(from, counted, why),
+                    Err(why) => {
+                        audit_failure(from, &listener, &why);
+                        report(from, counted, why)
+                    }
                 }
             });
         }
@@ -198,7 +209,7 @@ impl Acceptor {
         listener: Listener,
         tls: Option<ClientTls>,
         advanced: LastHeard,
-    ) -> Result<Arrival<Socket>, Closed> {
+    ) -> Result<(Arrival<Socket>, Option<Certified>), Closed> {
         stream.set_nodelay(true)?;
         // A van that drives into a tunnel never says goodbye.
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
@@ -207,9 +218,9 @@ impl Acceptor {
         let kernel = ClientSocket { socket: stream.as_raw_fd(), last_read, versions };
         let mut tcp = Tcp::new(stream);
         tcp.last_read = Some(kernel.last_read.clone());
-        let socket = match tls {
-            Some(tls) => tls.accept(tcp).await.map_err(Closed::of_tls)?,
-            None => Socket::Plain(tcp),
+        let (socket, certified) = match tls {
+            Some(tls) => tls.accept(tcp).await?,
+            None => (Socket::Plain(tcp), None),
         };
         // Whole steps count and bytes do not, since those could be trickled.
         let has_advanced = || advanced.is_now();
@@ -218,11 +229,16 @@ impl Acceptor {
             timeout(WAITS_FOR_RULES, self.wait_for_rules()).await.map_err(|_| Closed::Behind)?;
         }
         let view = || self.node.view();
-        let mut arrival =
-            log_in(self.security.as_deref(), view, &has_advanced, socket, id, from, listener)
-                .await?;
+        let security = self.security.as_deref();
+        let (user, certified) = certified.unzip();
+        let mut arrival = match user.zip(security) {
+            Some((user, security)) => {
+                log_in_by_certificate(security, user, &view(), socket, id, from, listener)
+            }
+            None => log_in(security, view, &has_advanced, socket, id, from, listener).await?,
+        };
         arrival.consult(kernel);
-        Ok(arrival)
+        Ok((arrival, certified))
     }
 
     /// Only for those that are known of by now, since the rules may never stop changing.
@@ -241,12 +257,15 @@ impl Acceptor {
     async fn admit(
         &self,
         mut arrival: Arrival<Socket>,
+        certified: Option<Certified>,
         id: ConnectionId,
         from: SocketAddr,
         counted: Counted,
         file: OwnedSemaphorePermit,
     ) {
-        let slot = self.clients.take(id, arrival.user(), arrival.identity(), file).await;
+        let certified = certified.map(Arc::new);
+        let login = arrival.identity().map(|identity| Login { identity, certified });
+        let slot = self.clients.take(id, arrival.user(), login, file).await;
         // The port may have closed during its login, and hung up on those who had a slot by then.
         if self.security.as_ref().is_some_and(|it| !it.has_recent_rules()) {
             return report(from, counted, Closed::Behind);
@@ -275,8 +294,26 @@ impl Acceptor {
             sleep(LAST_ANSWER_WITHIN).await;
             // The earlier view alone does not know the users who are newer.
             let views = [earlier, self.node.view()];
-            self.clients
-                .close_those_of(|it| views.iter().all(|view| !it.exists(view.catalog.access())));
+            self.clients.end_logins(|login| {
+                let exists = views.iter().any(|view| login.identity.exists(view.catalog.access()));
+                (!exists).then_some(Closed::UserDeleted)
+            });
+        }
+    }
+
+    /// No ACL stops a super user, or tells a stolen certificate from the one that replaces it.
+    async fn hang_up_on_revoked_certificates(self: Arc<Self>) {
+        let unchecked = |it: &Login| it.certified.as_ref().filter(|it| it.needs_a_check()).cloned();
+        loop {
+            sleep(LOOKS_AT_CERTIFICATES_EVERY).await;
+            let unchecked = self.clients.pick_from_logins(unchecked);
+            for certified in &unchecked {
+                certified.check();
+                tokio::task::yield_now().await;
+            }
+            if unchecked.iter().any(|it| it.ending().is_some()) {
+                self.clients.end_logins(|login| login.certified.as_ref()?.ending());
+            }
         }
     }
 
@@ -296,6 +333,16 @@ impl Acceptor {
             }
         }
     }
+}
+
+fn audit_failure(from: SocketAddr, listener: &Listener, why: &Closed) {
+    let user = match why {
+        // It hung up, as a load balancer's check does, or this broker did for reasons of its own.
+        Closed::Io(_) | Closed::Evicted | Closed::Behind => return,
+        Closed::WrongPassword { user } => user.as_deref(),
+        _ => None,
+    };
+    audit::failed_login(audit::Who { user, from }, &listener.section(), &why.to_string());
 }
 
 /// The socket keeps its address, so that no other process can take it meanwhile.

@@ -144,7 +144,7 @@ impl<'a> Broker<'a> {
         let cold_threads = pools.cold.handle().clone();
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
             .with_searches_on(pools.inflating.handle().clone());
-        let security = settings.logins(pools.logins.handle())?;
+        let security = settings.logins(pools.logins.handle(), &node)?;
         Ok(Self {
             expiries: Expiries::default(),
             security,
@@ -203,6 +203,7 @@ impl<'a> Broker<'a> {
         let start = |tls, section: &str| {
             ClientTls::start(
                 tls,
+                &self.settings.client_certificates,
                 section,
                 self.pools.logins.handle(),
                 self.node.clone(),
@@ -212,15 +213,16 @@ impl<'a> Broker<'a> {
         let usual = start(self.settings.tls.clone(), "tls")?;
         let port = |(settings, socket): (KafkaListener, _)| {
             let section = settings.section();
-            let KafkaListener { name, tls, has_logins, .. } = settings;
+            let KafkaListener { name, tls, methods, .. } = settings;
             let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
+            let tls = tls.map(|it| it.for_logins_by(methods));
             let transactions = self.settings.producers.transactions;
             let listener = Listener {
                 name: name.map(Arc::from),
                 has_tls: tls.is_some(),
                 has_transactions: transactions != Some(false),
                 has_transactions_by_default: transactions.is_none(),
-                has_logins,
+                methods,
             };
             Ok(Port { socket, section, listener, tls })
         };
@@ -343,6 +345,7 @@ impl<'a> Broker<'a> {
             background.spawn(keep_rules_recent(node, bucket, security.clone()));
             background.spawn(keep_passwords_open(self.node.clone(), security, every));
         }
+        background.spawn(weir_kafka::audit::close_windows());
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }
@@ -355,6 +358,10 @@ impl<'a> Broker<'a> {
         log: oneshot::Receiver<Log>,
         told: impl Future<Output = ()>,
     ) -> Result<()> {
+        let told = async {
+            told.await;
+            weir_kafka::audit::close_window();
+        };
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
         let stopping = stopping::stop_when_told(told, &self.node, &*self.bucket, &self.config, log);
         tokio::select! {

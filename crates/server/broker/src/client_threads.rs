@@ -213,8 +213,14 @@ async fn answer_forwarded(
 pub(crate) fn report(from: SocketAddr, counted: Counted, why: Closed) {
     thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
     counted.closed(&why);
-    let is_turned_away =
-        matches!(why, Closed::WrongPassword | Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
+    let is_turned_away = matches!(
+        why,
+        Closed::WrongPassword { .. }
+            | Closed::BadCertificate(_)
+            | Closed::BadToken(_)
+            | Closed::LoginFailed(_)
+            | Closed::NotLoggedIn { .. }
+    );
     if is_turned_away && LAST.get().is_none_or(|last| last.elapsed() > Duration::from_secs(10)) {
         LAST.set(Some(Instant::now()));
         tracing::warn!(%from, "{why}");

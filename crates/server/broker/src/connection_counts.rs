@@ -47,7 +47,8 @@ impl ConnectionCounts {
 
     /// At the admin port, which takes the same passwords.
     pub fn wrong_password(&self) {
-        *self.lock().failed_logins.entry(Closed::WrongPassword.reason().into()).or_default() += 1;
+        let reason = Closed::WrongPassword { user: None }.reason();
+        *self.lock().failed_logins.entry(reason.into()).or_default() += 1;
     }
 
     fn lock(&self) -> MutexGuard<'_, ConnectionTotals> {

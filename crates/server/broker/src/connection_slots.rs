@@ -17,6 +17,8 @@ use tokio::time::{Instant, timeout};
 use weir_access::Principal;
 use weir_kafka::{Closed, ConnectionId};
 
+use crate::security::Certified;
+
 pub(crate) struct ConnectionSlots {
     pub limit: usize,
     /// Among so many, nobody is put out who has been idle for less. The newcomer waits instead.
@@ -45,11 +47,17 @@ struct User;
 struct Occupant {
     user: Weak<User>,
     last_heard: LastHeard,
-    identity: Option<Principal>,
+    login: Option<Login>,
     is_sheltered: bool,
     /// Dropping this ends the connection, and so does sending another reason than eviction.
     stay: oneshot::Sender<Closed>,
     must_reset: Arc<AtomicBool>,
+}
+
+/// What keeps a connection's login good.
+pub(crate) struct Login {
+    pub identity: Principal,
+    pub certified: Option<Arc<Certified>>,
 }
 
 /// Counts toward the limit until it is dropped.
@@ -87,7 +95,7 @@ impl ConnectionSlots {
         &self,
         id: ConnectionId,
         user: String,
-        identity: Option<Principal>,
+        login: Option<Login>,
         file: OwnedSemaphorePermit,
     ) -> ConnectionSlot {
         let permit = self.make_room_in(&self.free).await;
@@ -111,7 +119,7 @@ impl ConnectionSlots {
         let occupant = Occupant {
             is_sheltered,
             user: known.clone(),
-            identity,
+            login,
             last_heard: last_heard.clone(),
             stay,
             must_reset: must_reset.clone(),
@@ -136,11 +144,18 @@ impl ConnectionSlots {
         }
     }
 
-    pub fn close_those_of(&self, is_deleted: impl Fn(&Principal) -> bool) {
+    pub fn pick_from_logins<T>(&self, pick: impl Fn(&Login) -> Option<T>) -> Vec<T> {
+        let occupants = self.occupants.lock().expect("nothing panics while it is locked");
+        occupants.by_idleness.values().filter_map(|it| pick(it.login.as_ref()?)).collect()
+    }
+
+    /// Closes each connection for whose login `ending` gives a reason.
+    pub fn end_logins(&self, ending: impl Fn(&Login) -> Option<Closed>) {
         let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
-        let must_go = |_: &_, it: &mut Occupant| it.identity.as_ref().is_some_and(&is_deleted);
-        for (_, occupant) in occupants.by_idleness.extract_if(.., must_go) {
-            let _ = occupant.stay.send(Closed::UserDeleted);
+        let all = &mut occupants.by_idleness;
+        let ended = all.iter().filter_map(|(&key, it)| Some((key, ending(it.login.as_ref()?)?)));
+        for (key, why) in Vec::from_iter(ended) {
+            let _ = all.remove(&key).expect("it was found").stay.send(why);
         }
     }
 

@@ -84,3 +84,4 @@ pub use status::{
 };
 pub use weir_jobs::BatchFate;
 pub use weir_jobs::GrowthError;
+pub use weir_kafka::audit::TARGET as AUDIT;

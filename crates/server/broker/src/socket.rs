@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
@@ -65,6 +66,12 @@ impl UnderTls for BufReader<Tcp> {
 }
 
 impl Socket {
+    /// The other end's chain, its own first. Empty unless TLS asked for one and has verified it.
+    pub fn peer_certificates(&self) -> &[CertificateDer<'static>] {
+        let Self::Encrypted(tls) = self else { return &[] };
+        tls.get_ref().1.peer_certificates().unwrap_or_default()
+    }
+
     pub fn tcp(&mut self) -> &mut Tcp {
         match self {
             Self::Plain(tcp) => tcp,

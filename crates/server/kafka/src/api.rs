@@ -51,7 +51,7 @@ apis! {
     Produce:                 3..=13,  9, 100 * MIB;
     Fetch:                   4..=17, 12,   4 * MIB;
     ListOffsets:             1..=11,  6,   2 * MIB;
-    Metadata:                0..=12,  9,   2 * MIB;
+    Metadata:                0..=13,  9,   2 * MIB;
     OffsetCommit:            2..=10,  8,   4 * MIB;
     OffsetFetch:             1..=10,  6,   2 * MIB;
     FindCoordinator:         0..=5,   3,   MIB;

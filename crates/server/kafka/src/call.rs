@@ -15,6 +15,7 @@ use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
+use crate::audit::{self, Who};
 use crate::budget::{ALLOWANCE, Account};
 use crate::client::Client;
 use crate::codes::{self, Code};
@@ -37,10 +38,11 @@ impl<B> Wire<B> {
         operation: Operation,
         on: Resource,
     ) -> Result<(), Code> {
-        if client.can(view, operation, on) { Ok(()) } else { Err(self.deny(on)) }
+        if client.can(view, operation, on) { Ok(()) } else { Err(self.deny(client, operation, on)) }
     }
 
-    pub(crate) fn deny(&self, on: Resource) -> Code {
+    pub(crate) fn deny(&self, client: &Client, operation: Operation, on: Resource) -> Code {
+        audit::denial(Who::of(client), operation, on);
         self.meters.tally().denied(on);
         codes::forbidden(on)
     }
@@ -120,7 +122,11 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     pub fn may_create(&self, topic: &str) -> Result<(), Code> {
-        if self.can_create(topic) { Ok(()) } else { Err(self.wire.deny(Resource::Topic(topic))) }
+        if self.can_create(topic) {
+            Ok(())
+        } else {
+            Err(self.wire.deny(self.client, Operation::Create, Resource::Topic(topic)))
+        }
     }
 
     pub fn can_create(&self, topic: &str) -> bool {
@@ -200,9 +206,13 @@ impl<'a, B: Backend> Call<'a, B> {
         shard: ShardId,
         request: GroupRequest,
     ) -> Result<GroupReply, Refusal> {
+        let audited = audit::of_group_request(Who::of(self.client), &self.view().catalog, &request);
         let call = GroupCall { user: self.client.user(), request };
         match self.wire.backend.ask(Request::Group(shard, call)).await {
-            Reply::Group(reply) => reply,
+            Reply::Group(reply) => {
+                audited.into_iter().for_each(|change| change.settle_group_request(&reply));
+                reply
+            }
             other => mismatched(other),
         }
     }
@@ -243,13 +253,19 @@ impl<'a, B: Backend> Call<'a, B> {
         deadline: Instant,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
-        let by = self.client.pass.as_ref().map(|pass| pass.requester());
+        let by = self.client.pass.as_ref().map(|pass| pass.requester(&self.view().catalog));
+        let audited = audit::of_command(Who::of(self.client), &self.view().catalog, &command);
         let mut command = self.view().catalog.requested_by(by, command, seen);
         if self.reuses_offsets.get() {
             command = self.view().catalog.reusing_offsets(command);
         }
         let takes_away = self.view().catalog.takes_away(&command);
-        match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
+        let reply =
+            self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await;
+        if let (Some(change), Reply::Catalog(reply)) = (audited, &reply) {
+            change.settle_command(reply);
+        }
+        match reply {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 // A repeat that has timed out before is outdated by its own first try.
                 if takes_away && matches!(outcome, Ok(_) | Err(Rejection::Outdated)) {

@@ -42,7 +42,18 @@ pub enum Closed {
     #[error("the client failed to log in: {0}")]
     LoginFailed(&'static str),
     #[error("the client failed to log in: wrong user name or password")]
-    WrongPassword,
+    WrongPassword {
+        /// Whom it claimed to be, if there is such a user.
+        user: Option<String>,
+    },
+    #[error("the client's certificate was refused: {0}")]
+    BadCertificate(String),
+    #[error("the client's token was refused: {0}")]
+    BadToken(String),
+    #[error("the client's token has expired, and it has not sent a new one")]
+    TokenExpired,
+    #[error("no known key fits the client's token, and the provider's latest keys cannot be had")]
+    NoKeys,
     #[error("the TLS handshake failed: {0}")]
     Tls(std::io::Error),
     #[error("it had been idle longest, and a new connection needed its place")]
@@ -57,10 +68,13 @@ pub enum Closed {
 
 impl Closed {
     /// All that [`reason`](Self::reason) gives.
-    pub const REASONS: [&str; 9] = [
+    pub const REASONS: [&str; 12] = [
         "socket",
         "tls",
         "wrong_password",
+        "bad_token",
+        "token_expired",
+        "no_keys",
         "no_login",
         "bad_request",
         "stalled",
@@ -81,8 +95,11 @@ impl Closed {
     pub fn reason(&self) -> &'static str {
         match self {
             Self::Io(_) => "socket",
-            Self::Tls(_) => "tls",
-            Self::WrongPassword => "wrong_password",
+            Self::Tls(_) | Self::BadCertificate(_) => "tls",
+            Self::WrongPassword { .. } => "wrong_password",
+            Self::BadToken(_) => "bad_token",
+            Self::TokenExpired => "token_expired",
+            Self::NoKeys => "no_keys",
             Self::NotLoggedIn { .. } | Self::LoginFailed(_) => "no_login",
             Self::ImpossibleSize { .. }
             | Self::UnknownApi { .. }

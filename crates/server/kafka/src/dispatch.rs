@@ -16,8 +16,8 @@ use crate::groups::{
 use crate::response::Response;
 use crate::transactions::newest_connections::{self, Purpose};
 use crate::{
-    Backend, Closed, fetch, metadata, offsets, producer_id, security, transactions, undelete,
-    unsupported,
+    Backend, Closed, fetch, metadata, offsets, producer_id, reauthentication, transactions,
+    undelete, unsupported,
 };
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
@@ -98,8 +98,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::AlterPartitionReassignments => run(call, unsupported::reassign),
         Api::ShareGroupHeartbeat => run(call, unsupported::share_group),
 
-        Api::SaslHandshake => run(call, security::late_handshake),
-        Api::SaslAuthenticate => run(call, security::late_authenticate),
+        Api::SaslHandshake => run(call, reauthentication::handshake),
+        Api::SaslAuthenticate => reauthentication::authenticate(call).boxed_local(),
         Api::DescribeAcls => run(call, acls::describe),
         Api::CreateAcls => run_and_archive(call, acls::create),
         Api::DeleteAcls => run_and_archive(call, acls::delete),

@@ -8,7 +8,8 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `listener`, `login`, `guesses`, `connection`, `security`, `pass`, `newer_rules`, `closed` |
+//! | one client's socket | `listener`, `connection`, `closed` |
+//! | who the client is | `login`, `guesses`, `security`, `tokens`, `reauthentication`, `pass`, `newer_rules` |
 //! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
@@ -18,7 +19,7 @@
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
-//! | what the operator sees | `meters` |
+//! | what the operator sees | `meters`, `audit` |
 //! | the rest of the broker | `backend` |
 
 mod accounts;
@@ -26,6 +27,7 @@ mod admin;
 mod answered;
 mod api;
 mod api_versions;
+pub mod audit;
 mod awaited;
 mod backend;
 mod behind_refusals;
@@ -58,10 +60,12 @@ mod pass;
 mod produce;
 mod producer_id;
 mod quirks;
+mod reauthentication;
 mod received;
 mod response;
 mod routing;
 mod security;
+mod tokens;
 mod transactions;
 mod undelete;
 mod unsent;
@@ -84,13 +88,14 @@ pub use fairness::{COLD_COPIES_PART, Fairness};
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
 pub use groups::assignment::assigned_partitions;
-pub use listener::Listener;
-pub use login::log_in;
+pub use listener::{Listener, Methods};
+pub use login::{log_in, log_in_by_certificate};
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
+pub use tokens::Tokens;
 pub use version_6::kafkajs_reconnects::RecentRewinds;
 
 use budget::Budget;

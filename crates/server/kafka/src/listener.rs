@@ -17,7 +17,24 @@ pub struct Listener {
     /// The operator has not asked for them, so they wait for a cluster version that has them by default.
     pub has_transactions_by_default: bool,
     /// Of no effect on an open cluster.
-    pub has_logins: bool,
+    pub methods: Methods,
+}
+
+/// The ways in which a client may log in. Where there is none, it is anonymous.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Methods {
+    pub password: bool,
+    pub certificate: bool,
+    pub oauth: bool,
+}
+
+impl Methods {
+    pub const NONE: Self = Self { password: false, certificate: false, oauth: false };
+    pub const PASSWORD: Self = Self { password: true, ..Self::NONE };
+
+    pub fn has_sasl(self) -> bool {
+        self.password || self.oauth
+    }
 }
 
 impl Default for Listener {
@@ -27,7 +44,7 @@ impl Default for Listener {
             has_tls: false,
             has_transactions: false,
             has_transactions_by_default: false,
-            has_logins: true,
+            methods: Methods::PASSWORD,
         }
     }
 }
@@ -41,6 +58,11 @@ pub(crate) struct Endpoint {
 }
 
 impl Listener {
+    /// Where its settings are.
+    pub fn section(&self) -> String {
+        self.name.as_ref().map_or("kafka".into(), |name| format!("listeners.{name}"))
+    }
+
     pub(crate) fn offers_transactions(&self, view: &View) -> bool {
         self.has_transactions
             && (!self.has_transactions_by_default

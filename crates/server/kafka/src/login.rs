@@ -19,33 +19,45 @@ use weir_node::View;
 
 use crate::api::Api;
 use crate::api_versions::api_versions;
-use crate::call::text;
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
-use crate::{Arrival, Closed, ConnectionId, Listener, Security};
+use crate::security::failure;
+use crate::tokens::{OAUTHBEARER, TokenSession, lifetime_ms};
+use crate::{Arrival, Closed, ConnectionId, Listener, Methods, Security, audit};
 
 const LARGEST_FRAME: usize = 4 << 10;
 /// A client asks again only to step down to a version that we have.
 const MOST_API_VERSIONS: usize = 4;
 
 /// Slows down a guesser, and a client that would otherwise retry in a tight loop.
-const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
+const BEFORE_A_REFUSAL: Duration = Duration::from_millis(100);
 
-/// PLAIN comes last, and is left out without TLS.
-const METHODS: [(&str, Method); 3] = [
+const METHODS: [(&str, Method); 4] = [
     ("SCRAM-SHA-256", Method::Scram(Mechanism::Sha256)),
     ("SCRAM-SHA-512", Method::Scram(Mechanism::Sha512)),
     ("PLAIN", Method::Plain),
+    (OAUTHBEARER, Method::Bearer),
 ];
 
 #[derive(Clone, Copy)]
 enum Method {
     Scram(Mechanism),
     Plain,
+    Bearer,
+}
+
+impl Method {
+    fn is_offered_by(self, Listener { methods, has_tls, .. }: &Listener) -> bool {
+        match self {
+            Self::Scram(_) => methods.password,
+            Self::Plain => methods.password && *has_tls,
+            Self::Bearer => methods.oauth,
+        }
+    }
 }
 
 /// Needs nothing of a client thread, and should not run on one. `view` gives the latest.
@@ -63,35 +75,58 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     let last_heard = LastHeard::default();
     let mut profile = ClientProfile::default();
     let incarnation = view().catalog.incarnation();
+    let mut session = None;
     let identity = match security {
         None => None,
-        Some(security) if !listener.has_logins => {
+        Some(security) if listener.methods == Methods::NONE => {
             Some(security.gate.anonymous(view().catalog.access()))
         }
+        Some(_) if !listener.methods.has_sasl() => {
+            return Err(Closed::LoginFailed("this listener takes only certificates"));
+        }
         Some(security) => {
-            let (stream, profile, has_tls) = (&mut stream, &mut profile, listener.has_tls);
-            let has_transactions = listener.offers_transactions(&view());
+            let (stream, profile, listener) = (&mut stream, &mut profile, &listener);
             let mut login = Login {
                 view,
                 has_advanced,
                 security,
                 stream,
                 profile,
-                has_tls,
-                has_transactions,
+                listener,
+                largest_frame: LARGEST_FRAME,
                 from: peer.ip(),
                 user: String::new(),
                 is_bare: false,
                 unanswered: None,
+                expiry: None,
             };
             let identity = timeout(Security::DEADLINE, login.run()).await;
+            session = login.expiry.map(TokenSession::until);
             Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
         }
     };
     let pass = identity.zip(security).map(|(identity, security)| {
-        Box::new(Pass::new(identity, peer.ip(), incarnation, security.newer_rules.clone()))
+        let mut pass = Pass::new(identity, peer.ip(), incarnation, security.newer_rules.clone());
+        pass.session = session;
+        Box::new(pass)
     });
     Ok(Arrival::new(stream, connection, peer, listener, pass, profile, last_heard))
+}
+
+/// For a client whose certificate has shown TLS who it is. It uses no SASL.
+pub fn log_in_by_certificate<S: AsyncRead + AsyncWrite + Unpin>(
+    security: &Security,
+    identity: Principal,
+    view: &View,
+    stream: S,
+    connection: ConnectionId,
+    peer: SocketAddr,
+    listener: Listener,
+) -> Arrival<S> {
+    assert!(listener.methods.certificate, "no other listener asks for one");
+    let (incarnation, newer_rules) = (view.catalog.incarnation(), security.newer_rules.clone());
+    let pass = Some(Box::new(Pass::new(identity, peer.ip(), incarnation, newer_rules)));
+    Arrival::new(stream, connection, peer, listener, pass, Default::default(), LastHeard::default())
 }
 
 struct Login<'a, V, S> {
@@ -100,14 +135,16 @@ struct Login<'a, V, S> {
     security: &'a Security,
     stream: &'a mut S,
     profile: &'a mut ClientProfile,
-    has_tls: bool,
-    has_transactions: bool,
+    listener: &'a Listener,
+    largest_frame: usize,
     from: IpAddr,
     /// Who it claims to be.
     user: String,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
+    /// Of the bearer token that has been accepted, since 1970.
+    expiry: Option<Duration>,
 }
 
 impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
@@ -117,39 +154,64 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let outcome = match method {
             Method::Scram(mechanism) => self.scram(mechanism, &token).await?,
             Method::Plain => self.plain(&token).await.map(|identity| (identity, String::new())),
+            Method::Bearer => return self.bearer(&token).await,
         };
         self.security.pace(self.from, &self.user, outcome.is_ok()).await;
         if let Ok((identity, last_word)) = outcome {
             return self.send_token(&last_word).await.map(|()| identity);
         }
-        sleep(AFTER_A_WRONG_PASSWORD).await;
-        if let Some(frame) = self.unanswered.take() {
-            let refusal = SaslAuthenticateResponse::default()
-                .with_error_code(Code::SaslAuthenticationFailed.code())
-                .with_error_message(Some(text(format!("Authentication failed: {Denied}"))));
-            self.send(frame.encode_response(&refusal, frame.version)?).await?;
+        self.refuse(&Denied.to_string()).await?;
+        let user = audit::known_user((self.view)().catalog.access(), &self.user).map(String::from);
+        Err(Closed::WrongPassword { user })
+    }
+
+    /// Where Kafka takes a further round trip to say `invalid_token`, this says at once what is wrong.
+    async fn bearer(&mut self, message: &[u8]) -> Result<Principal, Closed> {
+        let tokens = self.security.tokens.as_ref().expect("the listener takes them");
+        match tokens.check(message).await {
+            Ok((identity, expiry)) => {
+                self.expiry = Some(expiry);
+                self.send_token("").await.map(|()| identity)
+            }
+            Err(why @ Closed::BadToken(_)) => self.refuse(&why.to_string()).await.and(Err(why)),
+            Err(why) => Err(why),
         }
-        Err(Closed::WrongPassword)
+    }
+
+    async fn refuse(&mut self, why: &str) -> Result<(), Closed> {
+        sleep(BEFORE_A_REFUSAL).await;
+        if let Some(frame) = self.unanswered.take() {
+            // A guesser who has hung up by now has failed all the same.
+            let _ = self.send(frame.encode_response(&failure(why), frame.version)?).await;
+        }
+        Ok(())
     }
 
     async fn handshake(&mut self) -> Result<Method, Closed> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                let response = api_versions(&frame, true, self.has_transactions, self.profile)?;
+                let response =
+                    api_versions(&frame, true, self.listener.offers_transactions(&(self.view)()), self.profile)?;
                 self.send(response).await?;
                 frame = self.receive_frame().await?;
             }
         }
         let request: SaslHandshakeRequest = decode_only(&frame, Api::SaslHandshake)?;
-        let offered = if self.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
+        let offered =
+            Vec::from_iter(METHODS.into_iter().filter(|(_, it)| it.is_offered_by(self.listener)));
         let chosen = offered.iter().find(|(name, _)| *name == request.mechanism.as_str());
         let response = SaslHandshakeResponse::default()
             .with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect())
             .with_error_code(chosen.map_or(Code::UnsupportedSaslMechanism.code(), |_| 0));
         self.send(frame.encode_response(&response, frame.version)?).await?;
         self.is_bare = frame.version == 0;
-        let &(_, method) = chosen.ok_or(Closed::LoginFailed("use SCRAM, or PLAIN with TLS"))?;
+        let &(_, method) = chosen.ok_or(Closed::LoginFailed(
+            "its mechanism is not among this listener's methods, or is PLAIN without TLS",
+        ))?;
+        if let Method::Bearer = method {
+            self.largest_frame = Api::SaslAuthenticate.max_bytes();
+        }
         Ok(method)
     }
 
@@ -195,6 +257,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         };
         let response = SaslAuthenticateResponse::default()
             .with_auth_bytes(token.to_owned().into())
+            .with_session_lifetime_ms(self.expiry.map_or(0, lifetime_ms))
             .with_error_message(None);
         self.send(frame.encode_response(&response, frame.version)?).await
     }
@@ -208,7 +271,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
     /// One frame, with its length.
     async fn receive(&mut self) -> Result<Bytes, Closed> {
         let size = self.stream.read_i32().await?;
-        if size as usize > LARGEST_FRAME {
+        if size as usize > self.largest_frame {
             return Err(Closed::ImpossibleSize { size });
         }
         let mut frame = size.to_be_bytes().to_vec();

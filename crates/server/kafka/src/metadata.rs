@@ -229,7 +229,7 @@ impl Answer<'_> {
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
-        // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
+        // The librdkafka that needs lingering speaks v12 or later. KafkaJS, at v6, is stalled by it.
         let lingers =
             |id| *version >= 12 && (view.lingering.contains(&id) || may_coordinate.contains(&id));
         // Clients forget whoever is not listed, and would then have only this broker to ask.
@@ -306,6 +306,11 @@ impl Answer<'_> {
     fn end(mut self, operations: i32) {
         if (8..=10).contains(&self.version) {
             self.writer.i32(operations);
+        }
+        if self.version >= 13 {
+            // Never REBOOTSTRAP_REQUIRED: the client would forget brokers that work, for addresses
+            // that may not (journal/sending-clients-back-to-their-bootstrap-list.md).
+            self.writer.i16(0);
         }
         self.writer.end_struct();
     }

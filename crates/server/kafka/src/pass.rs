@@ -14,6 +14,7 @@ use weir_types::{CatalogVersion, Incarnation, TopicId};
 
 use crate::Closed;
 use crate::newer_rules::NewerRules;
+use crate::tokens::TokenSession;
 
 /// Eight bytes each.
 const TOPICS_REMEMBERED: usize = 1024;
@@ -22,6 +23,8 @@ const TOPICS_REMEMBERED: usize = 1024;
 pub struct Pass {
     identity: Principal,
     host: IpAddr,
+    /// `None` unless it came with a token.
+    pub session: Option<TokenSession>,
     /// Of the catalog that let it in. A revival can take back users, and the count of changes.
     incarnation: Incarnation,
     newer_rules: Arc<NewerRules>,
@@ -41,6 +44,7 @@ impl Pass {
         Self {
             identity,
             host,
+            session: None,
             incarnation,
             newer_rules,
             as_of: Cell::new(None),
@@ -57,8 +61,8 @@ impl Pass {
         &self.identity
     }
 
-    pub fn requester(&self) -> Requester {
-        Requester { principal: self.identity.clone(), host: self.host }
+    pub fn requester(&self, catalog: &Catalog) -> Requester {
+        self.identity.requester(catalog.access(), self.host)
     }
 
     pub fn is_anonymous(&self) -> bool {
@@ -95,6 +99,12 @@ impl Pass {
     pub fn may_write(&self, catalog: &Catalog, topic: &Topic) -> bool {
         let on = Resource::Topic(&topic.name);
         self.operations(catalog, on, || Some(topic.id)).contains(Operation::Write)
+    }
+
+    /// Why it is good for no request but a new login, if it is not.
+    #[inline]
+    pub fn ending(&self) -> Option<Closed> {
+        self.session.as_ref()?.ending()
     }
 
     /// Kafka's rule for who may have a producer id.

@@ -1,7 +1,7 @@
 //! InitProducerId. Without a transactional id it always gives a new id, at epoch 0.
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
-use weir_access::Resource;
+use weir_access::{Operation, Resource};
 use weir_types::{ProducerEpoch, ProducerId};
 
 use crate::call::Call;
@@ -18,7 +18,9 @@ pub async fn init<B: Backend>(
     let first_epoch = |serial| ProducerEpoch { producer: issue(call, &request, serial), epoch: 0 };
     let granted = match &request.transactional_id {
         Some(id) if !id.is_empty() => transactions::producer::init(call, id, &request).await,
-        _ if !writes_somewhere(call) => Err(call.wire.deny(Resource::Cluster)),
+        _ if !writes_somewhere(call) => {
+            Err(call.wire.deny(call.client, Operation::IdempotentWrite, Resource::Cluster))
+        }
         _ => call.ask_producer_id().await.map(first_epoch).map_err(codes::producer_id),
     };
     let response = InitProducerIdResponse::default();

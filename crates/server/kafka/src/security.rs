@@ -6,17 +6,15 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use kafka_protocol::messages::{
-    SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
-};
+use kafka_protocol::messages::SaslAuthenticateResponse;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use weir_access::{Denied, Gate, Mechanism, Operation, Principal, Resource, Verifier};
 use weir_catalog::Catalog;
 
-use crate::Backend;
-use crate::call::Call;
+use crate::Tokens;
+use crate::call::text;
 use crate::codes::Code;
 use crate::guesses::Guesses;
 use crate::newer_rules::NewerRules;
@@ -30,6 +28,8 @@ const AFTER_TOO_MANY_GUESSES: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Security {
     pub gate: Gate,
+    /// `None` if no listener takes tokens.
+    pub tokens: Option<Arc<Tokens>>,
     pub newer_rules: Arc<NewerRules>,
     hashers: Handle,
     turns: Arc<Semaphore>,
@@ -46,6 +46,7 @@ impl Security {
         let (turns, guesses) = (Semaphore::new(HASHES_AT_ONCE), Guesses::new(Instant::now()));
         Self {
             gate,
+            tokens: None,
             newer_rules: Arc::default(),
             hashers,
             turns: turns.into(),
@@ -124,17 +125,9 @@ impl Security {
     }
 }
 
-/// A connection logs in once, or on an open cluster not at all.
-pub async fn late_handshake<B: Backend>(
-    _: &Call<'_, B>,
-    _: SaslHandshakeRequest,
-) -> SaslHandshakeResponse {
-    SaslHandshakeResponse::default().with_error_code(Code::IllegalSaslState.code())
-}
-
-pub async fn late_authenticate<B: Backend>(
-    _: &Call<'_, B>,
-    _: SaslAuthenticateRequest,
-) -> SaslAuthenticateResponse {
-    SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code())
+/// Clients show `why` to their users.
+pub fn failure(why: &str) -> SaslAuthenticateResponse {
+    SaslAuthenticateResponse::default()
+        .with_error_code(Code::SaslAuthenticationFailed.code())
+        .with_error_message(Some(text(format!("Authentication failed: {why}"))))
 }

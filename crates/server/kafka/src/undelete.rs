@@ -175,7 +175,7 @@ fn own_deletion<B: Backend>(call: &Call<B>, id: u64) -> Result<(TopicDeletion, S
 }
 
 fn reaches<B: Backend>(call: &Call<B>, deleted_at: CatalogVersion) -> bool {
-    call.client.pass.as_ref().map(|pass| pass.requester().principal).is_none_or(|it| {
+    call.client.pass.as_ref().map(|pass| pass.identity()).is_none_or(|it| {
         it.is_super || call.view().catalog.has_same_rights_as_at(&it.user, deleted_at)
     })
 }

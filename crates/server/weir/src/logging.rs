@@ -59,7 +59,9 @@ pub fn start(json: bool) {
 fn filter(text: &str) -> Option<EnvFilter> {
     let parts = Vec::from_iter(text.split(',').map(str::trim));
     let has_level = |part: &&str| part.contains('=') || part.parse::<LevelFilter>().is_ok();
-    EnvFilter::try_new(parts.join(",")).ok().filter(|_| parts.iter().all(has_level))
+    // Only a part that names the audit log turns it off.
+    let all = format!("{}=info,{}", weir_broker::AUDIT, parts.join(","));
+    EnvFilter::try_new(all).ok().filter(|_| parts.iter().all(has_level))
 }
 
 /// Before the process ends. The last thing that a stop says is whether it has left its proof.
@@ -74,5 +76,15 @@ pub fn last_words(message: &str) {
     match QUEUED.get() {
         Some(errors) => errors.close_with(format!("{message}\n").as_bytes()),
         None => anstream::eprintln!("{message}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_filter_that_names_the_audit_log_turns_it_off() {
+        let filter = |text| super::filter(text).unwrap().to_string();
+        assert_eq!(filter("off"), "weir::audit=info,off");
+        assert_eq!(filter("warn,weir::audit=off"), "weir::audit=off,warn");
     }
 }

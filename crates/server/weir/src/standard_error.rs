@@ -16,6 +16,8 @@ const WAIT_FOR_A_WRITE: Duration = Duration::from_millis(100);
 const WAIT_FOR_THE_LAST_WRITE: Duration = Duration::from_secs(2);
 /// Beyond this, messages are dropped. Errors have as much again.
 const MOST_BYTES: usize = 1 << 20;
+/// The audit log has room of its own, for a burst of changes, and takes none from other messages.
+const MOST_AUDIT_BYTES: usize = 16 << 20;
 const NO_PANIC: &str = "nothing panics under it";
 
 #[derive(Default)]
@@ -26,8 +28,10 @@ pub struct StandardError {
 
 #[derive(Default)]
 struct Queue {
-    messages: VecDeque<Vec<u8>>,
+    /// Each with whether it is the audit log's.
+    messages: VecDeque<(Vec<u8>, bool)>,
     bytes: usize,
+    audit_bytes: usize,
     taken: u64,
     written: u64,
     dropped: u64,
@@ -36,6 +40,20 @@ struct Queue {
     /// What `written` was when even last words gave up. Until it moves, no others wait.
     blocked_at: Option<u64>,
     is_closed: bool,
+}
+
+impl Queue {
+    fn bytes_of(&mut self, is_audit: bool) -> &mut usize {
+        if is_audit { &mut self.audit_bytes } else { &mut self.bytes }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Class {
+    Ordinary,
+    Error,
+    /// Threads that acknowledge write these, so they never wait.
+    Audit,
 }
 
 impl StandardError {
@@ -53,12 +71,12 @@ impl StandardError {
 
     /// Waits longer, since the process may end next, and a busy machine alone can use up `WAIT_FOR_A_WRITE`.
     pub fn last_words(&self, message: &[u8]) {
-        self.wait_long(self.enqueue(message, 2 * MOST_BYTES));
+        self.wait_long(self.enqueue(message, Class::Error));
     }
 
     /// Likewise, and drops whatever other threads say until the exit, so that this is the last line.
     pub fn close_with(&self, message: &[u8]) {
-        let (mut queue, ours) = self.enqueue(message, 2 * MOST_BYTES);
+        let (mut queue, ours) = self.enqueue(message, Class::Error);
         queue.is_closed = true;
         self.wait_long((queue, ours));
     }
@@ -73,7 +91,7 @@ impl StandardError {
     }
 
     pub fn say(&self, message: &[u8]) {
-        let (queue, ours) = self.enqueue(message, MOST_BYTES);
+        let (queue, ours) = self.enqueue(message, Class::Ordinary);
         let is_awaited = |it: &mut Queue| it.written < ours && !it.is_stuck;
         let waited = self.changed.wait_timeout_while(queue, WAIT_FOR_A_WRITE, is_awaited);
         let mut queue = waited.expect(NO_PANIC).0;
@@ -81,14 +99,20 @@ impl StandardError {
     }
 
     /// Returns how many messages must have been written for this one to be out.
-    fn enqueue(&self, message: &[u8], most: usize) -> (MutexGuard<'_, Queue>, u64) {
+    fn enqueue(&self, message: &[u8], class: Class) -> (MutexGuard<'_, Queue>, u64) {
+        let most = match class {
+            Class::Ordinary => MOST_BYTES,
+            Class::Error => 2 * MOST_BYTES,
+            Class::Audit => MOST_AUDIT_BYTES,
+        };
+        let is_audit = class == Class::Audit;
         let mut queue = self.queue.lock().expect(NO_PANIC);
-        if queue.is_closed || queue.bytes > most {
+        if queue.is_closed || *queue.bytes_of(is_audit) > most {
             queue.dropped += 1;
             return (queue, 0);
         }
-        queue.messages.push_back(message.to_vec());
-        queue.bytes += message.len();
+        queue.messages.push_back((message.to_vec(), is_audit));
+        *queue.bytes_of(is_audit) += message.len();
         queue.taken += 1;
         self.changed.notify_all();
         let ours = queue.taken;
@@ -99,12 +123,12 @@ impl StandardError {
         let queue = self.queue.lock().expect(NO_PANIC);
         let mut queue =
             self.changed.wait_while(queue, |it| it.messages.is_empty()).expect(NO_PANIC);
-        let message = queue.messages.pop_front().expect("it waited for one");
+        let (message, is_audit) = queue.messages.pop_front().expect("it waited for one");
         drop(queue);
         // There is nowhere to report that it is closed.
         let _ = out.write_all(&message);
         let mut queue = self.queue.lock().expect(NO_PANIC);
-        queue.bytes -= message.len();
+        *queue.bytes_of(is_audit) -= message.len();
         queue.written += 1;
         self.changed.notify_all();
         if queue.messages.is_empty() {
@@ -122,27 +146,32 @@ impl StandardError {
 /// Each write is one whole message.
 pub struct Message {
     errors: &'static StandardError,
-    is_error: bool,
+    class: Class,
 }
 
 impl MakeWriter<'_> for &'static StandardError {
     type Writer = Message;
 
     fn make_writer(&self) -> Message {
-        Message { errors: self, is_error: false }
+        Message { errors: self, class: Class::Ordinary }
     }
 
     fn make_writer_for(&self, about: &Metadata<'_>) -> Message {
-        Message { errors: self, is_error: *about.level() == Level::ERROR }
+        let class = match *about.level() {
+            _ if about.target() == weir_broker::AUDIT => Class::Audit,
+            Level::ERROR => Class::Error,
+            _ => Class::Ordinary,
+        };
+        Message { errors: self, class }
     }
 }
 
 impl Write for Message {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
-        if self.is_error {
-            self.errors.last_words(message)
-        } else {
-            self.errors.say(message)
+        match self.class {
+            Class::Ordinary => self.errors.say(message),
+            Class::Error => self.errors.last_words(message),
+            Class::Audit => drop(self.errors.enqueue(message, Class::Audit)),
         }
         Ok(message.len())
     }
@@ -180,6 +209,15 @@ mod tests {
         errors.last_words(b"the end");
         let queue = errors.queue.lock().unwrap();
         assert!(queue.written == 2 || queue.blocked_at.is_some(), "it did not wait");
+    }
+
+    #[test]
+    fn audit_entries_that_nobody_reads_are_bounded_and_crowd_out_no_other_message() {
+        let errors = StandardError::default();
+        (0..20).for_each(|_| drop(errors.enqueue(&vec![0; 1 << 20], Class::Audit)));
+        errors.say(b"an election");
+        let queue = errors.queue.lock().unwrap();
+        assert_eq!((queue.taken, queue.dropped), (18, 3));
     }
 
     #[test]

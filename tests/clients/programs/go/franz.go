@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -14,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/oauth"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
@@ -48,16 +52,37 @@ var franzModes = modes{
 }
 
 func franzClient(options ...kgo.Opt) *kgo.Client {
-	if login := job.Login; login != nil {
-		roots := x509.NewCertPool()
-		roots.AppendCertsFromPEM(must(os.ReadFile(login.CA)))
-		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(map[string]sasl.Mechanism{
-			"PLAIN":         plain.Auth{User: login.User, Pass: login.Password}.AsMechanism(),
-			"SCRAM-SHA-256": scram.Auth{User: login.User, Pass: login.Password}.AsSha256Mechanism(),
-			"SCRAM-SHA-512": scram.Auth{User: login.User, Pass: login.Password}.AsSha512Mechanism(),
-		}[login.Mechanism]))
+	if job.Login != nil {
+		options = append(options, franzLogin()...)
 	}
 	return must(kgo.NewClient(append(options, kgo.SeedBrokers(brokers()...))...))
+}
+
+func franzLogin() []kgo.Opt {
+	login, config := job.Login, &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(login.CA)))
+	if login.Certificate != "" {
+		config.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(login.Certificate, login.Certificate))}
+		return []kgo.Opt{kgo.DialTLSConfig(config)}
+	}
+	return []kgo.Opt{kgo.DialTLSConfig(config), kgo.SASL(map[string]sasl.Mechanism{
+		"PLAIN":         plain.Auth{User: login.User, Pass: login.Password}.AsMechanism(),
+		"SCRAM-SHA-256": scram.Auth{User: login.User, Pass: login.Password}.AsSha256Mechanism(),
+		"SCRAM-SHA-512": scram.Auth{User: login.User, Pass: login.Password}.AsSha512Mechanism(),
+		"OAUTHBEARER":   oauth.Oauth(fetchToken),
+	}[login.Mechanism])}
+}
+
+func fetchToken(context.Context) (oauth.Auth, error) {
+	request := must(http.NewRequest("POST", job.Login.Endpoint, strings.NewReader("grant_type=client_credentials")))
+	request.SetBasicAuth(job.Login.User, job.Login.Password)
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	var answer struct {
+		Token string `json:"access_token"`
+	}
+	err := json.NewDecoder(response.Body).Decode(&answer)
+	return oauth.Auth{Token: answer.Token}, err
 }
 
 func franzProduce() {

@@ -20,7 +20,7 @@ var job struct {
 	DefaultReset                                                                  bool `json:"default_reset"`
 	Timestamp                                                                     int64
 	Count                                                                         int
-	Login                                                                         *struct{ User, Password, Mechanism, CA string }
+	Login                                                                         *struct{ User, Password, Mechanism, CA, Certificate, Endpoint string }
 }
 
 type record struct {

@@ -76,12 +76,28 @@ public class JavaClient {
     }
 
     static void logIn(JsonNode login) {
-        var mechanism = login.get("mechanism").asText();
-        var module = mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";
         settings.put("security.protocol", "SASL_SSL");
         settings.put("ssl.truststore.type", "PEM");
         settings.put("ssl.truststore.location", login.get("ca").asText());
+        if (login.has("certificate")) {
+            settings.put("security.protocol", "SSL");
+            settings.put("ssl.keystore.type", "PEM");
+            settings.put("ssl.keystore.location", login.get("certificate").asText());
+            return;
+        }
+        var mechanism = login.get("mechanism").asText();
         settings.put("sasl.mechanism", mechanism);
+        if (login.has("endpoint")) {
+            var oauth = "org.apache.kafka.common.security.oauthbearer.OAuthBearer";
+            System.setProperty("org.apache.kafka.sasl.oauthbearer.allowed.urls", login.get("endpoint").asText());
+            settings.put("sasl.oauthbearer.token.endpoint.url", login.get("endpoint").asText());
+            settings.put("sasl.oauthbearer.client.credentials.client.id", login.get("user").asText());
+            settings.put("sasl.oauthbearer.client.credentials.client.secret", login.get("password").asText());
+            settings.put("sasl.login.callback.handler.class", oauth + "LoginCallbackHandler");
+            settings.put("sasl.jaas.config", oauth + "LoginModule required;");
+            return;
+        }
+        var module = mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";
         settings.put("sasl.jaas.config", "org.apache.kafka.common.security.%s required username=%s password=%s;"
             .formatted(module, login.get("user"), login.get("password")));
     }

@@ -11,8 +11,15 @@ from contract import emit, emit_record, emit_revoked, job, parse_records, watch_
 settings = {"bootstrap.servers": job.bootstrap}
 if job.login:
     settings |= {"security.protocol": "SASL_SSL", "ssl.ca.location": job.login["ca"]}
-    settings |= {"sasl.username": job.login["user"], "sasl.password": job.login["password"]}
-    settings |= {"sasl.mechanism": job.login["mechanism"]}
+    if own := job.login.get("certificate"):
+        settings |= {"security.protocol": "SSL", "ssl.certificate.location": own, "ssl.key.location": own}
+    elif endpoint := job.login.get("endpoint"):
+        oauth = {"method": "oidc", "token.endpoint.url": endpoint}
+        oauth |= {"client.id": job.login["user"], "client.secret": job.login["password"]}
+        settings |= {"sasl.mechanism": "OAUTHBEARER"} | {f"sasl.oauthbearer.{key}": oauth[key] for key in oauth}
+    else:
+        settings |= {"sasl.username": job.login["user"], "sasl.password": job.login["password"]}
+        settings |= {"sasl.mechanism": job.login["mechanism"]}
 
 
 def create():

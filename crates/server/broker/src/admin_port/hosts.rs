@@ -9,15 +9,16 @@ use std::fs::read_to_string;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use weir_input::{Host, HostPort};
+use weir_kafka::audit;
 
-use super::HEALTH;
+use super::{HEALTH, Visitor, audited};
 use crate::Settings;
 
 /// The names by which this broker may be called, besides any IP address.
@@ -64,11 +65,19 @@ impl Hosts {
 
 pub(super) async fn check(
     State(hosts): State<Arc<Hosts>>,
+    ConnectInfo(from): ConnectInfo<Visitor>,
     request: Request,
     next: Next,
 ) -> Response {
     match hosts.objection(request.headers()).filter(|_| !HEALTH.contains(&request.uri().path())) {
-        Some(objection) => (StatusCode::FORBIDDEN, objection).into_response(),
+        Some(objection) => {
+            audit::admin_port_denial(
+                from.address,
+                &audited::name_of(&request),
+                objection.trim_end(),
+            );
+            (StatusCode::FORBIDDEN, objection).into_response()
+        }
         None => next.run(request).await,
     }
 }

@@ -20,6 +20,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use subtle::ConstantTimeEq;
 use weir_access::{ADMIN, Purpose, Secret};
 use weir_kafka::Security;
+use weir_kafka::audit::{self, Who};
 use weir_node::AccessRules;
 
 use super::{HEALTH, LARGEST_BODY, Visitor};
@@ -110,6 +111,7 @@ pub(super) async fn check(
     match admitted {
         Ok(()) => next.run(Request::from_parts(head, body.into())).await,
         Err(challenge) => {
+            logins.audit_failure(given, from, only_looks);
             let basic = (only_looks && !from.is_exposed)
                 .then(|| "Basic realm=\"Weir\", charset=\"UTF-8\"".to_owned());
             let ways = [challenge].into_iter().chain(basic).map(|way| (WWW_AUTHENTICATE, way));
@@ -184,20 +186,40 @@ impl Logins {
     }
 
     async fn has_a_password(&self, given: &[u8], from: Visitor) -> bool {
-        let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
-        let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
-        let Some((user, password)) = basic.split_once(':') else { return false };
+        let Some((user, password)) = &basic_credentials(given) else { return false };
         if from.is_exposed || (user != ADMIN && !self.knows_the_users()) {
             return false;
         }
         let catalog = self.node.view().catalog.clone();
-        let is_right = self.passwords.lets_look(&catalog, user, password, from.address).await;
+        let is_right = self.passwords.lets_look(&catalog, user, password, from.address.ip()).await;
         if !is_right {
             self.counts.wrong_password();
             tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;
         }
         is_right
     }
+
+    fn audit_failure(&self, given: &[u8], from: Visitor, only_looks: bool) {
+        let claimed = basic_credentials(given).map(|(user, _)| user);
+        let why = match &claimed {
+            // That is how a client asks for the challenge.
+            None if given.is_empty() => return,
+            None => "the signature is stale, or was not made with the cluster's secret",
+            // The operator should learn whose password has crossed the network.
+            Some(_) if from.is_exposed => "the password was sent without TLS",
+            Some(_) if only_looks => "wrong password, or the user may not describe the cluster",
+            Some(_) => "a change needs the cluster's secret, and not a password",
+        };
+        let view = self.node.view();
+        let user = claimed.as_ref().and_then(|it| audit::known_user(view.catalog.access(), it));
+        audit::failed_login(Who { user, from: from.address }, "admin", why);
+    }
+}
+
+/// The user and the password.
+fn basic_credentials(header: &[u8]) -> Option<(String, String)> {
+    let both = String::from_utf8(BASE64.decode(header.strip_prefix(b"Basic ")?).ok()?).ok()?;
+    both.split_once(':').map(|(user, password)| (user.into(), password.into()))
 }
 
 fn new_challenge() -> String {

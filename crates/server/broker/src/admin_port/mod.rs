@@ -2,15 +2,16 @@
 //!
 //! Invariant (I5): a connection carries one small request and ends soon, and there are only so many.
 
+mod audited;
 mod hosts;
 mod login;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -39,14 +40,14 @@ const HEALTH: [&str; 2] = ["/healthz", "/readyz"];
 /// The other end of a connection.
 #[derive(Clone, Copy)]
 struct Visitor {
-    address: IpAddr,
+    address: SocketAddr,
     /// It crosses the network in the clear.
     is_exposed: bool,
 }
 
 impl Visitor {
-    fn new(address: IpAddr, own: IpAddr, has_tls: bool) -> Self {
-        let is_local = address.to_canonical().is_loopback() || address == own;
+    fn new(address: SocketAddr, own: IpAddr, has_tls: bool) -> Self {
+        let is_local = address.ip().to_canonical().is_loopback() || address.ip() == own;
         Self { address, is_exposed: !has_tls && !is_local }
     }
 }
@@ -59,7 +60,9 @@ pub(crate) async fn serve(
     logins: Option<Logins>,
     tls: Option<ClientTls>,
 ) {
-    let mut routes = routes.layer(DefaultBodyLimit::max(LARGEST_BODY));
+    let mut routes =
+        routes.layer(DefaultBodyLimit::max(LARGEST_BODY)).layer(from_fn(audited::record));
+    let tls = tls.map(ClientTls::for_browsers);
     if let Some(logins) = logins {
         routes = routes.layer(from_fn_with_state(logins.into(), login::check));
     }
@@ -71,12 +74,12 @@ pub(crate) async fn serve(
 
 /// Probes, commands and brokers send no password, and go on using plain HTTP on the same port.
 async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> anyhow::Result<()> {
-    let (address, mut first_byte) = (stream.peer_addr()?.ip(), [0]);
+    let (address, mut first_byte) = (stream.peer_addr()?, [0]);
     timeout(HEAD_WITHIN, stream.peek(&mut first_byte)).await??;
     let tls = tls.filter(|_| first_byte == [TLS_HANDSHAKE]);
     let from = Visitor::new(address, stream.local_addr()?.ip(), tls.is_some());
     let stream = match tls {
-        Some(tls) => tls.accept(Tcp::new(stream)).await?,
+        Some(tls) => tls.accept(Tcp::new(stream)).await?.0,
         None => Socket::Plain(Tcp::new(stream)),
     };
     let routes = TowerToHyperService::new(routes);
@@ -97,7 +100,9 @@ mod tests {
     #[test]
     fn only_tls_hides_the_password_of_another_machine() {
         let own = "192.0.2.1".parse().unwrap();
-        let is_exposed = |from: &str, tls| Visitor::new(from.parse().unwrap(), own, tls).is_exposed;
+        let is_exposed = |from: &str, tls| {
+            Visitor::new(SocketAddr::new(from.parse().unwrap(), 1), own, tls).is_exposed
+        };
         assert!(is_exposed("192.0.2.2", false) && !is_exposed("192.0.2.2", true));
         assert!(["192.0.2.1", "::1", "::ffff:127.0.0.1"].iter().all(|it| !is_exposed(it, false)));
     }

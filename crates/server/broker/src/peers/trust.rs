@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use weir_access::Secret;
+use weir_kafka::audit;
 
 use super::Socket;
 use super::encryption::Encryption;
@@ -94,6 +95,10 @@ impl Secured {
         let outcome = in_time(side, self.encryption.start(stream, side)).await;
         // That is how rustls's own errors come, unlike the socket's.
         if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            if matches!(side, Side::Answering) {
+                let who = audit::Who { user: None, from: address };
+                audit::failed_login(who, "peer", "it does not hold the cluster's secret");
+            }
             let mut complained = self.complained.lock().expect("nothing panics while it is locked");
             if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) {
                 *complained = Some(Instant::now());

@@ -3,7 +3,6 @@
 //! Invariant: files that are unreadable, or half replaced, leave the last good certificate in use.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -12,19 +11,25 @@ use anyhow::{Context, Result};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use weir_kafka::Security;
+use weir_access::Principal;
+use weir_kafka::{Closed, Methods, Security};
 use weir_node::Event;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::time::Validity;
 
+use super::client_certificates::{CertifiedUsers, refusal};
 use super::cryptography;
+use super::revocation::Certified;
+use super::trust::verifier;
 use crate::node_handle::NodeHandle;
-use crate::settings::Tls;
+use crate::settings::{ClientCertificates, Tls};
 use crate::socket::{Socket, Tcp};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -33,7 +38,23 @@ const WARN_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 
 #[derive(Clone)]
 pub(crate) struct ClientTls {
-    acceptor: watch::Receiver<TlsAcceptor>,
+    configs: watch::Receiver<Configs>,
+    client_auth: ClientAuth,
+    users: Arc<CertifiedUsers>,
+}
+
+/// Whether clients are asked for certificates of their own, as in Kafka's `ssl.client.auth`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ClientAuth {
+    None,
+    Requested,
+    Required,
+}
+
+/// Without `client_certificates.ca`, which no listener then needs, it has only [`ClientAuth::None`].
+pub(super) struct Configs {
+    by_client_auth: BTreeMap<ClientAuth, Arc<ServerConfig>>,
+    pub verifier: Arc<dyn ClientCertVerifier>,
 }
 
 /// By the section of the settings: when the first certificate of its chain expires, in seconds since 1970.
@@ -43,19 +64,23 @@ struct Files {
     section: String,
     certificate: PathBuf,
     key: PathBuf,
+    clients: ClientCertificates,
 }
 
-/// What the two files hold.
+/// What the files hold.
 #[derive(PartialEq)]
 struct Pem {
     certificate: Vec<u8>,
     key: Vec<u8>,
+    client_ca: Option<Vec<u8>>,
+    client_crl: Option<Vec<u8>>,
 }
 
 impl ClientTls {
     /// `None` if the settings, which are those of `section`, ask for no TLS.
     pub fn start(
         settings: Tls,
+        clients: &ClientCertificates,
         section: &str,
         pool: &Handle,
         node: NodeHandle,
@@ -64,33 +89,62 @@ impl ClientTls {
         let Tls { certificate: Some(certificate), key: Some(key) } = settings else {
             return Ok(None);
         };
-        let files = Files { section: section.into(), certificate, key };
+        let files = Files { section: section.into(), certificate, key, clients: clients.clone() };
         let pem = Pem::read(&files)?;
-        let (sender, acceptor) = watch::channel(pem.acceptor(section)?);
+        let (sender, configs) = watch::channel(pem.configs(section)?);
+        let users = Arc::new(CertifiedUsers::new(clients)?);
         pool.spawn(follow(files, pem, sender, node, expiries));
-        Ok(Some(Self { acceptor }))
+        Ok(Some(Self { configs, client_auth: ClientAuth::None, users }))
     }
 
-    pub async fn accept(&self, tcp: Tcp) -> io::Result<Socket> {
-        let acceptor = self.acceptor.borrow().clone();
-        let tls = timeout(Security::DEADLINE, acceptor.accept(tcp)).await??;
-        Ok(Socket::Encrypted(Box::new(tls.into())))
+    pub fn for_logins_by(self, methods: Methods) -> Self {
+        let client_auth = match (methods.certificate, methods.has_sasl()) {
+            (false, _) => ClientAuth::None,
+            (true, true) => ClientAuth::Requested,
+            (true, false) => ClientAuth::Required,
+        };
+        Self { client_auth, ..self }
+    }
+
+    /// It asks for no client's certificate, whatever the listener does.
+    pub fn for_browsers(self) -> Self {
+        Self { client_auth: ClientAuth::None, ..self }
+    }
+
+    /// Also returns whom the client's certificate names, if it has presented one.
+    pub async fn accept(
+        &self,
+        tcp: Tcp,
+    ) -> Result<(Socket, Option<(Principal, Certified)>), Closed> {
+        let mut configs = self.configs.clone();
+        let config = configs.borrow_and_update().by_client_auth[&self.client_auth].clone();
+        let handshake = timeout(Security::DEADLINE, TlsAcceptor::from(config).accept(tcp));
+        let tls = handshake.await.map_err(|late| Closed::Io(late.into()))?.map_err(refusal)?;
+        let socket = Socket::Encrypted(Box::new(tls.into()));
+        let chain = socket.peer_certificates();
+        let user = chain.first().map(|it| self.users.principal(it)).transpose()?;
+        let certified = user.map(|user| (user, Certified::new(chain, configs)));
+        Ok((socket, certified))
     }
 }
 
 async fn follow(
     files: Files,
     mut in_use: Pem,
-    acceptor: watch::Sender<TlsAcceptor>,
+    configs: watch::Sender<Configs>,
     node: NodeHandle,
     expiries: Expiries,
 ) {
     let reload = |in_use: &mut Pem| {
         let pem = Pem::read(&files)?;
         if pem != *in_use {
-            acceptor.send_replace(pem.acceptor(&files.section)?);
+            configs.send_replace(pem.configs(&files.section)?);
+            if pem.certificate != in_use.certificate {
+                tracing::info!("serving the new certificate in {}", files.certificate.display());
+            } else {
+                tracing::info!("using the new files of {} and client_certificates", files.section);
+            }
             *in_use = pem;
-            tracing::info!("serving the new certificate in {}", files.certificate.display());
         }
         anyhow::Ok(())
     };
@@ -122,7 +176,12 @@ impl Pem {
             weir_input::text::read_bytes(file)
                 .with_context(|| format!("cannot read {}", file.display()))
         };
-        Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
+        Ok(Self {
+            certificate: read(&files.certificate)?,
+            key: read(&files.key)?,
+            client_ca: files.clients.ca.as_deref().map(read).transpose()?,
+            client_crl: files.clients.crl.as_deref().map(read).transpose()?,
+        })
     }
 
     fn validities(&self) -> impl Iterator<Item = Validity> {
@@ -148,7 +207,26 @@ impl Pem {
         })
     }
 
-    fn acceptor(&self, section: &str) -> Result<TlsAcceptor> {
+    fn configs(&self, section: &str) -> Result<Configs> {
+        let usual = self.config(section, WebPkiClientVerifier::no_client_auth())?;
+        let mut configs = Configs {
+            by_client_auth: [(ClientAuth::None, Arc::new(usual))].into(),
+            verifier: WebPkiClientVerifier::no_client_auth(),
+        };
+        let Some(ca) = &self.client_ca else { return Ok(configs) };
+        for auth in [ClientAuth::Requested, ClientAuth::Required] {
+            let clients = verifier(ca, self.client_crl.as_deref(), auth == ClientAuth::Requested)?;
+            configs.verifier = clients.clone();
+            let mut config = self.config(section, clients)?;
+            // A resumed session is not verified again, so it would outlive its certificate.
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            configs.by_client_auth.insert(auth, Arc::new(config));
+        }
+        Ok(configs)
+    }
+
+    fn config(&self, section: &str, clients: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig> {
         // The parser's errors quote the file, so they are dropped.
         let chain = CertificateDer::pem_slice_iter(&self.certificate).collect::<Result<_, _>>();
         let chain = chain
@@ -160,11 +238,10 @@ impl Pem {
         })?;
         let config = ServerConfig::builder_with_provider(cryptography())
             .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
+            .with_client_cert_verifier(clients)
             .with_single_cert(chain, key);
-        Ok(Arc::new(config.with_context(|| {
+        config.with_context(|| {
             format!("give {section}.certificate and {section}.key a matching pair")
-        })?)
-        .into())
+        })
     }
 }

@@ -1,8 +1,14 @@
 //! Who gets in: the keys that come from the files that the settings name.
 
 mod certificate;
+mod client_certificates;
+mod curves;
+mod pem;
+mod provider;
 mod recent_rules;
 mod relocking;
+mod revocation;
+mod trust;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,13 +17,16 @@ use anyhow::{Context, Result, ensure};
 use rustls::crypto::CryptoProvider;
 use tokio::runtime::Handle;
 use weir_access::{Gate, Secret};
-use weir_kafka::Security;
+use weir_kafka::{Security, Tokens};
 
 pub(crate) use certificate::{ClientTls, Expiries};
 pub(crate) use recent_rules::keep_rules_recent;
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
+pub(crate) use revocation::Certified;
 
+use self::provider::Provider;
 use crate::Settings;
+use crate::node_handle::NodeHandle;
 
 impl Settings {
     pub(crate) fn secret(&self) -> Result<Option<Secret>> {
@@ -26,12 +35,18 @@ impl Settings {
         Ok(secrets.into_iter().reduce(Secret::replacing))
     }
 
-    /// `None` on an open cluster.
-    pub(crate) fn logins(&self, hashers: &Handle) -> Result<Option<Arc<Security>>> {
+    /// `None` on an open cluster. Passwords are hashed on `pool`, and the provider's keys are fetched there.
+    pub(crate) fn logins(&self, pool: &Handle, node: &NodeHandle) -> Result<Option<Arc<Security>>> {
         let Some(secret) = self.secret()? else { return Ok(None) };
         let password = self.auth.admin_password_file.as_deref().map(read_password).transpose()?;
-        let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users());
-        Ok(Some(Arc::new(Security::new(gate, hashers.clone()))))
+        let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users()?);
+        let mut security = Security::new(gate, pool.clone());
+        if self.oauth.issuer.is_some() {
+            let tokens = Arc::new(Tokens::new(self.oauth.rules()?, self.oauth.users()?));
+            pool.spawn(Provider::new(&self.oauth)?.follow(tokens.clone(), node.clone()));
+            security.tokens = Some(tokens);
+        }
+        Ok(Some(Arc::new(security)))
     }
 }
 

@@ -9,8 +9,10 @@ use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Address;
 use weir_input::HostPort;
+use weir_kafka::Methods;
 
-use super::{Settings, Tls};
+use super::identities::methods;
+use super::{Method, Settings, Tls};
 
 const MOST_LISTENERS: usize = 8;
 const LONGEST_NAME: usize = 32;
@@ -40,12 +42,14 @@ pub struct NamedListener {
     /// If false, its clients do not log in. On a secured cluster they are the user `ANONYMOUS`, and
     /// may do what ACLs allow that user.
     pub logins: bool,
+    /// How its clients log in, in place of `auth.methods`.
+    pub methods: Vec<Method>,
 }
 
 impl Default for NamedListener {
     fn default() -> Self {
-        let (listen, advertise, certificate, key) = Default::default();
-        Self { listen, advertise, tls: true, certificate, key, logins: true }
+        let (listen, advertise, certificate, key, methods) = Default::default();
+        Self { listen, advertise, tls: true, certificate, key, logins: true, methods }
     }
 }
 
@@ -55,7 +59,7 @@ pub(crate) struct KafkaListener {
     pub name: Option<String>,
     pub address: SocketAddr,
     pub tls: Tls,
-    pub has_logins: bool,
+    pub methods: Methods,
 }
 
 impl KafkaListener {
@@ -84,6 +88,7 @@ impl Settings {
 
     pub(crate) fn kafka_listeners(&self) -> Vec<KafkaListener> {
         let (address, tls) = (self.kafka_address(), self.tls.clone());
+        let usual = methods(&self.auth.methods).unwrap_or(Methods::PASSWORD);
         let named = self.listeners.iter().filter_map(|(name, listener)| {
             let NamedListener { listen, tls, certificate, key, logins, .. } = listener.clone();
             let tls = match (tls, &certificate) {
@@ -95,10 +100,14 @@ impl Settings {
                 name: Some(name.clone()),
                 address: listen?,
                 tls,
-                has_logins: logins,
+                methods: methods(&listener.methods).unwrap_or(if logins {
+                    usual
+                } else {
+                    Methods::NONE
+                }),
             })
         });
-        [KafkaListener { name: None, address, tls, has_logins: true }]
+        [KafkaListener { name: None, address, tls, methods: usual }]
             .into_iter()
             .chain(named)
             .collect()
@@ -106,7 +115,8 @@ impl Settings {
 
     pub(super) fn check_listeners(&self) -> Result<()> {
         ensure!(self.listeners.len() <= MOST_LISTENERS, "name {MOST_LISTENERS} listeners at most");
-        for (name, NamedListener { tls, certificate, key, .. }) in &self.listeners {
+        for (name, NamedListener { tls, certificate, key, logins, methods, .. }) in &self.listeners
+        {
             let is_plain = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || it == '_';
             ensure!(
                 (1..=LONGEST_NAME).contains(&name.len()) && name.chars().all(is_plain),
@@ -119,6 +129,10 @@ impl Settings {
             ensure!(
                 *tls || certificate.is_none(),
                 "listeners.{name} has a certificate but `tls = false`; remove one of them"
+            );
+            ensure!(
+                *logins || methods.is_empty(),
+                "listeners.{name} has methods but `logins = false`; remove one of them"
             );
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Everything that an operator can set, with its default.
 
+mod identities;
 mod listeners;
 mod memory;
 mod overrides;
@@ -23,6 +24,8 @@ use weir_types::{BootId, BrokerId, ClusterVersion};
 pub use overrides::Overrides;
 pub use reference::settings_reference;
 
+pub use self::identities::{ClientCertificates, Method, Oauth};
+pub(crate) use self::identities::{KeySource, secure_url};
 pub(crate) use self::listeners::KafkaListener;
 pub use self::listeners::{Listener, NamedListener};
 pub use self::security::{Auth, Tls};
@@ -60,6 +63,10 @@ pub struct Settings {
     pub auth: Auth,
     /// Encryption for Kafka's clients.
     pub tls: Tls,
+    /// For listeners whose `methods` have `certificate`: see [client certificates](identities.md#client-certificates).
+    pub client_certificates: ClientCertificates,
+    /// For listeners whose `methods` have `oauth`: see [tokens](identities.md#tokens).
+    pub oauth: Oauth,
     /// Where history is kept.
     pub bucket: BucketConfig,
     /// The log on this broker's disk.
@@ -387,6 +394,7 @@ impl Settings {
         self.check_durations()?;
         self.check_listeners()?;
         self.check_memory()?;
+        self.check_identities()?;
         self.check_security()?;
         self.info().map(drop)
     }

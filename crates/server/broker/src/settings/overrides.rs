@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use toml::{Table, Value};
 
@@ -98,13 +98,20 @@ impl Overrides {
     /// `text` may be TOML, but a list needs only commas, and text needs no quotes.
     fn set_text(&mut self, key: &str, text: &str) -> Result<()> {
         let text = text.trim();
-        let is_list = key.split('.').fold(&defaults(), |table, name| &table[name]).is_array();
+        let is_list = key
+            .split('.')
+            .fold(&defaults(), |table, name| table.get(ANY_NAME).unwrap_or(&table[name]))
+            .is_array();
         match text.parse::<Value>() {
             Ok(list @ Value::Array(_)) if is_list => return self.set(key, list),
             Ok(toml) if self.set(key, toml.clone()).is_ok() => return Ok(()),
             _ if !is_list => return self.set(key, text),
             _ => {}
         }
+        ensure!(
+            !(key == "client_certificates.super_users" && text.contains(',') && text.contains('=')),
+            r#"a certificate's subject has commas of its own, so write {key} as ["CN=ops,O=Example"]"#
+        );
         let list: Vec<_> = text.split(',').map(str::trim).filter(|it| !it.is_empty()).collect();
         self.set(key, list)
     }
@@ -156,6 +163,12 @@ mod tests {
         assert_eq!((settings.id, settings.rack.as_deref()), (3, Some("1")));
         assert_eq!(settings.join, ["a:1", "b:2"].map(|it| it.parse().unwrap()));
         assert_eq!(assign(&["join="]).unwrap().join, []);
+    }
+
+    #[test]
+    fn commas_separate_super_users_unless_they_may_be_within_a_certificates_subject() {
+        assert_eq!(assign(&["auth.super_users=ops,a=b"]).unwrap().auth.super_users, ["ops", "a=b"]);
+        assert!(assign(&["client_certificates.super_users=CN=ops,O=Example"]).is_err());
     }
 
     #[test]

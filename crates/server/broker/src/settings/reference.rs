@@ -41,6 +41,8 @@ pub fn settings_reference() -> String {
     text += &section::<Listener>("admin");
     text += &section::<Auth>("auth");
     text += &section::<Tls>("tls");
+    text += &section::<ClientCertificates>("client_certificates");
+    text += &section::<Oauth>("oauth");
     text += &section::<BucketConfig>("bucket");
     text += &section::<LogSettings>("log");
     text += &section::<Seal>("seal");

@@ -11,6 +11,7 @@ use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
+use super::identities::{Method, user_names};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
@@ -22,8 +23,11 @@ pub struct Auth {
     pub old_secret_file: Option<PathBuf>,
     /// A file with the password of the super user `admin`, who makes the first of the others.
     pub admin_password_file: Option<PathBuf>,
-    /// More users who need no ACL, each written `ops` or `User:ops`.
+    /// More users who need no ACL when they log in with a password, each written `ops` or `User:ops`.
     pub super_users: Vec<String>,
+    /// How clients log in, on `kafka` and on every listener that has no `methods` of its own: any of
+    /// `password`, `certificate` and `oauth`. By default only with a password.
+    pub methods: Vec<Method>,
     /// Has no effect: with a secret, all traffic between brokers is encrypted.
     pub encrypt_peers: bool,
 }
@@ -38,8 +42,8 @@ pub struct Tls {
 }
 
 impl Auth {
-    pub(crate) fn super_users(&self) -> Vec<String> {
-        self.super_users.iter().map(|it| weir_input::user_name(it.trim()).trim().into()).collect()
+    pub(crate) fn super_users(&self) -> Result<Vec<String>> {
+        user_names("auth.super_users", &self.super_users)
     }
 }
 
@@ -50,15 +54,10 @@ impl Settings {
             tls.certificate.is_some() == tls.key.is_some(),
             "set both tls.certificate and tls.key"
         );
-        for name in auth.super_users() {
-            ensure!(
-                !["", "*"].contains(&&*name)
-                    && !name.contains(';')
-                    && !name.to_lowercase().contains("user:"),
-                r#"set auth.super_users to a list of names, such as ["ops", "User:ci"]; {name:?} is not one name"#
-            );
-        }
-        let has_super_user = auth.admin_password_file.is_some() || !auth.super_users.is_empty();
+        let has_super_user = auth.admin_password_file.is_some()
+            || !auth.super_users()?.is_empty()
+            || !self.client_certificates.super_users.is_empty()
+            || !self.oauth.super_users.is_empty();
         if auth.secret_file.is_some() {
             ensure!(
                 has_super_user,

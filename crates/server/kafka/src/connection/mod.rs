@@ -255,7 +255,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
-                Some(Ending::Close) => return Poll::Ready(Err(Closed::CutOff)),
+                Some(Ending::Close) => {
+                    let why = self.client.pass.as_ref().and_then(|pass| pass.ending());
+                    return Poll::Ready(Err(why.unwrap_or(Closed::CutOff)));
+                }
                 Some(Ending::Move) => {
                     self.note_unread();
                     return Poll::Ready(Ok(Pause::IsToMove));
@@ -343,6 +346,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         if let Some(pass) = &self.client.pass {
             pass.check_user(&view.catalog)?;
+            let renews = matches!(frame.api, Api::SaslHandshake | Api::SaslAuthenticate);
+            if pass.ending().is_some() && !renews {
+                self.machine.close_when_answered();
+                return Ok(());
+            }
         }
         self.last_read_at = self.turn_began;
         self.client.choose_account(&self.wire.config.accounts, &frame);

@@ -355,7 +355,10 @@ async fn a_client_without_a_login_does_not_share_with_the_user_that_it_names() {
     let (fake, config) = (Fake::new(), WireConfig { security, ..WireConfig::default() });
     let (accounts, wire) = (config.accounts.clone(), Wire::new(fake.clone(), config));
     let user = Client::through(Listener { has_tls: true, ..Listener::default() }, &wire);
-    let stranger = Client::through(Listener { has_logins: false, ..Listener::default() }, &wire);
+    let stranger = Client::through(
+        Listener { methods: weir_kafka::Methods::NONE, ..Listener::default() },
+        &wire,
+    );
     for mut client in [log_in(user, &fake, "van").await, stranger.named("van")] {
         client.call(&produce(&[("scans", 0, batch(5))]), 9).await;
     }

@@ -47,12 +47,12 @@ impl Tour {
         use offset_for_leader_epoch_request::{OffsetForLeaderPartition, OffsetForLeaderTopic};
 
         self.visit(0..=3, ApiVersionsRequest::default(), |r| r.error_code == 0).await;
-        self.visit(0..=12, metadata(&["scans", "other"]), |r| {
+        self.visit(0..=13, metadata(&["scans", "other"]), |r| {
             r.topics[0].partitions[3].leader_id == 0
         })
         .await;
         self.visit(0..=0, metadata(&[]), |r| r.topics.len() == 1).await;
-        self.visit(1..=12, metadata(&[]), |r| r.topics.is_empty() && r.brokers.len() == 3).await;
+        self.visit(1..=13, metadata(&[]), |r| r.topics.is_empty() && r.brokers.len() == 3).await;
         self.visit(3..=13, produce(&[("scans", 0, batch(5))]), |r| {
             r.responses[0].partition_responses[0].error_code == 0
         })

@@ -51,6 +51,6 @@ impl Target for Logins {
         let server =
             self.wire.clone().serve_alone(stream, ConnectionId(0), peer, Default::default());
         let closed = self.runtime.block_on(server);
-        matches!(closed, Err(Closed::WrongPassword))
+        matches!(closed, Err(Closed::WrongPassword { .. }))
     }
 }

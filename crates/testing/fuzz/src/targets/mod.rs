@@ -4,6 +4,7 @@ mod answer;
 mod archive;
 mod batch;
 mod catalog;
+mod identity;
 mod kafka;
 mod log;
 mod login;
@@ -14,9 +15,10 @@ mod shard;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 11] = [
+pub const TARGETS: [(&str, Start); 12] = [
     ("kafka", kafka::start),
     ("login", login::start),
+    ("identity", identity::start),
     ("batch", batch::start),
     ("peer", peer::start),
     ("log", log::start),

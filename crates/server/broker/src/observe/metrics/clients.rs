@@ -1,7 +1,7 @@
 //! The metrics of what clients do: connections, requests and topics.
 
 use weir_catalog::Catalog;
-use weir_kafka::{ClientTotals, Closed, ReaderRack, TopicTotals};
+use weir_kafka::{ClientTotals, Closed, ReaderRack, TopicTotals, audit};
 
 use super::exposition::Exposition;
 use crate::connection_counts::ConnectionTotals;
@@ -22,6 +22,10 @@ pub(super) fn connections(out: &mut Exposition, totals: &ConnectionTotals) {
         .by("reason", Closed::REASONS.map(|it| (it, totals.failed_logins.get(it).unwrap_or(&0))));
     out.family("weir_connections_cut_off_total", "Those that broke or were closed afterwards.")
         .by("reason", Closed::REASONS.map(|it| (it, totals.cut_off.get(it).unwrap_or(&0))));
+    out.family("weir_audit_entries_total", "Entries that went to the audit log.")
+        .by("event", audit::Kind::ALL.map(|it| (it.name(), it.written())));
+    out.family("weir_audit_left_out_total", "Failures that the audit log only counted.")
+        .by("event", audit::Kind::ALL.map(|it| (it.name(), it.left_out())));
 }
 
 pub(super) fn requests(out: &mut Exposition, totals: &ClientTotals) {

@@ -1,0 +1,140 @@
+//! Logging in by a token, and the session that lasts as long as the token does (KIP-368).
+//!
+//! As in Kafka, a session's end closes its connection only at the next request, once the earlier ones
+//! are answered. A client without idempotence would otherwise store a batch twice.
+//!
+//! Invariant: a signature is refused only by keys that were fetched after its token came, so a provider
+//! may rotate its keys at any time. If none can be had, the client is hung up on, and tries again. A
+//! refusal would end a Java client for good.
+
+use std::fmt::Display;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+use weir_access::{ExternalUsers, Principal};
+use weir_identity::{Keys, TokenRules};
+
+use crate::Closed;
+
+pub const OAUTHBEARER: &str = "OAUTHBEARER";
+const WAITS_FOR_KEYS: Duration = Duration::from_secs(7);
+
+/// Shared by all of a broker's threads. The broker fetches the keys.
+#[derive(Debug)]
+pub struct Tokens {
+    rules: TokenRules,
+    users: ExternalUsers,
+    fetched: watch::Sender<Fetched>,
+    wanted: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Fetched {
+    /// The last that the provider gave.
+    keys: Arc<Keys>,
+    /// When the last fetch that has ended began.
+    began: Option<Instant>,
+    has_failed: bool,
+}
+
+/// A connection's, on whichever thread.
+#[derive(Clone)]
+pub struct TokenSession(Arc<Mutex<SessionState>>);
+
+struct SessionState {
+    /// Since 1970; or why the token that was to renew it was refused.
+    expiry: Result<Duration, String>,
+    /// The client has sent SaslHandshake, and so may send a token.
+    is_renewing: bool,
+}
+
+impl Tokens {
+    pub fn new(rules: TokenRules, users: ExternalUsers) -> Self {
+        Self { rules, users, fetched: watch::Sender::default(), wanted: Notify::new() }
+    }
+
+    /// Ends once a login waits for a fetch.
+    pub async fn keys_are_wanted(&self) {
+        self.wanted.notified().await;
+    }
+
+    /// Takes the outcome of the fetch that `began` then. An empty set withdraws the old keys, but is a
+    /// failure too, so that a provider's slip ends no client for good.
+    pub fn note_fetch(&self, began: Instant, keys: Option<Keys>) {
+        self.fetched.send_modify(|fetched| {
+            (fetched.began, fetched.has_failed) =
+                (Some(began), keys.as_ref().is_none_or(Keys::is_empty));
+            if let Some(keys) = keys {
+                fetched.keys = keys.into();
+            }
+        });
+    }
+
+    /// `message` is the client's first. Also returns the token's expiry.
+    pub(crate) async fn check(&self, message: &[u8]) -> Result<(Principal, Duration), Closed> {
+        let token = self.rules.read(message, now()).map_err(refusal)?;
+        let known = self.fetched.borrow().keys.clone();
+        let claims = match token.verify(&known) {
+            Ok(claims) => claims,
+            Err(_) => {
+                token.verify(&*self.fresh_keys().await.ok_or(Closed::NoKeys)?).map_err(refusal)?
+            }
+        };
+        Ok((self.users.principal(claims.user).map_err(refusal)?, claims.expiry))
+    }
+
+    async fn fresh_keys(&self) -> Option<Arc<Keys>> {
+        let (asked, mut fetched) = (Instant::now(), self.fetched.subscribe());
+        self.wanted.notify_one();
+        let fresh = fetched.wait_for(|it| it.began >= Some(asked));
+        let fresh = timeout(WAITS_FOR_KEYS, fresh).await.ok()?.ok()?;
+        (!fresh.has_failed).then(|| fresh.keys.clone())
+    }
+}
+
+impl TokenSession {
+    pub(crate) fn until(expiry: Duration) -> Self {
+        Self(Arc::new(Mutex::new(SessionState { expiry: Ok(expiry), is_renewing: false })))
+    }
+
+    /// Why its connection must be closed, if it must.
+    pub(crate) fn ending(&self) -> Option<Closed> {
+        match &self.state().expiry {
+            Ok(expiry) => (now() >= *expiry).then_some(Closed::TokenExpired),
+            Err(why) => Some(Closed::BadToken(why.clone())),
+        }
+    }
+
+    pub(crate) fn begin_renewal(&self) {
+        self.state().is_renewing = true;
+    }
+
+    /// False if none was begun, or an earlier one has failed.
+    pub(crate) fn take_renewal(&self) -> bool {
+        let mut state = self.state();
+        std::mem::take(&mut state.is_renewing) && state.expiry.is_ok()
+    }
+
+    pub(crate) fn end_renewal(&self, expiry: Result<Duration, String>) {
+        self.state().expiry = expiry;
+    }
+
+    fn state(&self) -> MutexGuard<'_, SessionState> {
+        self.0.lock().expect("nothing panics while it is locked")
+    }
+}
+
+/// As SaslAuthenticate tells it, where 0 would mean for ever. Clients turn it into nanoseconds, which must fit.
+pub fn lifetime_ms(expiry: Duration) -> i64 {
+    expiry.saturating_sub(now()).as_millis().clamp(1, i32::MAX as u128) as i64
+}
+
+fn now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn refusal(why: impl Display) -> Closed {
+    Closed::BadToken(why.to_string())
+}
