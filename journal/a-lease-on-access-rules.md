@@ -18,6 +18,7 @@ It now runs whenever a broker is out of touch with the catalog, and each success
 - **A broker starts without a lease.** Otherwise each restart would give a revoked user 30 s more.
 - **The lease counts looks, and not time.** With a clock, every pause of 30 s would reset all the connections of a healthy broker, and each request would have to read that clock.
 - **Passwords go by the newest rules, and rights by both.** If a changed password had to satisfy both, the new one would be refused as wrong, and that ends a Java client. Rights still cannot come from the archive alone, since they may be meant for a newer topic of that name.
+- **A revocation waits for the archive, or else for every broker.** A broker that is cut off may reach a bucket that the others do not, and would renew its lease by an archive that lacks the revocation. So that case is answered with a timeout.
 - **The socket stays bound.** `shutdown` ends its listening, and `listen` begins it again, so no other process can take the address meanwhile.
 
 ## What it meets

@@ -218,9 +218,13 @@ CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
-def delete(as_admin, leaver):
+def deletion_of(leaver):
     gone = b"".join(raw_groups.compact(leaver["user"].encode()) + bytes([it, 0]) for it in [1, 2])
-    answer = ask(as_admin, raw_kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0"))
+    return raw_kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0")
+
+
+def delete(as_admin, leaver):
+    answer = ask(as_admin, deletion_of(leaver))
     assert answer[-5:] == bytes(5), "the user was not deleted"
 
 
@@ -358,6 +362,22 @@ def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_
         wait_until(lambda: logs_in(cluster, last, van), "the catalog's leader to open the port")
 
 
+def test_without_the_bucket_a_revocation_succeeds_only_if_every_broker_has_it(tmp_path):
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
+        cluster.start().wait_in_sync()
+        first, second = cluster.add_user(), cluster.add_user()
+        cluster.bucket.set_faults(down=True)
+        *up, down = cluster.brokers
+        with cluster.logged_in(up[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
+            delete(link, first)
+            assert not any(logs_in(cluster, it, first) for it in cluster.brokers)
+
+            down.kill()
+            wait_until(lambda: up[0].status()["catalog"]["leader"] in [it.id for it in up], "the others to go on")
+            assert b"the bucket lacks it so far" in ask(link, deletion_of(second))
+        wait_until(lambda: not any(logs_in(cluster, it, second) for it in up), "it to be in force all the same")
+
+
 def deny_reading(as_admin, users):
     any_topic, from_anywhere_to_read = b"\2" + raw_kafka.string("*") + b"\3", raw_kafka.string("*") + b"\3\2"
     acls = [any_topic + raw_kafka.string(f"User:{it}") + from_anywhere_to_read for it in users]
@@ -386,15 +406,6 @@ def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_slo
 )
 def test_a_missed_denial_to_everybody_stops_no_producer_just_as_the_catalog_dies(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, at_once=True, **SLOWEST_BUCKET)
-
-
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
-    reason="only the bucket can tell it the rules that it has missed",
-)
-def test_a_missed_denial_to_everybody_stops_no_producer_though_the_bucket_is_down(tmp_path, ports):
-    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True, down=True)
 
 
 def is_denied(link, topic, request, error_at):

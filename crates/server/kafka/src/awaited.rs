@@ -25,6 +25,9 @@ pub enum End {
 
 pub enum Goal {
     Archived(CatalogVersion),
+    /// The same for a revocation. A broker that is cut off may still read the archive, and serves by
+    /// what it finds there. So without the bucket, every broker must have this version.
+    Revoked(CatalogVersion),
     Sealed(ShardId, Incarnation, LogIndex),
     /// The shard's next leader seals at once, but nobody here knows how far.
     Unknown,
@@ -33,14 +36,20 @@ pub enum Goal {
 impl Awaited {
     /// `None` while the wait goes on.
     pub fn end(&self, view: &View) -> Option<End> {
+        let lacks = |version| view.catalog.archive_end().through < version;
         let is_lacking = |goal: &Goal| match *goal {
-            Goal::Archived(version) => view.catalog.archive_end().through < version,
+            Goal::Revoked(version) if !view.is_archiving() => {
+                let mut brokers = view.catalog.brokers().keys();
+                lacks(version) && brokers.any(|&it| view.catalog_version(it) < version)
+            }
+            _ if !view.is_archiving() => false,
+            Goal::Archived(version) | Goal::Revoked(version) => lacks(version),
             Goal::Sealed(shard, incarnation, index) => {
                 view.catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
             }
             Goal::Unknown => true,
         };
-        let lacking = self.0.iter().filter(|(goal, _)| is_lacking(goal) && view.is_archiving());
+        let lacking = self.0.iter().filter(|(goal, _)| is_lacking(goal));
         match lacking.map(|&(_, until)| until).max() {
             None => Some(End::Confirmed),
             Some(until) => (Instant::now() >= until).then_some(End::TimedOut),

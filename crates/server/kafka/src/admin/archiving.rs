@@ -1,7 +1,7 @@
 //! A disaster undoes what the bucket lacks, so a change that takes something away is answered once it is there.
 //!
 //! It is in force already, and must work without the bucket too. So nothing waits for a bucket that is known
-//! to be down. Any other wait that runs out is answered with REQUEST_TIMED_OUT.
+//! to be down, unless a broker lacks a revocation. Any other wait that runs out is answered with REQUEST_TIMED_OUT.
 //!
 //! Invariant: only the answer waits. The requests behind it are carried out meanwhile.
 
@@ -59,7 +59,11 @@ async fn awaited_by<B: Backend>(call: &Call<'_, B>, usual_end: Instant) -> Await
             Api::AlterConfigs | Api::IncrementalAlterConfigs => usual_end,
             _ => deadline.max(usual_end),
         };
-        goals.push((Goal::Archived(version), until));
+        let goal = match call.frame.api {
+            Api::AlterUserScramCredentials | Api::CreateAcls | Api::DeleteAcls => Goal::Revoked,
+            _ => Goal::Archived,
+        };
+        goals.push((goal(version), until));
     }
     let shards = call.client.admin.has_deleted_in.take();
     if !shards.is_empty() && call.view().is_archiving() {
