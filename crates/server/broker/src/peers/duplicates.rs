@@ -25,6 +25,9 @@ const ANNOUNCES_WITHIN: Duration = Duration::from_secs(1);
 
 /// A broker that wakes from a pause may greet a restarted peer before it sees the old sockets close.
 const NO_RESTART_AFTER: Duration = Duration::from_millis(500);
+/// A process at the same address is nearly always a restart. Once a cut link is mended, the kernel goes on
+/// sending what the dead one wrote, which is then heard for some seconds.
+const NO_RESTART_IN_PLACE_AFTER: Duration = Duration::from_secs(5);
 
 /// Which of the two ends of a connection is turned away.
 #[derive(Clone, Copy)]
@@ -39,21 +42,22 @@ enum Whose {
 pub(super) struct Refusals(BTreeMap<u64, Refused>);
 
 struct Refused {
-    first_at: Instant,
+    is_no_restart_at: Instant,
     last_at: Instant,
     trouble: String,
 }
 
 impl Refusals {
-    fn note(&mut self, now: Instant, incumbent: BootId, trouble: String) {
-        let first = Refused { first_at: now, last_at: now, trouble };
+    fn note(&mut self, now: Instant, incumbent: BootId, is_in_place: bool, trouble: String) {
+        let wait = if is_in_place { NO_RESTART_IN_PLACE_AFTER } else { NO_RESTART_AFTER };
+        let first = Refused { is_no_restart_at: now + wait, last_at: now, trouble };
         self.0.entry(incumbent.0).or_insert(first).last_at = now;
     }
 
     /// Forgets those that have stopped, and tells of one that has lasted.
     fn trouble(&mut self, now: Instant) -> Option<String> {
         self.0.retain(|_, it| now - it.last_at < ALARM_LASTS);
-        let lasting = self.0.values().find(|it| it.last_at - it.first_at >= NO_RESTART_AFTER);
+        let lasting = self.0.values().find(|it| it.last_at >= it.is_no_restart_at);
         lasting.map(|it| it.trouble.clone())
     }
 }
@@ -101,23 +105,24 @@ impl Peers {
             let (id, heard, other) = (of.broker, &heard.address, &of.process.address);
             Some((
                 at.incumbents[&of.broker].boot_id,
+                heard == other,
                 format!(
                     "duplicate broker id {id}: the process at {other} is turned away, because the one \
                  at {heard} has that id; stop it, or give it an id of its own"
                 ),
             ))
         };
-        let (whose, (incumbent, trouble)) = match (duplicate(ours, theirs), duplicate(theirs, ours))
-        {
-            (Some(found), _) => (Whose::Own, found),
-            (None, Some(found)) => (Whose::Peers, found),
-            (None, None) => return Ok(()),
-        };
+        let (whose, (incumbent, is_in_place, trouble)) =
+            match (duplicate(ours, theirs), duplicate(theirs, ours)) {
+                (Some(found), _) => (Whose::Own, found),
+                (None, Some(found)) => (Whose::Peers, found),
+                (None, None) => return Ok(()),
+            };
         let mut refusals = self.shared.refusals[whose as usize].borrow_mut();
         if refusals.0.is_empty() {
             spawn_local(self.clone().report_duplicate(whose));
         }
-        refusals.note(Instant::now(), incumbent, trouble.clone());
+        refusals.note(Instant::now(), incumbent, is_in_place, trouble.clone());
         Err(io::Error::other(trouble))
     }
 
@@ -187,13 +192,24 @@ mod tests {
     fn refusals_add_up_only_if_the_same_process_keeps_its_place() {
         let (mut refusals, began) = (Refusals::default(), Instant::now());
         let mut refuse = |after, incumbent| {
-            refusals.note(began + after, BootId(incumbent), "duplicate".into());
+            refusals.note(began + after, BootId(incumbent), false, "duplicate".into());
             refusals.trouble(began + after).is_some()
         };
         assert!(!refuse(Duration::ZERO, 1));
         assert!(!refuse(NO_RESTART_AFTER, 2));
         assert!(refuse(NO_RESTART_AFTER * 2, 2));
         assert!(!refuse(NO_RESTART_AFTER * 2 + ALARM_LASTS, 3));
+    }
+
+    #[test]
+    fn a_process_at_the_same_address_is_a_duplicate_only_after_some_seconds() {
+        let (mut refusals, began) = (Refusals::default(), Instant::now());
+        let named_at = (0..10).find(|&second| {
+            let now = began + Duration::from_secs(second);
+            refusals.note(now, BootId(1), true, "duplicate".into());
+            refusals.trouble(now).is_some()
+        });
+        assert_eq!(named_at, Some(5));
     }
 
     #[test]
