@@ -314,8 +314,10 @@ impl<'a> BatchView<'a> {
         self.attributes() & attribute::COMPRESSION != 0
     }
 
+    /// A batch that names another format fails too, since the checksum does not cover that field.
     pub fn checksum_holds(self) -> bool {
-        u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
+        self.0[at::MAGIC] == FORMAT_V2
+            && u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
     }
 
     /// The time by which a record expires and is searched for, given the one `written` in it. That

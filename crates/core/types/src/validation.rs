@@ -294,6 +294,13 @@ mod tests {
     }
 
     #[test]
+    fn a_stored_batch_whose_format_byte_has_changed_fails_its_checksum() {
+        let mut batch = scans(Compression::None);
+        put(&mut batch, at::MAGIC, [FORMAT_V2 ^ 1]);
+        assert!(!BatchView::first_of(&batch).unwrap().checksum_holds());
+    }
+
+    #[test]
     fn the_highest_timestamp_is_the_records_own_or_the_brokers() {
         let mut unset = scans(Compression::None);
         put(&mut unset, at::MAX_TIMESTAMP, (-1i64).to_be_bytes());
