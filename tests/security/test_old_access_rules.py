@@ -349,6 +349,8 @@ def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_
             wait_until(lambda: not answer_to(link, EVERY_TOPIC), "the connection to end")
         has_closed = lambda: "closed its Kafka ports" in str(last.status()["troubles"])
         wait_until(has_closed, "the status to say why")
+        with pytest.raises(OSError, match="503"):
+            http(f"{last.admin}/readyz")
         assert "weir_ready" in http(f"{last.admin}/metrics", headers=basic_login(van["user"], van["password"]))
 
         cluster.bucket.set_faults()

@@ -118,16 +118,23 @@ impl Acceptor {
             self.wait_until_advertised(name).await;
         }
         let advice = || format!("cannot serve Kafka clients; check {section}.listen");
+        let note_listens = |does| {
+            if listener.name.is_none() {
+                self.node.listens.send_replace(does);
+            }
+        };
         loop {
             self.until_may_serve_is(true).await;
             let listening = socket.listen(BACKLOG).with_context(advice)?;
             let address = listening.local_addr()?;
             weir_process::sockets::ask_for_timestamps(listening.as_raw_fd());
+            note_listens(true);
             tracing::info!(%address, "serving Kafka clients");
             tokio::select! {
                 never = self.accept_from(&listening, &listener, &tls) => match never {},
                 () = self.until_may_serve_is(false) => {}
             }
+            note_listens(false);
             socket = stop_listening(listening).with_context(advice)?;
             self.clients.hang_up();
             tracing::warn!(%address, "serves no Kafka client, since its users and ACLs may be old");

@@ -117,6 +117,7 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
 /// replicas in sync, so that any one broker may be stopped.
 async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Answer {
     let view = node.view();
+    node.wait_to_listen_if_caught_up().await;
     let waits_for_others =
         || query.as_deref() == Some("cluster") && !Status::of(node.me, &view).is_whole();
     let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
@@ -134,6 +135,7 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
         Some(own) if speaks_for_a_cut(&view, node.me, &own.troubles) => {
             "it does not reach another voter of one of its logs".into()
         }
+        Some(_) if !*node.listens.borrow() => "its Kafka port is closed".into(),
         Some(_) if waits_for_others() => "some log is short of a replica".into(),
         Some(_) => return (StatusCode::OK, "ok\n".into()),
         None => "catching up with the catalog, or stopping".into(),
@@ -168,6 +170,7 @@ async fn status(
         orders.catch_up().await?;
     }
     let status = Status::of(orders.node.me, &*orders.node.fresh_view().await);
+    orders.node.wait_to_listen_if_caught_up().await;
     Ok(Json(Status { is_current, ..status }))
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use weir_kafka::Probed;
@@ -14,6 +15,9 @@ use crate::clock::Clock;
 use crate::mailbox::Mailbox;
 use crate::versions::Versions;
 
+/// Less than the second that Kubernetes gives a probe.
+const LISTENS_WITHIN: Duration = Duration::from_millis(500);
+
 /// They take a shard about a tenth of a millisecond.
 const ENDS_AT_ONCE: usize = 1024;
 
@@ -25,6 +29,8 @@ pub(crate) struct NodeHandle {
     pub versions: Versions,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
+    /// Whether the port of `[kafka]` listens.
+    pub listens: watch::Sender<bool>,
     mailboxes: Arc<Mailboxes>,
 }
 
@@ -55,8 +61,8 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, probed, mailboxes) = Default::default();
-        let this = Self { me, clock, views, versions, probed, mailboxes };
+        let (versions, probed, listens, mailboxes) = Default::default();
+        let this = Self { me, clock, views, versions, probed, listens, mailboxes };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);
@@ -72,6 +78,17 @@ impl NodeHandle {
         let mut views = self.views.clone();
         let view = views.wait_for(|view| holds(view)).await;
         view.expect("the node outlives the other threads").clone()
+    }
+
+    /// The port opens a moment after the broker has caught up, on another thread. Whoever is told that
+    /// it has caught up must not be refused there, unless the port is closed for a reason.
+    pub async fn wait_to_listen_if_caught_up(&self) {
+        let mut listens = self.listens.subscribe();
+        tokio::select! {
+            _ = listens.wait_for(|&it| it) => {}
+            _ = self.wait_for(|view| !view.caught_up) => {}
+            () = tokio::time::sleep(LISTENS_WITHIN) => {}
+        }
     }
 
     pub fn inbox(&self) -> &Inbox<Event> {
