@@ -31,7 +31,8 @@ use weir_node::{AccessRules, Event};
 
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
-use crate::connection_slots::{ConnectionSlots, LastHeard, Login};
+use crate::connection_slots::{ConnectionSlots, Login};
+use crate::last_heard::LastHeard;
 use crate::node_handle::NodeHandle;
 use crate::security::{Certified, ClientTls};
 use crate::socket::{Socket, Tcp};

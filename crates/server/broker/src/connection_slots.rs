@@ -9,14 +9,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use weir_access::Principal;
 use weir_kafka::{Closed, ConnectionId};
 
+use crate::last_heard::{LastHeard, uptime};
 use crate::security::Certified;
 
 pub(crate) struct ConnectionSlots {
@@ -71,10 +72,6 @@ pub(crate) struct ConnectionSlot {
     _permit: OwnedSemaphorePermit,
     file: OwnedSemaphorePermit,
 }
-
-/// In microseconds of [`uptime`].
-#[derive(Clone, Default)]
-pub(crate) struct LastHeard(Arc<AtomicU64>);
 
 impl ConnectionSlots {
     pub fn new(limit: usize, grace: fn(usize) -> Duration) -> Self {
@@ -233,21 +230,6 @@ impl ConnectionSlot {
             outcome = work => outcome,
         }
     }
-}
-
-impl LastHeard {
-    pub fn is_now(&self) {
-        self.0.store(uptime().as_micros() as u64, Relaxed);
-    }
-
-    fn get(&self) -> Duration {
-        Duration::from_micros(self.0.load(Relaxed))
-    }
-}
-
-fn uptime() -> Duration {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START.elapsed()
 }
 
 #[cfg(test)]

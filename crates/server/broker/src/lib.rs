@@ -36,6 +36,7 @@ mod connection_slots;
 mod descriptors;
 mod driver;
 mod founding;
+mod last_heard;
 mod log_thread;
 mod mailbox;
 mod maintenance;

@@ -20,7 +20,7 @@ use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
 use weir_process::sockets;
 
-use crate::connection_slots::LastHeard;
+use crate::last_heard::LastHeard;
 use crate::read_ahead::ReadAhead;
 use crate::versions::LastRead;
 
