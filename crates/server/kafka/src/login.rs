@@ -191,8 +191,12 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                let response =
-                    api_versions(&frame, true, self.listener.offers_transactions(&(self.view)()), self.profile)?;
+                let response = api_versions(
+                    &frame,
+                    true,
+                    self.listener.offers_transactions(&(self.view)()),
+                    self.profile,
+                )?;
                 self.send(response).await?;
                 frame = self.receive_frame().await?;
             }
