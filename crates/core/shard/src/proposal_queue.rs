@@ -353,7 +353,7 @@ impl<T> ProposalQueue<T> {
     /// Packs the next batches into one entry, as far as the log's quota allows.
     ///
     /// `disk_room` gives the largest footprint that the disk takes now, unless that is less than the
-    /// one that it is asked about. There is no `admission` at version 4.
+    /// one that it is asked about. There is no `admission` before the shard's first assignment.
     pub fn pack(
         &mut self,
         now: Moment,

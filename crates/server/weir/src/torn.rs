@@ -68,18 +68,12 @@ impl RevivalReport {
 
 fn print_for_revival(doubt: &TransactionsInDoubt) {
     print_ids(doubt);
-    if !doubt.groups.is_empty() && doubt.revivals_take_groups_back {
+    if !doubt.groups.is_empty() {
         println!(
             "If their output may be lost, these groups go back at most so far, and read some input again:"
         );
         print_groups(doubt);
         println!("Every producer that commits offsets in transactions must then be started again.");
-    } else if !doubt.groups.is_empty() {
-        println!("These groups keep their offsets, and so may skip input whose output is lost:");
-        print_groups(doubt);
-        println!(
-            "To prevent that, stop each group and run `weir group delete GROUP --topic TOPIC`. Then, for every partition, run `weir group advance GROUP --topic TOPIC --partition N --to OFFSET`, with the offset above or else the one that the group had."
-        );
     }
 }
 

@@ -27,7 +27,7 @@ pub struct TransactionsInDoubt {
     pub groups: BTreeMap<String, Vec<SafeOffset>>,
     /// The shards whose checkpoints are not in the bucket, so that any transaction may be torn there.
     pub unknown_on: BTreeSet<ShardId>,
-    /// A revival takes those groups back whose output it loses. Before cluster version 6, only a restore does.
+    /// A revival takes those groups back whose output it loses. It is always true, and only the `weir` command of a3d1acb5 reads it.
     #[serde(default)]
     pub revivals_take_groups_back: bool,
 }

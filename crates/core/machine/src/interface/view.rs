@@ -159,7 +159,7 @@ pub struct LogReport {
     pub quota: Option<u64>,
     /// Likewise. The leader has found its own log sealed this far, and not another.
     pub sealed: Option<LogIndex>,
-    /// Likewise, and at cluster version 4.
+    /// Likewise, and until the shard's first assignment.
     pub producers: Option<ProducerReport>,
 }
 
