@@ -205,6 +205,8 @@ class Operator:
         shards = self.wait_for(to_revive, "the advice for each shard that is down")
         said = self.first.run(of_shards.replace("4,7", ",".join(shards)))
         assert said.count("serves again") == len(shards)
+        self.wait_for(lambda status: "run `weir resume`" in str(status["troubles"]), "the advice to resume")
+        self.first.run("weir resume")
         self.all_is_well()
 
     def a_restore(self, rehearse, restore, verify, resume):
