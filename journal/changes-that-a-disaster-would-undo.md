@@ -25,6 +25,7 @@ It now answers REQUEST_TIMED_OUT, unless no broker reaches the bucket. Changes m
 - The wait was half of the request's timeout. With sarama's default of 3 s, every deletion over a slow bucket would now fail. So it is the whole timeout, and at least 9 s.
 - An answer that waits on its connection is already encoded. It is queued with its alternative, which takes its place. To hang up instead would fail the requests behind it.
 - Weir's own commands repeated a request that timed out, found it done, and reported success. They now stop and say what the broker said.
+- A wait of 9 s could run out just before the brokers called an outage one, which takes 10 s. A deletion in an outage's first second then failed, and one a second later succeeded. A wait that runs out now also counts the bucket as down if it has answered none of this broker's looks for 8.5 s. A longer wait would outlast franz-go, and a shorter reach would flap over a slow bucket.
 
 **The cost.** At 2 s for each request, groups that are deleted during a seal need a second one, and report a timeout although they are deleted.
 

@@ -81,6 +81,8 @@ pub struct BucketContact {
     pub is_lost_alone: bool,
     /// It has not had the bucket since it started, and some other broker has it.
     pub is_yet_to_be_reached: bool,
+    /// It has answered none of this broker's looks for nearly as long as makes it out of reach.
+    pub is_silent: bool,
 }
 
 impl Fitness {

@@ -36,13 +36,16 @@ pub enum Goal {
 impl Awaited {
     /// `None` while the wait goes on.
     pub fn end(&self, view: &View) -> Option<End> {
+        // A wait can run out just before the brokers call an outage one. It has then seen the outage itself.
+        let has_run_out = self.0.iter().all(|&(_, until)| Instant::now() >= until);
+        let is_down = !view.is_archiving() || (has_run_out && view.own.fitness.bucket.is_silent);
         let lacks = |version| view.catalog.archive_end().through < version;
         let is_lacking = |goal: &Goal| match *goal {
-            Goal::Revoked(version) if !view.is_archiving() => {
+            Goal::Revoked(version) if is_down => {
                 let mut brokers = view.catalog.brokers().keys();
                 lacks(version) && brokers.any(|&it| view.catalog_version(it) < version)
             }
-            _ if !view.is_archiving() => false,
+            _ if is_down => false,
             Goal::Archived(version) | Goal::Revoked(version) => lacks(version),
             Goal::Sealed(shard, incarnation, index) => {
                 view.catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)

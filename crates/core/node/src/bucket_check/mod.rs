@@ -158,6 +158,10 @@ impl BucketCheck {
             || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
     }
 
+    pub fn is_silent(&self, now: Moment) -> bool {
+        !self.signs_of_life.is_in_reach(now + signs_of_life::SILENT_SOONER_BY)
+    }
+
     pub fn is_in_reach(&self, now: Moment) -> bool {
         self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong)
     }

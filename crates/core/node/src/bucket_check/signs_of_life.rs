@@ -14,6 +14,8 @@ use crate::clocks::Witness;
 
 /// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
 const IN_REACH_FOR: Duration = Duration::from_secs(10);
+/// So that an outage shows within the 9 s for which a change waits for the archive.
+pub(super) const SILENT_SOONER_BY: Duration = Duration::from_millis(1500);
 /// A look is given up after this, so that a request that hangs does not hide the end of an outage.
 const LOOK_TAKES: Duration = Duration::from_secs(10);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);

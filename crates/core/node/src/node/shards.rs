@@ -134,6 +134,7 @@ impl Node {
                     || (check.is(BucketStanding::Wrong)
                         && reports().any(|it| it.bucket.standing != BucketStanding::Wrong)),
                 is_yet_to_be_reached: check.has_yet_to_reach_it(),
+                is_silent: check.is_silent(now),
             },
             is_cluster_restored: self.succeeded_by().is_some(),
             has_heard_of_a_restore: check.has_heard_of_a_restore(&self.peer_table),

@@ -34,7 +34,10 @@ async fn a_deletion_is_confirmed_only_if_it_is_archived_or_the_bucket_is_down() 
         let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
         fake.apply(Command::Archived { segment, through }).unwrap();
     };
-    for (then, expected) in [(archive, 0), (|it| set_in_reach(it, false), 0), (|_| {}, TIMED_OUT)] {
+    let falls_silent: fn(&Fake) = |it| it.edit(|view| view.own.fitness.bucket.is_silent = true);
+    for (then, expected) in
+        [(archive, 0), (|it| set_in_reach(it, false), 0), (falls_silent, 0), (|_| {}, TIMED_OUT)]
+    {
         let fake = Fake::new();
         set_in_reach(&fake, true);
         let mut client = Client::of(&fake);
