@@ -104,34 +104,29 @@ async fn the_start_is_the_first_batch_that_both_time_and_size_would_keep() {
 
 #[tokio::test]
 async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_it_arrived() {
-    let (mut world, arrived) = (World::new(0), Timestamp(5000));
+    let arrived = Timestamp(5000);
     let sent = BatchBuilder::default().record(Timestamp(-1), b"scan").build();
-    let rules = BatchRules { max_bytes: 1000, ..BatchRules::LAX };
-    let batch = Batch::validate(sent.bytes().clone(), rules, arrived).unwrap();
-    let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
-    let chunks =
-        vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp, arrival: None }];
-    let runs = vec![FinishedRun {
-        partition: partition(1),
-        retention_class: Default::default(),
-        chunks,
-        aborted: Vec::new(),
-    }];
-    let seal = upload(
-        &world.bucket,
-        world.next_range(SHARD),
-        Attempt(1),
-        Layout::new(runs, None),
-        Bytes::new(),
-    )
-    .await;
-    world.record(seal.unwrap()).unwrap();
+    let batch = Batch::validate(sent.bytes().clone(), BatchRules::LAX, arrived).unwrap();
+    let Header { max_timestamp, arrival, .. } = batch.strip().header;
+    let (base, end) = (Offset(0), Offset(1));
+    let chunk = Chunk { bytes: batch.bytes().clone(), base, end, max_timestamp, arrival };
 
-    for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {
-        let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
-        let front =
-            find_front(&world.history, &index, partition(1), Offset(0), keep).await.unwrap();
-        assert_eq!(front.exact(&world.bucket).await.unwrap().start, Offset(start));
+    // Before cluster version 6 no arrival was stored, and the batch's header had that time.
+    let mut dated = sent.bytes().to_vec();
+    dated[35..43].copy_from_slice(&arrived.0.to_be_bytes());
+    let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, &dated[21..]) as u32;
+    dated[17..21].copy_from_slice(&checksum.to_be_bytes());
+    let older = Chunk { bytes: dated.into(), base, end, max_timestamp: arrived, arrival: None };
+
+    for chunk in [chunk, older] {
+        let mut world = World::new(0);
+        seal(&mut world, vec![chunk]).await;
+        for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {
+            let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
+            let front =
+                find_front(&world.history, &index, partition(1), Offset(0), keep).await.unwrap();
+            assert_eq!(front.exact(&world.bucket).await.unwrap().start, Offset(start));
+        }
     }
 }
 
