@@ -7,7 +7,7 @@ The empty group stored them for the new topic, and so would skip that many recor
 
 **Tried first.** The group's metadata logged that fence, and a session that ran out set it too. That cured the change of coordinator. It failed for the session: the member can stand still for longer than any fence lasts.
 
-**Fix.** aiokafka is never told that it is no member, so it keeps its generation, and any coordinator refuses its commits (`kafka/quirks/forgotten_ids.rs`). Nothing more is stored, and no outsider is refused.
+**Fix.** aiokafka is never told that it is no member, so it keeps its generation, and any coordinator refuses its commits (`kafka/quirks/last_commits.rs`). Nothing more is stored, and no outsider is refused.
 
 - Its heartbeat, sync and commit get REBALANCE_IN_PROGRESS in place of UNKNOWN_MEMBER_ID or ILLEGAL_GENERATION. It is eager, so it gives up its partitions all the same.
 - Its join under an id that is unknown gets MEMBER_ID_REQUIRED with the empty id, at which it joins as a newcomer. At first the broker took that very join for a newcomer's.

@@ -49,6 +49,11 @@ The floor needs a hole of its own. It could not go into the hole that a restore 
 
 At first every recreation waited for the archive. An older test creates a topic again while the bucket is down, which users could do before, so now only a high floor waits.
 
+We took aiokafka's quirk for a guard against old positions alone, and dropped it at version 7. The independent tester of recreated topics then gave a namesake fewer partitions, and 5 of 12 members stopped reading, against none at version 6.
+A member that is put out commits as an outsider before it joins again, and repeats that for ever if a partition is unknown. So it is still told of a rebalance, and its commit is refused as a whole.
+
+That tester also measured what the fence costs. A running member reads the new topic until its next commit is refused, and then reads it again from the start. Most of 15 stock consumers repeated records so, and none of the classic ones skipped any.
+
 ## Offsets that were kept for a deleted topic
 
 They had only the room that live groups left. If their owner filled its share meanwhile, the topic came back without them, and its groups were told "no offset".

@@ -12,8 +12,10 @@ import time
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import NewTopic
 
 from cluster import SMALL_LOG, Cluster, wait_until
+from kits.topics import create
 from stock import LIBRDKAFKA
 from test_groups import replace
 from topic import PARTITIONS, Topic
@@ -177,6 +179,21 @@ def test_at_version_6_a_member_whose_session_ran_out_stores_no_old_position(star
         outlast_its_session(topic, consumer)
         topic.wait_for_members(1)
         assert not topic.committed(), "the old topic's position was stored"
+
+
+def test_a_member_whose_session_ran_out_goes_on_in_a_new_topic_with_fewer_partitions(topic):
+    """Its last commit names partitions that are gone. As an outsider it would repeat that for ever."""
+    with reader(topic, BRIEF) as consumer:
+        consumer.send_signal(signal.SIGSTOP)
+        wait_until(lambda: not topic.observer.describe_group(topic.group).members, "its session to run out")
+        topic.observer.admin.delete_topics([topic.name])[topic.name].result()
+        topic.given, topic.acks = {}, []
+        create(topic.observer.admin, NewTopic(topic.name, 1))
+        topic.wait_for_partitions(1)
+        topic.produce(LIBRDKAFKA)
+        consumer.send_signal(signal.SIGCONT)
+        wait_until(lambda: [*topic.observer.assignments(topic.group).values()] == [{0}], "it to join again")
+        assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == first_offset_of(topic)
 
 
 def test_aiokafka_that_keeps_committing_as_it_rejoins_skips_nothing_of_a_new_topic(topic):

@@ -25,7 +25,7 @@ use crate::admin::repeated_deletions;
 use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
-use crate::version_6::forgotten_ids;
+use crate::quirks::last_commits;
 
 /// From this version, OffsetCommit and OffsetFetch name topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;
@@ -94,12 +94,7 @@ pub(crate) async fn ask<B: Backend>(
 }
 
 fn code_for_member<B: Backend>(call: &Call<B>, api: ApiKey, code: i16) -> i16 {
-    match guards_old_positions(call) {
-        true => {
-            forgotten_ids::code_for_member(call.client.profile.get(), api, call.version(), code)
-        }
-        false => code,
-    }
+    last_commits::code_for_member(call.client.profile.get(), api, call.version(), code)
 }
 
 /// Only at cluster version 6 can a position in an earlier topic of the same name skip records.

@@ -8,6 +8,7 @@
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `held_commits` | librdkafka | fail a commit as soon as the partition's shard has paused for a second |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
+//! | `last_commits` | aiokafka | never join again, if it is put out while it holds a partition that no longer exists |
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
@@ -20,6 +21,7 @@ pub mod gaps;
 pub mod hang_ups;
 pub mod held_commits;
 pub mod kafkajs;
+pub mod last_commits;
 pub mod pipelining;
 pub mod profile;
 pub mod reconnecting;

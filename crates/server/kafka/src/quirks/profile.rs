@@ -97,7 +97,7 @@ impl ClientProfile {
         self.is_librdkafka()
     }
 
-    /// Told that it is no member, it would commit its old positions as an outsider: see `forgotten_ids`.
+    /// Told that it is no member, it would commit its old positions as an outsider: see `last_commits`.
     /// These are aiokafka's versions.
     pub fn commits_after_it_is_put_out(self, api: ApiKey, version: i16) -> bool {
         use ApiKey::{Heartbeat, JoinGroup, OffsetCommit, SyncGroup};

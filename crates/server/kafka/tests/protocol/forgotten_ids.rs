@@ -1,4 +1,4 @@
-//! At cluster version 6, aiokafka is never told that it is no member. Everybody else is.
+//! aiokafka is not told that it is no member until it joins again, and at cluster version 6 not even then.
 
 use kafka_protocol::messages::*;
 use weir_group::{GroupRefusal, GroupReply, Joined, Synced};
@@ -41,7 +41,7 @@ async fn code_of_commit(
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn only_aiokafkas_members_hear_of_a_rebalance_when_they_are_put_out() {
-    let fake = at_version_6();
+    let fake = Fake::by_hand();
     for (greeting, version, code) in [(0, 1, 27), (0, 0, 25), (0, 3, 25), (2, 1, 25), (3, 1, 25)] {
         let mut client = greeting_in(greeting, &fake).await;
         client.send(&HeartbeatRequest::default().with_group_id(name("billing")), version).await;
