@@ -52,6 +52,11 @@ So its numbers are checked strictly in a transaction. It gives the late batch's 
 **Cost.** After a send that failed although it was stored, every later send to that partition gets 45, until the application makes a new producer.
 To let it write over aborted numbers was considered. But if the aborted batch was acknowledged, its late copy would then be stored, and the producer's next batch would continue it.
 
+The independent tester of producers found that one lost answer was enough for that cost, for ten minutes after any election. The batch was [in doubt](kafkajs-reuses-acknowledged-numbers.md), so its retry got 46,
+and all of the next 2,500 transactions got 45. The doubt is about an earlier send that waits at another leader, and a commit shows that there is none.
+So a transaction's batch is now in doubt only if the one before it is under an earlier leader or in doubt, and was not committed. To drop the doubt altogether would lose a batch that is like one which overtook another.
+`test_a_transaction_of_kafkajs_survives_a_lost_answer_at_a_new_leader`
+
 ## After an undeletion
 
 A transaction's batch may not go below numbers that the row has seen in that epoch. The first design said so for every client.

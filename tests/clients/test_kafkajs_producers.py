@@ -238,6 +238,42 @@ def test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader(start_scene):
     assert outcome == "acknowledged", "the send failed"
 
 
+TRANSACTIONS = """
+const { Kafka, logLevel } = require("kafkajs");
+const [bootstrap, topic] = process.argv.slice(1);
+const producer = new Kafka({ brokers: [bootstrap], logLevel: logLevel.NOTHING }).producer({ transactionalId: topic, idempotent: true });
+producer.connect().then(async () => {
+  for (const value of ["first", "second"]) {
+    const transaction = await producer.transaction();
+    const error = await transaction.send({ topic, messages: [{ value }] }).then(() => null, (it) => it);
+    await (error ? transaction.abort() : transaction.commit());
+    console.log(error ? error.type : "committed");
+  }
+  process.exit(0);
+});
+"""
+
+
+@pytest.mark.weir_only
+def test_a_transaction_of_kafkajs_survives_a_lost_answer_at_a_new_leader(start_cluster):
+    """If its retry were refused, each later transaction would collide with the aborted batch."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    wire.create_topic(cluster.bootstrap, TOPIC, 1)
+    weir("produce", TOPIC, f"--bootstrap={cluster.bootstrap}", input="plain")
+    (proxy,) = put_proxies_before(cluster).values()
+    proxy.mutes = True
+    options = {"stdout": subprocess.PIPE, "text": True, "env": os.environ | {"NODE_PATH": str(MODULES)}}
+    with subprocess.Popen(["node", "-e", TRANSACTIONS, proxy.address, TOPIC], **options) as producer:
+        try:
+            wait_until(lambda: proxy.muted, "the answer to be lost")
+            proxy.hang_up()
+            assert producer.communicate(timeout=120)[0].split() == ["committed"] * 2
+        finally:
+            producer.kill()
+    read = wait_until(lambda: "second" in (it := weir("consume", TOPIC, f"--bootstrap={proxy.address}")) and it, "the commits")
+    assert read.split() == ["plain", "first", "second"]
+
+
 @pytest.mark.weir_only
 @pytest.mark.parametrize("value", ["tick", "another"])
 def test_kafkajs_carries_on_after_a_retry_was_refused(start_scene, value):

@@ -41,9 +41,21 @@ impl Ledger {
         {
             return NO_PART;
         }
+        let is_doubted_in_vain = self.is_at_version_7
+            && fingerprint.and_then(Fingerprint::reuse).is_some()
+            && self.partitions.get(&id).is_some_and(|partition| {
+                let part =
+                    self.transactions.parts.get(&Participant::Partition(id), instance.producer);
+                let is_the_first = part.is_some_and(|it| it.first.is_none());
+                partition.producers.is_doubted_in_vain(sequence, is_the_first, self.clock)
+            });
         let outcome = self.append_records(id, batch, fingerprint, user);
         if let AppendOutcome::Appended(at, _) = outcome {
             self.transactions.parts.wrote(id, instance.producer, at.base);
+            if is_doubted_in_vain {
+                let producers = &mut self.partitions.get_mut(&id).expect("it took it").producers;
+                producers.lift_doubt(instance.producer, self.clock, &mut self.census);
+            }
         }
         outcome
     }

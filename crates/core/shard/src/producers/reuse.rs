@@ -5,19 +5,48 @@
 //! batches at two, and the earlier one fails, it takes back the numbers of the later one, though that was acknowledged.
 //! Like records under those numbers then look just like a retry. It goes to two brokers when the leader changes, so a
 //! batch that is stored while the leader is new stays *in doubt*, for as long as it is remembered.
+//! A transaction ends only after its sends, so there the doubt lasts only until the first commit under the new leader.
 //!
 //! Invariants (I2): no batch is stored beyond a gap, or below the last five batches of every leader. A batch in doubt is
 //! acknowledged at most once. In a transaction no number is used twice, so the producer's own batch collides with
 //! one that it gave up before an abort, and that transaction must abort too.
 
-use weir_types::{Fingerprint, Reuse, Sequence};
+use weir_types::{Fingerprint, ProducerId, Reuse, Sequence};
 
-use super::SequenceCheck;
+use super::ageing::Clock;
+use super::census::Census;
 use super::producer::{Content, Producer};
 use super::row::Row;
 use super::rules::Circumstances;
+use super::{Producers, SequenceCheck};
 use crate::Refusal;
 use crate::gaps::precedes;
+
+impl Producers {
+    /// Whether a transaction's batch would be in doubt, though none before it can be waiting at another leader.
+    /// `is_the_first` if its transaction has stored nothing in this partition so far.
+    pub fn is_doubted_in_vain(&self, batch: Sequence, is_the_first: bool, clock: Clock) -> bool {
+        let Some((began, _)) = self.leader_began.filter(|it| it.1.is_recent(clock.now)) else {
+            return false;
+        };
+        let known = self.row(batch.producer, clock).and_then(|it| it.known);
+        let Some(known) = known.filter(|it| it.epoch == batch.epoch) else {
+            return batch.first == 0;
+        };
+        let last = known.batches[0].fingerprint;
+        let is_committed = is_the_first && last != Some(Fingerprint::OF_NO_BATCH);
+        is_committed || (known.base >= began && !last.is_some_and(Fingerprint::is_in_doubt))
+    }
+
+    /// For the batch that it has just stored. To refuse its retry would leave its numbers taken for good.
+    pub fn lift_doubt(&mut self, id: ProducerId, clock: Clock, census: &mut Census) {
+        let Some(mut row) = self.row(id, clock) else { return };
+        if let Some(Producer { batches: [last, ..], .. }) = &mut row.known {
+            last.fingerprint = last.fingerprint.map(|it| it.remembered(false));
+        }
+        self.put(id, &row, census);
+    }
+}
 
 impl Row {
     /// For a batch that continues none, and whose epoch is not stale.

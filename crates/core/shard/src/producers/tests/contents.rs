@@ -120,6 +120,34 @@ fn in_a_transaction_no_number_is_used_twice() {
 }
 
 #[test]
+fn a_transactions_batch_is_in_doubt_only_if_one_before_it_may_be_at_another_leader() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    partition.terms.in_transaction = true;
+    let is_retry_known = |it: &mut Partition, first, is_the_first| {
+        let batch = Sequence { producer: ProducerId(it.id), epoch: it.epoch, first };
+        let is_in_vain = it.producers.is_doubted_in_vain(batch, is_the_first, it.clock);
+        assert_eq!(it.says(first, "a"), New);
+        if is_in_vain {
+            it.producers.lift_doubt(batch.producer, it.clock, &mut it.census);
+        }
+        it.says(first, "a") != IN_DOUBT
+    };
+    let it = &mut partition;
+    it.change_leader();
+    assert!(is_retry_known(it, 0, true) && is_retry_known(it, 1, false));
+    it.change_leader();
+    assert!(!is_retry_known(it, 2, false) && !is_retry_known(it, 3, false));
+    assert!(is_retry_known(it, 4, true) && is_retry_known(it, 5, false));
+
+    // An abort need not wait for the sends.
+    it.producers.aborted(ProducerId(it.id), Offset(4), it.clock, &mut it.census);
+    it.change_leader();
+    assert!(!is_retry_known(it, 6, true));
+    it.producers.records_lost(it.end, it.clock.now);
+    assert!(!is_retry_known(it, 9, true), "nothing shows that it skips none");
+}
+
+#[test]
 fn a_late_copy_of_an_aborted_batch_is_refused_even_after_an_undeletion() {
     use Pipelining::*;
     for pipelining in [Several, OneAtATime, ReusesSequences] {
