@@ -38,6 +38,8 @@ At first one user could take all 10,000 settings. Each now counts against the sh
 **What it meets.**
 
 - *A seal and a restore.* A rewind, or an outsider's lower commit, is answered once it is sealed, as a deletion is. A member's is not, since that would hold up its consumer for seconds.
+  The independent tester of rewinds repeated such a commit, as a client does after a timeout. The repeat lowered nothing and was confirmed at once, and a restore then lost it.
+  The leader now remembers the group until that seal. To hold every commit that changes nothing would instead make an idle consumer that uses `assign` force a seal every 5 s.
 - *A revival* repeats the settings that only its survivor has.
 - *Undeletion* still keeps the higher offset, since an operator asks for that by name.
 - *An upgrade.* At version 6 every entry has the old rule and the old bytes, and the settings are refused.

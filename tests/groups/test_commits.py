@@ -335,7 +335,25 @@ def test_a_committed_offset_does_not_fall_when_the_start_passes_it(overtaken):
     assert wire.committed(address, name, name, 0) >= 10, "nobody deleted the offset, and groups.retention is not set"
 
 
-@pytest.mark.parametrize("by", ["a rewind", "a lower commit"])
+def repeat_a_commit_whose_answer_is_late(cluster):
+    request = groups.commit("billing", "scans", [(0, 3, "")])
+
+    def is_in_force():
+        leader = cluster.leader().kafka
+        with contextlib.suppress(OSError):
+            links.enter_context(connect(leader)).sendall(request)
+        return groups.committed(leader, "billing", "scans", 0) == 3
+
+    def is_confirmed():
+        answer = exchange(cluster.leader().kafka, request)
+        return answer and groups.commit_errors("scans", answer) == [0]
+
+    with contextlib.ExitStack() as links:
+        wait_until(is_in_force, "the first commit")
+        wait_until(is_confirmed, "its repeat")
+
+
+@pytest.mark.parametrize("by", ["a rewind", "a lower commit", "a repeated commit"])
 def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by):
     def run(line, **options):
         return weir(*line.split(), f"--dir={cluster.dir}", **options)
@@ -347,6 +365,9 @@ def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by)
     run("group alter billing --allow-rewind")
     if by == "a rewind":
         run("group rewind billing --to 3")
+    elif by == "a repeated commit":
+        cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
+        repeat_a_commit_whose_answer_is_late(cluster)
     else:
         with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as outsider:
             outsider.commit(offsets=[TopicPartition("scans", 0, 3)], asynchronous=False)

@@ -551,6 +551,11 @@ impl Shard {
         self.open.from
     }
 
+    /// How far the log must be sealed, for the bucket to have all that is applied now.
+    pub fn seal_of_the_present(&self) -> LogIndex {
+        LogIndex(self.last_cut().0 + u64::from(self.is_dirty()))
+    }
+
     pub fn unsealed(&self) -> &VecDeque<Range> {
         &self.unsealed
     }

@@ -18,6 +18,7 @@ use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
+use super::lowerings::Lowerings;
 use super::transactional_commits::TransactionalCommits;
 use crate::turn::Turn;
 
@@ -37,6 +38,7 @@ pub(crate) struct Coordination {
     proposed: VecDeque<ChangeId>,
     /// The unanswered requests to delete a group or its offsets.
     deletions: BTreeSet<Ticket>,
+    lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
@@ -62,6 +64,7 @@ impl Coordination {
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
             deletions: BTreeSet::new(),
+            lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
             keep_house_at: turn.now,
             paced_until: turn.now,
@@ -101,6 +104,7 @@ impl Coordination {
         {
             self.deletions.insert(ticket);
         }
+        self.lowerings.asked(ticket, &call.request);
         self.coordinator.set_version(turn.out.version);
         self.coordinator.request(
             turn.now,
@@ -195,6 +199,7 @@ impl Coordination {
                 GroupEffect::Reply(ticket, reply) => {
                     self.deletions.remove(&ticket);
                     self.transactional_commits.answered(ticket);
+                    let reply = self.lowerings.answer(turn.catalog, shard, ticket, reply);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
                 // A restored cluster deletes nothing until it is resumed.

@@ -18,6 +18,7 @@
 mod assignment_proposer;
 mod coordination;
 mod deleted_topics;
+mod lowerings;
 mod mover;
 pub(crate) mod producers;
 mod read_index;

@@ -209,7 +209,7 @@ impl Sealer {
     /// Returns how far the log must be sealed, for the bucket to have all that is applied now.
     pub fn seal_for_a_client(&mut self, shard: &Shard) -> LogIndex {
         self.is_wanted |= shard.is_dirty();
-        LogIndex(shard.last_cut().0 + u64::from(shard.is_dirty()))
+        shard.seal_of_the_present()
     }
 
     /// The log had no room for it.
