@@ -4,7 +4,7 @@
 
 **Cause.** Only the connection remembered that the commit had gone backward. The question came on a new one, and got the higher offset.
 
-**Fix.** The broker remembers it too, for a minute, by user, address, client id, group and partition (`kafka/version_6/kafkajs_reconnects.rs`).
+**Fix.** The broker remembers it too, for a minute, by user, address, client id, group and partition (`kafka/quirks/kafkajs/reconnects.rs`).
 That alone would refuse a lag monitor in the same process, all through a replay with `autoCommit: false`. So a question is refused only if its connection is newer than the commit,
 has joined no group, and the connection that committed is closed or says nothing for 4 s. A join or a leave on that connection ends the matter.
 
@@ -36,6 +36,8 @@ Even that would not do, since KafkaJS may restart itself and join as a new membe
 **A second reader** confirms both. A seek whose commit never arrives leaves no trace, and one whose commit does is the same bytes as a late commit, which P7 must accept.
 The monitor could be answered sooner only by forgetting the mark sooner, and a member that was slow to reconnect would then skip records in silence.
 
-**At cluster version 7 the first of those cures is the rule.** What spoke against it was that a consumer which commits out of order had no way out. Now its group can [allow rewinds](a-rewind-in-one-step.md), and then seeks work too.
-A silent skip is worse than an error that a setting ends. No broker has to remember anything, so the coordinator's death changes nothing, and no monitor is refused. Both tests pass.
-The cost is a step in the upgrade: a replay with `autoCommit: false` that commits as it goes ran before, and now ends unless its group allows rewinds. The two tables stay only for version 6, in `kafka/version_6`.
+**The first cure was tried again for cluster version 7, and taken back.** A group can now [allow rewinds](a-rewind-in-one-step.md), so we thought that only applications which commit out of order would pay, and that they had a way out.
+But KafkaJS commits backward by itself, on its defaults. It has a fetcher for each broker. If the old leader's answer comes after the new leader's, it handles those records again, and commits their end.
+The independent tester of rewinds delayed one answer while the leader changed. The consumer committed 4 and then 2, and was ended for good. It takes such a delay: 36 restarts, pauses and moves ended none of 18 consumers.
+The refusal would only have halved the moment in which a seek can be lost, and only in applications that any other seek back ends. So the commit succeeds, and those applications allow rewinds.
+`test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders`

@@ -13,7 +13,7 @@ The same attack now stays at 139 MB, from 1,000 connections to 4,000.
 
 At first the close did not wait for the answer. One that was larger than the socket's buffer was cut off, and so was its repeat on every new connection, while the older ones kept the room.
 
-**Tests.** `a_producer_that_finds_no_room_still_gets_all_of_its_acknowledgement`, `acknowledgements_are_charged`, `rewinds_are_charged_at_version_6`, `described_groups_are_charged`, `what_another_thread_keeps_for_a_producer_is_charged`.
+**Tests.** `a_producer_that_finds_no_room_still_gets_all_of_its_acknowledgement`, `acknowledgements_are_charged`, `rewinds_are_charged`, `described_groups_are_charged`, `what_another_thread_keeps_for_a_producer_is_charged`.
 `remembered_groups` joins the test that runs every attack at once.
 
 **Cost.** On one thread, a user can keep about 700 KafkaJS connections that each write to 4,000 partitions there. Those that write to 450 are charged nothing.

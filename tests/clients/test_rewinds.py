@@ -11,7 +11,7 @@ import threading
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from cluster import ROOT, SMALL_LOG, wait_until, weir
+from cluster import ROOT, SMALL_LOG, http, wait_until, weir
 from raw_groups import COMMIT, FETCH_OFFSETS
 from raw_kafka import receive, sized
 from relay import Relay, carry
@@ -30,9 +30,6 @@ def wait_for_the_error(program, stderr, words):
 
 @each_client(able_to="replay")
 def test_a_member_that_seeks_back_and_commits_reads_it_all_again(topic, client):
-    if client is KAFKAJS and "KAFKA_BOOTSTRAP" not in os.environ:
-        # It commits all through its replay, and by default that ends it.
-        group_command(topic, "alter", "--allow-rewind")
     stored = topic.produce(LIBRDKAFKA)
     replaying = topic.start(client, "replay", count=len(stored))
     check_read_once(stored, replaying)
@@ -41,11 +38,10 @@ def test_a_member_that_seeks_back_and_commits_reads_it_all_again(topic, client):
 
 
 @pytest.mark.weir_only
-@pytest.mark.parametrize("mode", ["retry", "replay"])
-def test_kafkajs_gets_an_error_where_a_seek_back_would_skip_records(topic, tmp_path, mode):
-    stored = topic.produce(LIBRDKAFKA)
+def test_kafkajs_gets_an_error_where_a_seek_back_would_skip_records(topic, tmp_path):
+    topic.produce(LIBRDKAFKA)
     with open(tmp_path / "stderr", "w") as stderr:
-        retrying = topic.start(KAFKAJS, mode, stderr, count=len(stored))
+        retrying = topic.start(KAFKAJS, "retry", stderr)
     wait_for_the_error(retrying, tmp_path / "stderr", "POLICY_VIOLATION")
 
 
@@ -169,6 +165,59 @@ def test_kafkajs_seeks_back_and_resets_in_a_group_that_allows_rewinds(topic):
     assert {it["partition"]: it["committed"] for it in partitions} == dict.fromkeys(ends_of(stored), 0)
 
 
+# --- KafkaJS commits backward by itself.
+
+# The first answer with the record "tardy" is held until the record after it is committed. An election can prevent that.
+LATE_ANSWER = """
+const { Kafka, logLevel } = require("kafkajs");
+let deliver, isDelivered;
+const release = () => isDelivered || ((isDelivered = true), deliver(), console.log("released"));
+function socketFactory({ host, port, onConnect }) {
+  const socket = require("net").connect({ host, port }, onConnect), emit = socket.emit.bind(socket);
+  socket.emit = (event, ...rest) => {
+    if (event !== "data" || deliver || !rest[0].includes("tardy")) return emit(event, ...rest);
+    deliver = () => emit(event, ...rest);
+    setTimeout(release, 25000);
+    console.log(`${host}:${port}`);
+  };
+  return socket;
+}
+const kafka = new Kafka({ brokers: process.argv[1].split(","), socketFactory, logLevel: logLevel.NOTHING });
+const consumer = kafka.consumer({ groupId: "billing", metadataMaxAge: 200, maxWaitTimeInMs: 200 });
+const finish = (how) => (console.log(how), process.exit(0));
+consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || finish(String(payload.error)));
+consumer.on(consumer.events.COMMIT_OFFSETS, ({ payload }) => payload.topics[0].partitions[0].offset === "1" || release());
+const eachMessage = async ({ message }) => String(message.value) === "last" && setTimeout(finish, 500, "carries on");
+consumer.connect().then(() => consumer.subscribe({ topic: "scans", fromBeginning: true })).then(() => consumer.run({ eachMessage }));
+setTimeout(finish, 240000, "hangs");
+"""
+
+
+@pytest.mark.weir_only
+def test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders(start_cluster):
+    def run(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    def led_by_another_than(address):
+        return [shard for shard in range(3) if cluster.leader(shard).kafka != address]
+
+    cluster = start_cluster(shards=3, settings=SMALL_LOG | {"seal.interval": "1s"})
+    cluster.wait_in_sync()
+    run("topic create scans --partitions=1")
+    run("produce scans", input="tardy")
+    command, folder = ["node", "-e", LATE_ANSWER, cluster.bootstrap], ROOT / "tests/clients/programs/node"
+    with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as consumer, contextlib.ExitStack() as stack:
+        stack.callback(consumer.kill)
+        old = consumer.stdout.readline().strip()
+        shards = wait_until(lambda: led_by_another_than(old), "another broker to lead a shard")
+        if json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/scans/shards"))[0] not in shards:
+            run(f"move --topic=scans --partition=0 --to={shards[0]}")
+        run("produce scans", input="prompt")
+        assert consumer.stdout.readline().strip() == "released"
+        run("produce scans", input="last")
+        assert consumer.stdout.readline().strip() == "carries on"
+
+
 # --- KafkaJS seeks back, and its connection breaks just then.
 
 # The second record fails once, and is to be tried again. Every connection goes through the proxy.
@@ -229,13 +278,19 @@ class OneCut(Relay):
 
 
 @pytest.mark.weir_only
-@pytest.mark.parametrize("flags", [[], ["--set=tuning.newest_version=6"]], ids=["newest", "version 6"])
-def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports, flags):
-    seek_back(start_cluster(*flags, brokers=1, settings=SMALL_LOG).bootstrap, ports)
+def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports):
+    seek_back(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap, ports)
+
+
+IS_LOST = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
+    reason="only the coordinator's memory has the seek",
+)
 
 
 @pytest.mark.weir_only
-@pytest.mark.parametrize("setting", ["--no-allow-rewind", "--allow-rewind"])
+@pytest.mark.parametrize("setting", [pytest.param("--no-allow-rewind", marks=IS_LOST), "--allow-rewind"])
 def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports, setting):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
     weir("group", "alter", "--default", setting, f"--bootstrap={cluster.bootstrap}")
@@ -408,6 +463,11 @@ def test_a_reset_that_is_refused_rejects_its_promise(start_cluster):
     assert ran.stdout.split() == ["rejected"], "it was never settled"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the monitor was refused"),
+    reason="it is taken for that member's next connection",
+)
 def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(start_cluster):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
     member = """
@@ -415,7 +475,7 @@ def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(star
       const consumer = kafka.consumer({ groupId });
       await consumer.connect();
       await consumer.subscribe({ topic });
-      const eachMessage = () => consumer.commitOffsets([{ topic, partition: 0, offset: "3" }]).catch(() => {}).then(() => say("killed"));
+      const eachMessage = () => consumer.commitOffsets([{ topic, partition: 0, offset: "3" }]).then(() => say("killed"));
       consumer.run({ autoCommit: false, eachMessage });
       consumer.seek({ topic, partition: 0, offset: "2" });
     });

@@ -23,14 +23,12 @@ use crate::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::held_commits::HeldCommits;
-use crate::quirks::kafkajs::AdminMoves;
+use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Acknowledged;
 use crate::quirks::profile::ClientProfile;
 use crate::quirks::unheard_coordinators::VainLookups;
 use crate::unsent::Unsent;
 use crate::version_6::forgotten_ids::Readmission;
-use crate::version_6::kafkajs_reconnects::Presence;
-use crate::version_6::kafkajs_seeks::Rewinds;
 use crate::version_6::kept_positions::KeptPositions;
 use crate::{ConnectionId, Listener};
 

@@ -92,11 +92,11 @@ pub use listener::{Listener, Methods};
 pub use login::{log_in, log_in_by_certificate};
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
+pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
 pub use tokens::Tokens;
-pub use version_6::kafkajs_reconnects::RecentRewinds;
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

@@ -84,12 +84,7 @@ async fn commit_each<B: Backend>(
     if is_kafkajs {
         call.client.admin.moves.commits(&head.group);
     }
-    let refuses_seeks = is_kafkajs && call.view().catalog.cluster_version().can_rewind();
-    if refuses_seeks {
-        call.client.member.rewinds.forget();
-    }
-    let client = (is_kafkajs && !refuses_seeks)
-        .then(|| (call.client.user(), same_client(call, &head.group)));
+    let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
     let deleted = match is_member && call.client.member.speaks_consumer_protocol.get() {
         true => deleted_topics(call, &request.topics).await,
@@ -143,9 +138,9 @@ async fn commit_each<B: Backend>(
         call.client.admin.moves.commit_failed(&head.group);
     }
     // A member has consumed all before its offset, so success is the truth. A tool would take
-    // success for a rewind that did not happen, and so would KafkaJS.
+    // success for a rewind that did not happen.
     let mut codes = codes.into_iter().map(|code| match is_member {
-        true if code == backward() && !refuses_seeks => 0,
+        true if code == backward() => 0,
         true => code_for_member(call, ApiKey::OffsetCommit, code),
         false => code,
     });

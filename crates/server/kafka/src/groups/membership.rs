@@ -17,7 +17,7 @@ use weir_group::{
 use super::{ask, ask_each, authorize, code_for_member, guards_old_positions};
 use crate::call::{Call, mismatched, text};
 use crate::codec::millis;
-use crate::version_6::kafkajs_reconnects::Presence;
+use crate::quirks::kafkajs::Presence;
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {

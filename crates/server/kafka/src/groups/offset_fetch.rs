@@ -235,9 +235,8 @@ async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &A
     let view = call.view();
     let partitions = || each_id(&view, asked).flatten();
     // After a join, a member asks where the group is because it has been given partitions.
-    let may_have_reconnected = !view.catalog.cluster_version().can_rewind()
-        && call.version() == kafkajs::OFFSET_FETCH_VERSION
-        && !call.client.member.is_assigned.get();
+    let may_have_reconnected =
+        call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.member.is_assigned.get();
     let recent = &call.wire.config.rewinds;
     call.client.member.rewinds.include(group, partitions())
         || may_have_reconnected

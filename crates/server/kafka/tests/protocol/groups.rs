@@ -191,27 +191,10 @@ async fn only_from_kafkajs_is_a_negative_commit_a_reset() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_members_backward_commit_succeeds_unless_it_is_kafkajss() {
-    for (version, code) in [(5, 44), (3, 0), (8, 0)] {
-        let fake = Fake::by_hand();
-        let mut client = Client::of(&fake);
-        client.send(&commit(&[(0, 4)]).with_generation_id_or_member_epoch(1), version).await;
-        fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;
-        let response: OffsetCommitResponse = client.receive().await;
-        assert_eq!(response.topics[0].partitions[0].error_code, code);
-
-        fake.by_hand.set(false);
-        assert_eq!(client.call(&offset_fetch("scans"), 4).await.error_code, 0);
-    }
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn at_version_6_kafkajss_backward_commit_succeeds_but_it_may_not_read_the_higher_offset_back()
-{
+async fn a_members_backward_commit_succeeds_but_kafkajs_may_not_read_the_higher_offset_back() {
     for (version, joins_again, code) in [(5, false, 44), (5, true, 0), (3, false, 0), (8, false, 0)]
     {
-        let fake = Fake::of_version(weir_types::ClusterVersion::SIXTH);
-        fake.by_hand.set(true);
+        let fake = Fake::by_hand();
         let mut client = Client::of(&fake);
         client.send(&commit(&[(0, 4)]).with_generation_id_or_member_epoch(1), version).await;
         fake.answer(Reply::Group(Ok(GroupReply::Each(vec![Err(GroupRefusal::Backward)])))).await;

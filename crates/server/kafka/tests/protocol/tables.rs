@@ -15,9 +15,7 @@ use weir_catalog::Command;
 use weir_group::{Deleter, Description, GroupRefusal, GroupReply, GroupRequest, REPEATS_WITHIN};
 use weir_kafka::{Closed, Routes, Wire, WireConfig};
 use weir_node::{Appended, Reply, Request};
-use weir_types::{
-    BatchBuilder, ClusterVersion, Offset, Pipelining, ProducerId, Sequence, Timestamp,
-};
+use weir_types::{BatchBuilder, Offset, Pipelining, ProducerId, Sequence, Timestamp};
 
 use crate::client::{Client, frame, name, produce};
 use crate::fake::Fake;
@@ -40,9 +38,8 @@ pub fn with_another_thread(fake: &Fake, config: WireConfig) -> Rc<Wire<Fake>> {
 
 /// A thread with room for about a dozen full tables, and a count of the deletions that it calls answered.
 /// Its groups are empty, all commits go backward, and all deletions may be repeats.
-fn thread(version: ClusterVersion) -> (Rc<Wire<Fake>>, Rc<Cell<usize>>) {
-    let (fake, name, partitions) = (Fake::of_version(version), "scans".into(), PARTITIONS as u32);
-    fake.by_hand.set(true);
+fn thread() -> (Rc<Wire<Fake>>, Rc<Cell<usize>>) {
+    let (fake, name, partitions) = (Fake::by_hand(), "scans".into(), PARTITIONS as u32);
     fake.apply(Command::GrowTopic { name, partitions, validate_only: false }).unwrap();
     let config = WireConfig { table_bytes: 1 << 20, ..WireConfig::default() };
     let wire = with_another_thread(&fake, config);
@@ -123,8 +120,8 @@ fn open(clients: &[Client]) -> usize {
     clients.iter().filter(|it| !it.server.is_finished()).count()
 }
 
-async fn costs_only_the_user_who_holds_most(version: ClusterVersion, request: &[u8]) {
-    let (wire, _) = thread(version);
+async fn costs_only_the_user_who_holds_most(request: &[u8]) {
+    let (wire, _) = thread();
     let small = send_on_each(&wire, 1, 3, &writes(450)).await;
     let mut greedy = send_on_each(&wire, 1, 25, request).await;
     let at_first = open(&greedy);
@@ -139,26 +136,26 @@ async fn costs_only_the_user_who_holds_most(version: ClusterVersion, request: &[
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn acknowledgements_are_charged() {
-    costs_only_the_user_who_holds_most(ClusterVersion::NEWEST, &writes(PARTITIONS)).await;
+    costs_only_the_user_who_holds_most(&writes(PARTITIONS)).await;
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn rewinds_are_charged_at_version_6() {
-    costs_only_the_user_who_holds_most(ClusterVersion::SIXTH, &rewinds()).await;
+async fn rewinds_are_charged() {
+    costs_only_the_user_who_holds_most(&rewinds()).await;
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn described_groups_are_charged() {
-    costs_only_the_user_who_holds_most(ClusterVersion::NEWEST, &descriptions()).await;
+    costs_only_the_user_who_holds_most(&descriptions()).await;
 }
 
 /// Its connection is on another thread than the one that answers.
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn what_another_thread_keeps_for_a_producer_is_charged() {
-    let (wire, _) = thread(ClusterVersion::NEWEST);
+    let (wire, _) = thread();
     let mut producers = send_on_each(&wire, 1, 25, &writes(1)).await;
     for producer in &mut producers {
-        producer.write(&descriptions()).await;
+        producer.write(&rewinds()).await;
         let _ = producer.read_frame().await;
     }
     assert!((4..16).contains(&open(&producers)));
@@ -166,7 +163,7 @@ async fn what_another_thread_keeps_for_a_producer_is_charged() {
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn answers_to_deletions_are_kept_only_while_their_user_has_room() {
-    let (wire, answered) = thread(ClusterVersion::NEWEST);
+    let (wire, answered) = thread();
     let groups = (0..1000).map(|number| name(&number.to_string())).collect();
     let request = frame(&DeleteGroupsRequest::default().with_groups_names(groups), 0, 0);
     for _ in 0..2 {
@@ -183,7 +180,7 @@ async fn answers_to_deletions_are_kept_only_while_their_user_has_room() {
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn users_who_fill_the_budget_with_answers_together_give_way_to_another() {
-    let (wire, answered) = thread(ClusterVersion::NEWEST);
+    let (wire, answered) = thread();
     let deletion = |groups: usize| {
         let groups = (0..groups).map(|number| name(&number.to_string())).collect();
         frame(&DeleteGroupsRequest::default().with_groups_names(groups), 0, 0)
@@ -204,7 +201,7 @@ async fn users_who_fill_the_budget_with_answers_together_give_way_to_another() {
 /// Or it would send the same again on its next connection, and lose that too, for ever.
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_producer_that_finds_no_room_still_gets_all_of_its_acknowledgement() {
-    let (wire, _) = thread(ClusterVersion::NEWEST);
+    let (wire, _) = thread();
     let request = writes(PARTITIONS);
     let _earlier = send_on_each(&wire, 1, 25, &request).await;
     for _ in 0..3 {
