@@ -269,8 +269,7 @@ impl<'a, B: Backend> Call<'a, B> {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 // A repeat that has timed out before is outdated by its own first try.
                 if takes_away && matches!(outcome, Ok(_) | Err(Rejection::Outdated)) {
-                    let version = self.view().catalog.newest_unarchived();
-                    self.has_taken_away.set(version.map(|it| (it, deadline)));
+                    self.await_the_archive(deadline);
                 }
                 if outcome
                     .as_ref()
@@ -282,6 +281,12 @@ impl<'a, B: Backend> Call<'a, B> {
             }),
             other => mismatched(other),
         }
+    }
+
+    /// The answer will wait until the archive has all that this broker has applied.
+    pub fn await_the_archive(&self, deadline: Instant) {
+        let version = self.view().catalog.newest_unarchived();
+        self.has_taken_away.set(version.map(|it| (it, deadline)));
     }
 
     /// Whether its client surely still waits: it has just come, or its changes go through steadily.

@@ -150,6 +150,8 @@ async fn for_each_user<B: Backend>(
     if users.is_empty() {
         // After this the view has every ACL that was added before, through whichever broker.
         change(call, Command::BARRIER, deadline).await?;
+        // It may repeat a deletion that has timed out, and then finds nothing to delete.
+        call.await_the_archive(deadline);
         users.extend(call.view().catalog.access().acls(&filter).map(|acl| acl.user.clone()));
         users.dedup();
     }

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::{
-    DeleteTopicsRequest, DeleteTopicsResponse, MetadataRequest, MetadataResponse,
+    DeleteAclsRequest, DeleteTopicsRequest, DeleteTopicsResponse, MetadataRequest, MetadataResponse,
 };
 use tokio::time::sleep;
+use weir_access::{Operation, Permission, ResourceKind};
 use weir_catalog::Command;
 use weir_kafka::Backend;
 
 use crate::client::{Client, name};
 use crate::fake::Fake;
+use crate::security::{add, logged_in};
 
 const TIMED_OUT: i16 = 7;
 
@@ -63,4 +66,25 @@ async fn answers_that_wait_on_their_connection_time_out_and_leave_the_rest_intac
     assert_eq!([code(&mut client).await, code(&mut client).await], [TIMED_OUT; 2]);
     let left = client.receive::<MetadataResponse>().await.topics;
     assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.name)), [Some(name("kept"))]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_repeated_deletion_of_everybodys_acls_waits_though_it_finds_none() {
+    const ANY: i8 = 1;
+    let fake = Fake::new();
+    set_in_reach(&fake, true);
+    add(&fake, Permission::Allow, (ResourceKind::Topic, Operation::Read));
+    let mut client = logged_in(&fake, "boss").await;
+    let all = DeleteAclsFilter::default()
+        .with_resource_type_filter(ANY)
+        .with_resource_name_filter(None)
+        .with_pattern_type_filter(ANY)
+        .with_principal_filter(None)
+        .with_host_filter(None)
+        .with_operation(ANY)
+        .with_permission_type(ANY);
+    let request = DeleteAclsRequest::default().with_filters(vec![all]);
+    for _ in 0..2 {
+        assert_eq!(client.call(&request, 3).await.filter_results[0].error_code, TIMED_OUT);
+    }
 }

@@ -51,7 +51,7 @@ fn plain() -> SaslHandshakeRequest {
     SaslHandshakeRequest::default().with_mechanism("PLAIN".into())
 }
 
-async fn logged_in(fake: &Fake, user: &str) -> Client {
+pub async fn logged_in(fake: &Fake, user: &str) -> Client {
     log_in(unauthenticated(fake, true), fake, user).await
 }
 
