@@ -37,3 +37,16 @@ It now answers REQUEST_TIMED_OUT, unless no broker reaches the bucket. Changes m
 | undeletion | A change of settings is repeated only for the very topic that it was made to. |
 | a damaged log | Entries are read up to the damage. A survivor that has borrowed the archive's catalog repeats none. |
 | the upgrade | The hold and the repeats need version 7. The timeout changes nothing stored, and does not wait for it. |
+
+## What the independent tester of disasters found
+
+The archive's requests got no answer, each change was asked for twice, and then the cluster was restored.
+
+| the repeat of | what it was told | what was done |
+|---|---|---|
+| a lower commit | Success. librdkafka and kafka-python repeat by themselves, so one call of `commit` succeeded, and the restore undid it. | The coordinator now makes the group's later commits from outside wait too, until that seal is in the bucket. |
+| a deletion of ACLs that names no user | Success, since it found no user to delete for. This was found by reading. | It waits for the archive in any case. |
+| a trim, a change of settings | A timeout again. | Nothing. |
+| a deletion of a topic or a group | That there is none. | That is true, and any listing says so too. The promises say that it confirms nothing. |
+
+The command that resumes transactions also ended the hold on expiry. So an operator who followed only the status's first line let a shorter retention delete records. Each hold now needs its own command.

@@ -292,7 +292,7 @@ def follow_the_advice(tempest: Tempest, asked: Broker) -> None:
                 with tempest.interference(0.7):
                     tempest.command(*command, seconds=90)
         time.sleep(3)
-    comes_true(lambda: tempest.command(*RESUME, seconds=60), 120, every=1)
+    comes_true(lambda: tempest.command("resume", seconds=60) and tempest.command(*RESUME, seconds=60), 120, every=1)
 
 
 def vouch_falsely(tempest: Tempest) -> bool:

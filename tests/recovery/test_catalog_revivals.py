@@ -394,6 +394,7 @@ def test_a_revived_catalog_that_has_lost_a_longer_retention_expires_nothing_unti
 
     before = count()
     assert before >= 10
+    assert "no record expires" in weir("resume", "--exactly-once-apps-stopped", f"--admin={survivor.admin}")
     # As if the revival had brought that back.
     weir("topic", "alter", topic.name, "--set=retention.ms=1", f"--bootstrap={cluster.bootstrap}")
     time.sleep(3)  # Nothing shows that a turn of retention has passed.

@@ -34,23 +34,25 @@ pub struct ResumeArgs {
 
 pub async fn resume(args: ResumeArgs) -> Result<()> {
     let (admin, _) = args.admin.reach().await?;
-    let Status { writable, holds, .. } = admin.current_status().await?;
-    if !writable || holds.expiry_is_held {
+    let Status { writable, mut holds, .. } = admin.current_status().await?;
+    // Whoever only follows the advice on transactions may not have checked the retentions yet.
+    let resumes = !writable || (holds.expiry_is_held && !args.exactly_once_apps_stopped);
+    if resumes {
         admin.post("resume", &()).await?;
         wait_until(&admin, |status| status.writable && !status.holds.expiry_is_held).await?;
     }
     println!("The cluster takes writes.");
-    if holds.expiry_is_held {
+    if resumes && std::mem::take(&mut holds.expiry_is_held) {
         println!("Records expire again.");
     }
-    match holds.transactions_held_since {
-        Some(held_since) if args.exactly_once_apps_stopped => {
-            admin.post("resume-transactions", &ResumeTransactions { held_since }).await?;
-            wait_until(&admin, |status| status.holds.transactions_held_since.is_none()).await?;
-            println!("Transactions and trims work again. Start the exactly-once applications.");
-        }
-        _ => print_holds(Holds { expiry_is_held: false, ..holds }, &admin.flags()?),
+    if let Some(held_since) =
+        holds.transactions_held_since.take_if(|_| args.exactly_once_apps_stopped)
+    {
+        admin.post("resume-transactions", &ResumeTransactions { held_since }).await?;
+        wait_until(&admin, |status| status.holds.transactions_held_since.is_none()).await?;
+        println!("Transactions and trims work again. Start the exactly-once applications.");
     }
+    print_holds(holds, &admin.flags()?);
     Ok(())
 }
 
