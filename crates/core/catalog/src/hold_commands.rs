@@ -151,6 +151,19 @@ mod tests {
     }
 
     #[test]
+    fn a_restore_at_version_6_holds_transactions_if_the_upgrade_comes_before_it_is_resumed() {
+        for is_resumed in [false, true] {
+            let catalog = &mut founded(ClusterVersion::SIXTH);
+            assert_eq!(restore(catalog), None);
+            if is_resumed {
+                catalog.apply(Command::Resume).unwrap();
+            }
+            catalog.apply(Command::Upgrade { to: ClusterVersion::SEVENTH }).unwrap();
+            assert_eq!(catalog.transactions_held_since().is_none(), is_resumed);
+        }
+    }
+
+    #[test]
     fn a_catalog_that_is_revived_at_version_7_holds_expiry_until_it_is_resumed() {
         for (version, holds) in [(ClusterVersion::SIXTH, false), (ClusterVersion::SEVENTH, true)] {
             let catalog = &mut founded(version);

@@ -4,6 +4,7 @@
 
 use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 
+use crate::catalog::Writes;
 use crate::command::Accepted;
 use crate::{Catalog, Rejection};
 
@@ -33,13 +34,19 @@ impl Catalog {
         }
         // Each shard must hear of it.
         self.assignments_version = version;
-        if to.holds_after_disasters() && !self.cluster_version.holds_after_disasters() {
+        let begins_holds =
+            to.holds_after_disasters() && !self.cluster_version.holds_after_disasters();
+        if begins_holds {
             self.ask_for_transactional_inputs(version);
         }
         if to.continues_offsets_of_names() && !self.cluster_version.continues_offsets_of_names() {
             self.note_names_of_deleted_topics();
         }
         self.cluster_version = to;
+        // It will be resumed at this version, whose groups rely on the hold.
+        if begins_holds && matches!(self.writes, Writes::AwaitResume { .. }) {
+            self.hold_transactions();
+        }
         self.forget_changes_but_of_access(version);
         Ok(Accepted::DONE)
     }
