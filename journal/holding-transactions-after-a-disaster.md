@@ -51,4 +51,10 @@ A listing that is not archived can be lost in the catalog's revival, and version
 | a move, a split | Groups stay on their shard, so the listings stay true. |
 | undeletion | A topic keeps its id, and its listing goes only after its purge. |
 | a slow bucket | The cluster's first commit, and the end of a hold, each wait for one segment. |
-| the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold. |
+| the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold, unless it is a restore that has not been resumed. |
+
+## What the independent tester of disasters found
+
+- A bucket of version 6 was restored, upgraded and then resumed. Neither version's guard applied, and a copier that used `assign` skipped a record. The upgrade now begins the hold in that case.
+- A copier whose first commit is lost is held, but then has no offset, and `auto.offset.reset=latest` skips its input. This is open.
+  The catalog's listing does not say which group it was. A cure would make a group's first commit in each partition wait for a seal.

@@ -518,6 +518,35 @@ def test_no_trim_takes_the_input_of_a_group_of_which_a_restore_has_lost_every_tr
     weir(*trim)
 
 
+BEGINS_AT_THE_END = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="input was skipped"),
+    reason="the restored group has no offset, and nothing shows that it ever had one",
+)
+
+
+@pytest.mark.parametrize("reset", ["earliest", pytest.param("latest", marks=BEGINS_AT_THE_END)])
+def test_a_copier_whose_first_commit_a_restore_has_lost_reads_that_input_again(start_cluster, reset):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
+    for topic in "orders", "payments", "filler":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    filler = Producer({"bootstrap.servers": cluster.bootstrap})
+    for _ in range(4):
+        filler.produce("filler", os.urandom(300_000))
+        assert filler.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"], "the input's seal")
+    commit_in_a_transaction(cluster, "orders", 1)
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    run_the_printed_command(weir("resume", f"--dir={cluster.dir}"))
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "auto.offset.reset": reset}
+    with closing(Consumer(settings | {"enable.partition.eof": True})) as copier:
+        copier.assign([TopicPartition("orders", 0)])
+        (record_or_end,) = wait_until(lambda: copier.consume(1, 0.1), "a record, or the end")
+    assert read(cluster) or record_or_end.value() == b"first", "input was skipped"
+
+
 @pytest.mark.parametrize("commits_at_version", [6, 7])
 def test_a_trim_takes_no_input_of_a_group_whose_shard_cannot_answer(start_cluster, commits_at_version):
     settings = NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"}
