@@ -65,6 +65,12 @@ def weir(*arguments, succeeds=True, **options):
     return ran.stdout if succeeds else ran.stdout + ran.stderr
 
 
+def take_away(*arguments: object) -> None:
+    """Runs a command that deletes or changes something while the archive is stalled. It then gets a timeout, but is in force."""
+    ran = subprocess.run([WEIR, *map(str, arguments)], capture_output=True, text=True)
+    assert ran.returncode == 0 or "may be in force" in ran.stderr, ran.stderr
+
+
 def claim_ports():
     """Returns a socket, and the first of a block of free ports that are ours while it is open."""
     for port in random.sample(PORT_BLOCKS, len(PORT_BLOCKS)):

@@ -9,7 +9,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import WEIR, http, wait_until, weir
+from cluster import WEIR, http, take_away, wait_until, weir
 from kits.bucket_objects import keys, s3
 from kits.settling import settle
 from relay import Relay, host_and_port
@@ -361,5 +361,5 @@ def test_a_range_is_uploaded_again_though_one_of_its_topics_has_been_purged(star
         time.sleep(1)
         write_to(cluster.bucket.url)
         for verb in "delete", "purge":
-            weir("topic", verb, "purged", f"--dir={cluster.dir}")
+            take_away("topic", verb, "purged", f"--dir={cluster.dir}")
         wait_until(lambda: is_all_sealed(cluster), "the seals", seconds=40)
