@@ -9,7 +9,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import WEIR, http, take_away, wait_until, weir
+from cluster import WEIR, http, take_away, wait_until
 from kits.bucket_objects import keys, s3
 from kits.settling import settle
 from relay import Relay, host_and_port
