@@ -293,6 +293,39 @@ fn a_hand_over_and_a_freeze_from_before_version_5_are_still_read() {
     }
 }
 
+/// Commit a3d1acb5 makes the same checkpoints of these entries.
+#[test]
+fn a_partition_that_was_handed_over_before_version_5_knows_a_retry() {
+    for name in ["producers", "evicted-producers", "fingerprinted-producers"] {
+        let handed_over = stored_samples(&format!("shard/{name}")).pop().unwrap();
+        let ShardCommand::Adopt(mut assignment) = adopt(40, 0, 0) else { unreachable!() };
+        assignment.move_roles.insert(partition(0), MoveRole::Arriving(handed_over.into()));
+        let mut shard = empty_shard();
+        apply(&mut shard, 1, ShardCommand::Adopt(assignment).encode());
+        let retry = apply(&mut shard, 2, batches(0, &[(22, 4, 0, 1)]));
+        assert!(matches!(retry[..], [AppendOutcome::Duplicate(..)]), "{name}: {retry:?}");
+        apply(&mut shard, 3, cut(2000).encode());
+        check_sample_bytes(
+            &format!("shard/checkpoint-after-{name}"),
+            &shard.copy_ledger().encode(),
+        );
+    }
+}
+
+/// Every version has done so, and replicas of two builds must agree on the time.
+#[test]
+fn until_its_first_assignment_a_shards_clock_goes_by_the_ages_of_its_ranges() {
+    let mut shard = empty_shard();
+    for (index, millis) in (1..).zip([300, 300, 300, 300, 7_200_000]) {
+        apply(&mut shard, index, cut(millis).encode());
+        shard = Shard::restore(LogIndex(index), shard.copy_ledger().encode()).unwrap();
+    }
+    assert_eq!(shard.clock().now, Uptime(3601));
+    apply(&mut shard, 6, adopt(40, 0, 0).encode());
+    apply(&mut shard, 7, cut(2000).encode());
+    assert_eq!(shard.clock().now, Uptime(3601));
+}
+
 #[test]
 fn the_digest_of_a_log_is_worked_out_as_it_was() {
     let mut shard = shard();
