@@ -65,3 +65,9 @@ Keys are not stored on disk. While the provider is down, clients get no new toke
 | P-521, and ECDSA with SHA-512, were refused. | ring lacks them. | RustCrypto's curves verify only those. aws-lc has them too, but needs CMake and would replace ring everywhere. |
 | A subject of 262 bytes was refused. | ACLs took names of 255. | An ACL's user has up to 1,024, from cluster version 7, since the catalog judges that. |
 | `RULE:(.*)/$1@fleet/` gave another name. | Java also replaces the empty match at the end. | Weir loops as Java does, and refuses syntax that the library would read otherwise. Look-around is still refused: `fancy-regex` has it, but its `\w` is not Java's, which would again be silent. |
+
+## One wrong clock
+
+The independent tester of logins found that a broker judged tokens and certificates by its own clock. One that was ten minutes ahead refused every token of five minutes as expired, and a Java client takes a refusal as final. One that was behind refused new tokens, and took expired ones.
+Such a broker now goes by the agreed time. Hanging up on its clients instead would have cut them off from the shards that it leads. The time for records would not do either, since it is held ahead after a step back.
+A session's end is kept on the monotonic clock, so a request reads no time of day.

@@ -96,7 +96,7 @@ pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
-pub use tokens::Tokens;
+pub use tokens::{TimeOfDay, Tokens};
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

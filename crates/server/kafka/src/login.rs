@@ -13,7 +13,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::Decodable;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use weir_access::{Denied, Hello, Mechanism, Principal};
 use weir_node::View;
 
@@ -143,8 +143,8 @@ struct Login<'a, V, S> {
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
-    /// Of the bearer token that has been accepted, since 1970.
-    expiry: Option<Duration>,
+    /// Of the bearer token that has been accepted.
+    expiry: Option<Instant>,
 }
 
 impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {

@@ -7,9 +7,9 @@
 //! may rotate its keys at any time. If none can be had, the client is hung up on, and tries again. A
 //! refusal would end a Java client for good.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
@@ -20,12 +20,20 @@ use crate::Closed;
 
 pub const OAUTHBEARER: &str = "OAUTHBEARER";
 const WAITS_FOR_KEYS: Duration = Duration::from_secs(7);
+/// A token may name an expiry that no `Instant` can hold.
+const LONGEST_SESSION: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// The cluster's, so that one broker's wrong clock neither refuses a good token nor takes an expired one.
+pub trait TimeOfDay: Debug + Send + Sync {
+    fn since_1970(&self) -> Duration;
+}
 
 /// Shared by all of a broker's threads. The broker fetches the keys.
 #[derive(Debug)]
 pub struct Tokens {
     rules: TokenRules,
     users: ExternalUsers,
+    time: Arc<dyn TimeOfDay>,
     fetched: watch::Sender<Fetched>,
     wanted: Notify,
 }
@@ -44,15 +52,15 @@ struct Fetched {
 pub struct TokenSession(Arc<Mutex<SessionState>>);
 
 struct SessionState {
-    /// Since 1970; or why the token that was to renew it was refused.
-    expiry: Result<Duration, String>,
+    /// Or why the token that was to renew it was refused.
+    expiry: Result<Instant, String>,
     /// The client has sent SaslHandshake, and so may send a token.
     is_renewing: bool,
 }
 
 impl Tokens {
-    pub fn new(rules: TokenRules, users: ExternalUsers) -> Self {
-        Self { rules, users, fetched: watch::Sender::default(), wanted: Notify::new() }
+    pub fn new(rules: TokenRules, users: ExternalUsers, time: Arc<dyn TimeOfDay>) -> Self {
+        Self { rules, users, time, fetched: watch::Sender::default(), wanted: Notify::new() }
     }
 
     /// Ends once a login waits for a fetch.
@@ -73,8 +81,9 @@ impl Tokens {
     }
 
     /// `message` is the client's first. Also returns the token's expiry.
-    pub(crate) async fn check(&self, message: &[u8]) -> Result<(Principal, Duration), Closed> {
-        let token = self.rules.read(message, now()).map_err(refusal)?;
+    pub(crate) async fn check(&self, message: &[u8]) -> Result<(Principal, Instant), Closed> {
+        let (now, time) = (Instant::now(), self.time.since_1970());
+        let token = self.rules.read(message, time).map_err(refusal)?;
         let known = self.fetched.borrow().keys.clone();
         let claims = match token.verify(&known) {
             Ok(claims) => claims,
@@ -82,7 +91,8 @@ impl Tokens {
                 token.verify(&*self.fresh_keys().await.ok_or(Closed::NoKeys)?).map_err(refusal)?
             }
         };
-        Ok((self.users.principal(claims.user).map_err(refusal)?, claims.expiry))
+        let expiry = now + claims.expiry.saturating_sub(time).min(LONGEST_SESSION);
+        Ok((self.users.principal(claims.user).map_err(refusal)?, expiry))
     }
 
     async fn fresh_keys(&self) -> Option<Arc<Keys>> {
@@ -95,14 +105,14 @@ impl Tokens {
 }
 
 impl TokenSession {
-    pub(crate) fn until(expiry: Duration) -> Self {
+    pub(crate) fn until(expiry: Instant) -> Self {
         Self(Arc::new(Mutex::new(SessionState { expiry: Ok(expiry), is_renewing: false })))
     }
 
     /// Why its connection must be closed, if it must.
     pub(crate) fn ending(&self) -> Option<Closed> {
         match &self.state().expiry {
-            Ok(expiry) => (now() >= *expiry).then_some(Closed::TokenExpired),
+            Ok(expiry) => (Instant::now() >= *expiry).then_some(Closed::TokenExpired),
             Err(why) => Some(Closed::BadToken(why.clone())),
         }
     }
@@ -117,7 +127,7 @@ impl TokenSession {
         std::mem::take(&mut state.is_renewing) && state.expiry.is_ok()
     }
 
-    pub(crate) fn end_renewal(&self, expiry: Result<Duration, String>) {
+    pub(crate) fn end_renewal(&self, expiry: Result<Instant, String>) {
         self.state().expiry = expiry;
     }
 
@@ -127,12 +137,8 @@ impl TokenSession {
 }
 
 /// As SaslAuthenticate tells it, where 0 would mean for ever. Clients turn it into nanoseconds, which must fit.
-pub fn lifetime_ms(expiry: Duration) -> i64 {
-    expiry.saturating_sub(now()).as_millis().clamp(1, i32::MAX as u128) as i64
-}
-
-fn now() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+pub fn lifetime_ms(expiry: Instant) -> i64 {
+    expiry.saturating_duration_since(Instant::now()).as_millis().clamp(1, i32::MAX as u128) as i64
 }
 
 fn refusal(why: impl Display) -> Closed {

@@ -82,6 +82,13 @@ impl ClusterTime {
         self.earliest_date.map_or(clock, |it| it.max(clock)).at(now)
     }
 
+    /// The time by which tokens and certificates are valid. Their issuers know nothing of a step back.
+    pub fn for_logins(self, now: Moment, wall: Timestamp) -> Timestamp {
+        let own = RunningTime::new(now, wall);
+        let known = self.clock.filter(|_| !self.is_unknown && !self.follows_own_clock);
+        known.filter(|it| !it.is_near(own)).unwrap_or(own).at(now)
+    }
+
     /// The date for what cannot wait until the time is known, such as a transaction's marker.
     pub fn for_entries(self, now: Moment) -> Option<Timestamp> {
         let known = self.clock.filter(|_| !self.is_unknown);

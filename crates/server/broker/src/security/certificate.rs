@@ -26,6 +26,7 @@ use x509_cert::time::Validity;
 
 use super::client_certificates::{CertifiedUsers, refusal};
 use super::cryptography;
+use super::login_time::LoginTime;
 use super::revocation::Certified;
 use super::trust::verifier;
 use crate::node_handle::NodeHandle;
@@ -41,6 +42,7 @@ pub(crate) struct ClientTls {
     configs: watch::Receiver<Configs>,
     client_auth: ClientAuth,
     users: Arc<CertifiedUsers>,
+    time: Arc<LoginTime>,
 }
 
 /// Whether clients are asked for certificates of their own, as in Kafka's `ssl.client.auth`.
@@ -91,10 +93,11 @@ impl ClientTls {
         };
         let files = Files { section: section.into(), certificate, key, clients: clients.clone() };
         let pem = Pem::read(&files)?;
-        let (sender, configs) = watch::channel(pem.configs(section)?);
+        let time = Arc::new(LoginTime(node.clone()));
+        let (sender, configs) = watch::channel(pem.configs(section, &time)?);
         let users = Arc::new(CertifiedUsers::new(clients)?);
         pool.spawn(follow(files, pem, sender, node, expiries));
-        Ok(Some(Self { configs, client_auth: ClientAuth::None, users }))
+        Ok(Some(Self { configs, client_auth: ClientAuth::None, users, time }))
     }
 
     pub fn for_logins_by(self, methods: Methods) -> Self {
@@ -123,7 +126,7 @@ impl ClientTls {
         let socket = Socket::Encrypted(Box::new(tls.into()));
         let chain = socket.peer_certificates();
         let user = chain.first().map(|it| self.users.principal(it)).transpose()?;
-        let certified = user.map(|user| (user, Certified::new(chain, configs)));
+        let certified = user.map(|user| (user, Certified::new(chain, self.time.now(), configs)));
         Ok((socket, certified))
     }
 }
@@ -135,10 +138,11 @@ async fn follow(
     node: NodeHandle,
     expiries: Expiries,
 ) {
+    let time = Arc::new(LoginTime(node.clone()));
     let reload = |in_use: &mut Pem| {
         let pem = Pem::read(&files)?;
         if pem != *in_use {
-            configs.send_replace(pem.configs(&files.section)?);
+            configs.send_replace(pem.configs(&files.section, &time)?);
             if pem.certificate != in_use.certificate {
                 tracing::info!("serving the new certificate in {}", files.certificate.display());
             } else {
@@ -207,7 +211,7 @@ impl Pem {
         })
     }
 
-    fn configs(&self, section: &str) -> Result<Configs> {
+    fn configs(&self, section: &str, time: &Arc<LoginTime>) -> Result<Configs> {
         let usual = self.config(section, WebPkiClientVerifier::no_client_auth())?;
         let mut configs = Configs {
             by_client_auth: [(ClientAuth::None, Arc::new(usual))].into(),
@@ -218,6 +222,7 @@ impl Pem {
             let clients = verifier(ca, self.client_crl.as_deref(), auth == ClientAuth::Requested)?;
             configs.verifier = clients.clone();
             let mut config = self.config(section, clients)?;
+            config.time_provider = time.clone();
             // A resumed session is not verified again, so it would outlive its certificate.
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;

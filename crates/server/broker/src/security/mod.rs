@@ -3,6 +3,7 @@
 mod certificate;
 mod client_certificates;
 mod curves;
+mod login_time;
 mod pem;
 mod provider;
 mod recent_rules;
@@ -24,6 +25,7 @@ pub(crate) use recent_rules::keep_rules_recent;
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
 pub(crate) use revocation::Certified;
 
+use self::login_time::LoginTime;
 use self::provider::Provider;
 use crate::Settings;
 use crate::node_handle::NodeHandle;
@@ -42,7 +44,8 @@ impl Settings {
         let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users()?);
         let mut security = Security::new(gate, pool.clone());
         if self.oauth.issuer.is_some() {
-            let tokens = Arc::new(Tokens::new(self.oauth.rules()?, self.oauth.users()?));
+            let time = Arc::new(LoginTime(node.clone()));
+            let tokens = Arc::new(Tokens::new(self.oauth.rules()?, self.oauth.users()?, time));
             pool.spawn(Provider::new(&self.oauth)?.follow(tokens.clone(), node.clone()));
             security.tokens = Some(tokens);
         }

@@ -26,14 +26,10 @@ pub(crate) struct Certified {
 impl Certified {
     pub(super) fn new(
         chain: &[CertificateDer<'static>],
+        valid_at: UnixTime,
         configs: watch::Receiver<Configs>,
     ) -> Self {
-        Self {
-            chain: chain.into(),
-            valid_at: UnixTime::now(),
-            configs: configs.into(),
-            is_revoked: false.into(),
-        }
+        Self { chain: chain.into(), valid_at, configs: configs.into(), is_revoked: false.into() }
     }
 
     pub fn needs_a_check(&self) -> bool {
