@@ -71,7 +71,7 @@ pub(super) fn render_users(busiest: &Busiest) -> String {
 fn health(out: &mut Exposition, view: &View, status: &Status, parts: &Parts) {
     out.family("weir_build_info", "Always 1.").by("version", [(env!("CARGO_PKG_VERSION"), 1)]);
     out.family("weir_ready", "This broker has caught up, and serves clients.")
-        .is(u8::from(status.caught_up));
+        .is(u8::from(status.caught_up && *parts.node.listens.borrow()));
     out.family("weir_writable", "0 after a restore, until it is resumed.")
         .is(u8::from(status.writable || !status.has_catalog()));
     let down = status.brokers.iter().filter(|broker| !broker.up).count();
