@@ -27,6 +27,14 @@ It now runs whenever a broker is out of touch with the catalog, and each success
 - **A restore or a revival.** An archive of a later generation or incarnation renews nothing, so a broker that has missed either closes its ports until it hears a leader.
 - **An upgrade.** Nothing new is stored or sent, so it holds at version 6 too.
 
+## What the independent tester of logins found
+
+- **A revocation succeeded by being repeated.** With the bucket and a broker down, `weir user delete` gave up on its request after 10 s, sent it again, found the user gone, and reported success.
+  A deletion of ACLs that names no user also sent no removal the second time. Such repeats now wait as the first try does. Without the bucket that wait is 9 s and not 25 s, so that the command hears the reason.
+- **`weir_ready` stayed 1 while the ports were closed,** so the alert for a broker that serves no clients was silent.
+
+Nine stock clients each ran a producer and a consumer. All went on while one broker of three closed its port and opened it again. When all three closed for 11 s, none missed an acknowledged record while it ran, but kcat and the consumers of KafkaJS and kafka-python ended on refused connections.
+
 ## Costs
 
 A secured cluster stops while both its catalog and its bucket are down. A broker that is out of touch makes up to 34 requests to the bucket every four seconds, and keeps a second catalog meanwhile.

@@ -214,7 +214,7 @@ def test_a_deleted_user_cannot_delete_a_topic_through_a_broker_that_was_drained_
 
 # --- A user is deleted while it has a connection to a shard's leader that does not hear the catalog's.
 
-CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
+CREATE_ACLS, DELETE_ACLS, ALTER_CREDENTIALS = 30, 31, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
@@ -351,7 +351,7 @@ def test_a_broker_that_reaches_neither_catalog_nor_bucket_closes_its_port_until_
         wait_until(has_closed, "the status to say why")
         with pytest.raises(OSError, match="503"):
             http(f"{last.admin}/readyz")
-        assert "weir_ready" in http(f"{last.admin}/metrics", headers=basic_login(van["user"], van["password"]))
+        assert "\nweir_ready 0\n" in http(f"{last.admin}/metrics", headers=basic_login(van["user"], van["password"]))
 
         cluster.bucket.set_faults()
         wait_until(lambda: logs_in(cluster, last, van) and not has_closed(), "the archive to open the port")
@@ -378,6 +378,34 @@ def test_without_the_bucket_a_revocation_succeeds_only_if_every_broker_has_it(tm
             wait_until(lambda: up[0].status()["catalog"]["leader"] in [it.id for it in up], "the others to go on")
             assert b"the bucket lacks it so far" in ask(link, deletion_of(second))
         wait_until(lambda: not any(logs_in(cluster, it, second) for it in up), "it to be in force all the same")
+
+
+def test_a_revocation_that_a_broker_may_lack_does_not_succeed_by_being_repeated(tmp_path):
+    """Weir's commands and franz-go repeat a request after 10 s, and take "no such user" for success then."""
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster, ThreadPoolExecutor() as pool:
+        cluster.start().wait_in_sync()
+        first, second = cluster.add_user(WRITE), cluster.add_user()
+        cluster.bucket.set_faults(down=True)
+        *up, down = cluster.brokers
+        down.kill()
+        wait_until(lambda: up[0].status()["catalog"]["leader"] in [it.id for it in up], "the others to go on")
+        of_any_user = b"\2" + raw_kafka.string("scans") + b"\3" + struct.pack(">hh", -1, -1) + b"\1\1"
+        revocations = [deletion_of(first), raw_kafka.frame(DELETE_ACLS, 1, raw_groups.array([of_any_user]))]
+
+        def send_twice(request):
+            def answer():
+                with contextlib.suppress(OSError), cluster.logged_in(up[0].kafka, administrator) as link:
+                    said = ask(link, request)
+                    # An election can leave its fate unknown.
+                    return said and not any(it in said for it in [b"may or may not", b"may yet", b"behind"]) and said
+
+            return [wait_until(answer, "an answer") for _ in range(2)]
+
+        administrator = cluster.login("admin", cluster.admin_password)
+        command = pool.submit(weir, "user", "delete", second["user"], f"--dir={cluster.dir}", succeeds=False)
+        for answers in pool.map(send_twice, revocations):
+            assert all(b"the bucket lacks it so far" in it for it in answers), answers
+        assert "was deleted" not in command.result()
 
 
 def deny_reading(as_admin, users):

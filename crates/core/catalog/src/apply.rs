@@ -86,6 +86,8 @@ impl Catalog {
     pub fn takes_away(&self, command: &Command) -> bool {
         use Command::{DeleteTopic, DeleteTopicById, DeleteTopicOnce, PurgeTopic, RaiseStart};
         self.revokes(command)
+            // Its user may be gone already, by an earlier try.
+            || matches!(command.bare(), Command::Access(it) if it.revoked_user().is_some())
             || matches!(
                 command.bare(),
                 DeleteTopic { .. }

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 use tokio::time::Instant;
-use weir_access::{Operation, Resource};
+use weir_access::{BadChange, Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
@@ -267,8 +267,12 @@ impl<'a, B: Backend> Call<'a, B> {
         }
         match reply {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
-                // A repeat that has timed out before is outdated by its own first try.
-                if takes_away && matches!(outcome, Ok(_) | Err(Rejection::Outdated)) {
+                // A repeat is outdated by its own first try, or finds its work done.
+                let may_be_done = matches!(
+                    outcome,
+                    Ok(_) | Err(Rejection::Outdated | Rejection::Access(BadChange::NoSuchPassword))
+                );
+                if takes_away && may_be_done {
                     self.await_the_archive(deadline);
                 }
                 if outcome

@@ -41,9 +41,20 @@ with_messages!(
     AlterConfigsResponse: responses,
     IncrementalAlterConfigsResponse: responses,
     CreateAclsResponse: results,
-    DeleteAclsResponse: filter_results,
-    AlterUserScramCredentialsResponse: results
+    DeleteAclsResponse: filter_results
 );
+
+impl Confirmation for AlterUserScramCredentialsResponse {
+    fn time_out(&mut self) {
+        for it in &mut self.results {
+            // Whoever repeats a deletion takes this for success.
+            if it.error_code == Code::ResourceNotFound.code() {
+                it.error_code = 0;
+            }
+            time_out(&mut it.error_code, &mut it.error_message);
+        }
+    }
+}
 
 impl Confirmation for DeleteRecordsResponse {
     fn time_out(&mut self) {
