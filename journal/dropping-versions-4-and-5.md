@@ -40,7 +40,7 @@ One way remains in theory: an operator takes the old disk itself through the who
 ## Whether version 6 is still a3d1acb5's
 
 The independent tester of upgrades had the simulator run at version 6 throughout, and recorded every entry and command that this build applied.
-The shard and the catalog of a3d1acb5 then applied them again. All outcomes, checkpoints and catalogs were the same, byte for byte, over 130,000 entries, 13,000 commands and 48 first checkpoints after a disaster.
+The shard and the catalog of a3d1acb5 then applied them again. All outcomes, checkpoints and catalogs were the same, byte for byte, over 274,000 entries, 35,000 commands and 74 first checkpoints after a disaster.
 That does not cover what only a leader decides, nor a shard that has had no assignment. Those were tried in real clusters of both builds, which were rolled forward, back and forward again.
 
 Two removed tests had covered code that still runs: the clock of a shard that has had no assignment, and the conversion of a hand-over from version 4. Each has a test again, among the shard's samples.
