@@ -1,7 +1,30 @@
 # Checks of the promises
 
 What each check found, newest first. [tests/PROMISES.md](../tests/PROMISES.md) numbers the promises, and has their present verdicts.
-The ids below are those of the list before it, which `git show 3e6cb107:tests/PROMISES.md` prints.
+The first section uses its ids. The others use those of the list before it, which `git show 3e6cb107:tests/PROMISES.md` prints.
+
+## Cluster version 7
+
+| commit | runs | trials | faults | records acknowledged |
+|---|---|---|---|---|
+| c762388f | 4 | 2 | 43 | 5.7 million |
+| 5ec5d679 | 2 | 1 | 21 | 1.2 million |
+| dcf86e30 | 18 | 3 | 178 | 9.7 million |
+
+The independent tester of the record used debug builds on a starved machine. Most runs had a bucket with a p99 of 2 s that also failed, lost answers and damaged objects, and two had one that always took 2 s.
+One run had nine secured brokers. Three rolled a real a3d1acb5 forward under load, took one broker back, finished the upgrade and restored the cluster. None found a record lost, altered, reordered or repeated, or an offset reused.
+
+The checker was taught the new rules: a recreated topic's first offset, the marker in a hole, `weir resume`, `--consumers-stopped`, timeouts of waits for the archive, and that the admin port takes a password in the clear only from its own machine.
+It gained two claims. A recreated topic begins above every offset of its name, and no transaction commits an offset between a disaster and `weir resume --exactly-once-apps-stopped`. The second met only a few commits in each run.
+After that, it noticed all 32 records that were doctored to test it. None of those aims at the two new claims.
+
+Three runs broke a claim:
+
+- **Chained moves by hand had not ended after 100 s, over the bucket that always took 2 s** (seed 77322, M4). Three partitions took no write for 25 to 27 s, and then took writes again. That is a known issue. The run ended there, without its last sweep, and was not compared with a3d1acb5.
+- After a restore, a group had offsets that nobody had committed (seed 77307). It had been taken back from its first commit to the log start, as the documents said before version 7 too. The checker now demands the log start there.
+- Fetch v4 got no error and no records below the start of a recreated topic that was empty (seed 77313). That version takes no marker, and may wait for the first record. The checker now allows just that.
+
+One trial stopped before its last step, since it used a connection from before a revival.
 
 ## After the hot path was rewritten
 
