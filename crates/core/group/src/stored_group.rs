@@ -36,7 +36,7 @@ pub(crate) struct Group {
     pub delays_in_assigning: Delays,
     /// Likewise. A disaster may have lost the output of what these have read.
     pub past_lost_output: BTreeSet<Arc<str>>,
-    /// Counts down once it has no such member. See [`crate::trims`].
+    /// Counts down once it has no such member. See [`crate::version_6`].
     pub holds_trims_for: Duration,
     /// The commits of which some offset was not taken, for being lower.
     pub ignored_commits: u64,
