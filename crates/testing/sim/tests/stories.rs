@@ -155,6 +155,8 @@ fn forgotten_producers_go_on_in_order_through_changes_of_leader_and_a_restore() 
     let counts = tell(TELLINGS, |seed| Plan {
         max_producers: Some(128),
         forgets_producers: true,
+        // A producer is forgotten only if others flood its partition after it has fallen silent.
+        more_stock_producers: 6,
         ..story(seed, &acts)
     });
     assert!(counts.full_producer_tables.min(counts.forgotten_producers) > TELLINGS, "{counts:?}");
