@@ -477,6 +477,7 @@ fn is_repeated(world: &World) -> bool {
 
 fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
     let had_a_disaster = world.oracle.borrow().era() != Default::default();
+    let was_restored = || world.cluster().catalog().is_some_and(|it| it.generation().0 > 0);
     match code {
         Code::ProducerFenced | Code::InvalidProducerEpoch => {
             world.counts.borrow_mut().transactions.fenced += 1;
@@ -489,8 +490,8 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
-        // The operator has yet to resume transactions.
-        Code::UnknownMemberId if had_a_disaster => {}
+        // The operator has yet to resume transactions. A restore holds them even if it has lost nothing.
+        Code::UnknownMemberId if had_a_disaster || was_restored() => {}
         Code::InvalidTimestamp
             if world.oracle.borrow().records.skews.may_be_believed_when_behind() => {}
         _ => panic!("a stock producer would end at {code:?}"),
