@@ -9,7 +9,7 @@
 | 24 system tests run at once on 32 cores, where 40 did. | At 0.36 cores each, they use about nine. |
 | The tests that are marked `flood` or `timed` run last, five at a time. | A flood starves its neighbours, and a timed test cannot bear such neighbours. |
 | Each worker has a session of its own. | Linux shares a busy processor among sessions first. Each stock client had its own and all brokers shared one, so one client weighed as much as all brokers together. |
-| Each worker has a network of its own, if it may make one. | [A client that outlives its test](a-producer-that-outlived-its-test.md) can reach only that worker's later clusters. |
+| Each worker has a network of its own, if it may make one. | [A client that outlives its test](bugs/a-producer-that-outlived-its-test.md) can reach only that worker's later clusters. |
 
 No test's limits, timing, workload or seed changed, and none is retried. The crowded run stays as `scripts/test --quick`, since its stalls have found real bugs.
 The gain of each change by itself was not measured, since that would take dozens of full runs.
@@ -21,7 +21,7 @@ The gain of each change by itself was not measured, since that would take dozens
 - **A network for each test.** A shared cluster outlives its first test, and only the calling thread enters a new network.
 - **Twelve workers.** By `durations.json` the system tests take up to 25,000 s, so they alone would need 35 minutes.
 - **Starting a test only while processor pressure is low.** On two cores it is never low, and in a container it may be the host's.
-- **Removing [the excuse for elections](tests-under-stalls.md).** `--quick`, `--stalls` and small machines still need it. It pardons less on a quiet machine, where fewer threads stall.
+- **Removing [the excuse for elections](bugs/tests-under-stalls.md).** `--quick`, `--stalls` and small machines still need it. It pardons less on a quiet machine, where fewer threads stall.
 
 ## What a session costs
 

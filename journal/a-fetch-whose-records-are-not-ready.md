@@ -31,4 +31,4 @@ These are the instructions for one fetch at the tail, by cachegrind, in a releas
 | adding up the bytes once a round, and not moving the node's answers | 23,050 | 341,500 |
 
 **A wrong guess.** Withholding too few records from a fetch that a FindCoordinator ends looked needless, and was deleted. Then the test of `fetch.min.bytes` failed in one of two runs, most likely
-because librdkafka also asks for its coordinator as it starts. So the rule stays, for librdkafka alone. That also ends the fault of [two consumers on one connection](two-consumers-and-one-deadline.md).
+because librdkafka also asks for its coordinator as it starts. So the rule stays, for librdkafka alone. That also ends the fault of [two consumers on one connection](bugs/two-consumers-and-one-deadline.md).

@@ -7,7 +7,7 @@
 
 | option | outcome |
 |---|---|
-| Deny requests at a broker that is alone. | [Built earlier, and undone](old-rules-at-a-broker-that-is-alone.md). Streams and KafkaJS end when they are denied. It also misses two brokers that are cut off together. |
+| Deny requests at a broker that is alone. | [Built earlier, and undone](bugs/old-rules-at-a-broker-that-is-alone.md). Streams and KafkaJS end when they are denied. It also misses two brokers that are cut off together. |
 | Deny only the requests that describe rules. | It was the guard until now. Logins, Metadata and whole shards stayed open. It is deleted. |
 | Close the port whenever the catalog's leader is not heard. | Only reasoned about. Losing two of the catalog's voters would stop every shard. |
 | Read the rules from the archive, and close the port only if that fails too. | Chosen. |

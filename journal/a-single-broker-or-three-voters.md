@@ -1,7 +1,7 @@
 # A single broker, or three voters
 
 **Problem.** A sole voter's old disk cannot know that its log has grown. A dozen fixes had each taught it one more way to tell a fork from its cluster
-([the first](a-sole-voters-old-disk.md), [the last](a-retired-first-brokers-old-disk.md)). They took 289 lines in two files, a command and three stored fields, and left three known issues, two of which lost records.
+([the first](bugs/a-sole-voters-old-disk.md), [the last](bugs/a-retired-first-brokers-old-disk.md)). They took 289 lines in two files, a command and three stored fields, and left three known issues, two of which lost records.
 
 **Decision.** A cluster has a single broker, or three and more, and only a new generation changes which.
 
@@ -50,4 +50,4 @@ One function in `node/version_4.rs` lets such a disk see that it was outgrown, s
 
 ## What stays
 
-A single broker without a proof still [waits for the bucket](an-old-disk-that-heard-nobody.md#why-it-has-to-wait). Its disk is the same, byte for byte, as a copy from before `weir grow`, or from before the last seals.
+A single broker without a proof still [waits for the bucket](bugs/an-old-disk-that-heard-nobody.md#why-it-has-to-wait). Its disk is the same, byte for byte, as a copy from before `weir grow`, or from before the last seals.

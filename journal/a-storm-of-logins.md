@@ -26,4 +26,4 @@ The last needs no rule for giving files back. A connection holds one file from i
 
 The time is the generator's. Each of its five Python processes needed 11 to 17 s of processor, and three quarters of the failures were its own timeouts.
 
-**What is left.** The grace is 1 ms for each login under way. A broker whose clients hold all their files has a sixteenth for logins, so under a limit of 10,000 files a storm over such links could still put itself out. [That has been fixed](a-storm-of-logins-with-few-files.md).
+**What is left.** The grace is 1 ms for each login under way. A broker whose clients hold all their files has a sixteenth for logins, so under a limit of 10,000 files a storm over such links could still put itself out. [That has been fixed](bugs/a-storm-of-logins-with-few-files.md).

@@ -138,7 +138,7 @@ to send never hears that its connection is gone. The old run's logs are lost, so
   closed: it stops looking for one then, yet waits for its last commit. That is read from its source and its log.
 - A Java consumer with SCRAM did not get its records in 120 s, with no fault injected. The test was wrong: its records were dated
   1970, so retention took them if a seal came before the reader. With a seal every 200 ms it passed on none of four machines, and with
-  today's dates 16 times of 16. The first was [huge pages](huge-pages-and-a-small-log.md), and the second is open.
+  today's dates 16 times of 16. The first was [huge pages](bugs/huge-pages-and-a-small-log.md), and the second is open.
 
 `weir bench` checks a certificate against the address that a name resolves to, so it refuses one that has only names.
 

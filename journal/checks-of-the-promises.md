@@ -119,7 +119,7 @@ The answer stays, and the documents now describe it. The check excuses that erro
 At 70008fd4, 63 promises are held and 46 broken. No run found lost data or a wrong answer. Three of the 21 failed, and none was run again:
 
 - In the one with outages, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
-- In the one with `fetch.min.bytes`, 1,328 fetches with a FindCoordinator behind them were answered early, all with no records. That is [the cure for librdkafka's loop](a-commit-that-drops-every-coordinator.md).
+- In the one with `fetch.min.bytes`, 1,328 fetches with a FindCoordinator behind them were answered early, all with no records. That is [the cure for librdkafka's loop](bugs/a-commit-that-drops-every-coordinator.md).
   The check forbids an early answer, which no promise does, and was left as it is. No consumer skipped, repeated, lost its partitions or went 10 s without a commit.
 - In a chaos run (`--machines --secure --harsh --java --brokers 5 --minutes 4`, seed 452053754), Java's producer gave up after its 60 s. The check had killed every broker, and kept them down for 69 s while it waited for a log to fill.
   G12 does not cover a fault that outlasts the client's timeout, so the check is wrong there. It has not been mended.
@@ -131,7 +131,7 @@ Eight promises that were held now count as broken, by the known issues and not b
 
 No run at 964a6ff3 found lost data or a wrong answer. They had outages, damaged greetings, four upgrades from 6cdd8af5 among faults, ten losses of a majority among restarts, and consumers with `fetch.min.bytes` through changes of coordinator.
 
-- One met a new bug: [a broker with a new disk advises a revival that cannot be run there](a-revival-asked-of-a-new-disk.md) (I4). Twenty other revivals failed rightly, since the check had just stopped a broker that they needed.
+- One met a new bug: [a broker with a new disk advises a revival that cannot be run there](bugs/a-revival-asked-of-a-new-disk.md) (I4). Twenty other revivals failed rightly, since the check had just stopped a broker that they needed.
 - In all three with outages, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
 - Three failed by mistakes in new parts of the check, which are mended. It took an unfinished upgrade for a trouble, and gave two consumers one group. And it forbade a leader that steps down to answer with less than `fetch.min.bytes`, which no promise does.
 
@@ -141,14 +141,14 @@ Only I4, G6 and G8 had their verdicts from those runs.
 No run at 280b4c18 or 63e1ff87 failed. They had 28 restores from a lagging copy, 17 interruptions of them, revivals among restarts, and damaged packets. They did not repeat the outages that catch a move, or a flood of producers.
 Two of the fixes since f14d6f4f gave up part of a promise to save data. Both counted as broken until [eras](eras.md) mended B13, and L5 took in the holes of A3:
 
-- A3: `--skip-missing` leaves [narrow holes among the records that it keeps](narrow-holes.md). The runs crossed 547. The check lets a gap pass only if it is exactly what the restore named, and excuses no record in it that was acknowledged before the restore's time.
-- B13: where offsets and ids go on after `--skip-missing` [depends on the time of day](a-copy-older-than-a-revival.md).
+- A3: `--skip-missing` leaves [narrow holes among the records that it keeps](bugs/narrow-holes.md). The runs crossed 547. The check lets a gap pass only if it is exactly what the restore named, and excuses no record in it that was acknowledged before the restore's time.
+- B13: where offsets and ids go on after `--skip-missing` [depends on the time of day](bugs/a-copy-older-than-a-revival.md).
 
 A restore is held to the earliest of its shards' times. In six of the 28 some shard had no time for commits, and in three of those none for records, so the loss of earlier ones could not have been noticed.
 
 The runs at f14d6f4f had 19 restores from a lagging copy, 11 interruptions of them, 14 losses of a majority among restarts, and moves during outages. They were the first to damage packets between brokers. Ten of the 41 failed:
 
-- Two met a new bug: [a damaged length silences a connection](a-damaged-length.md) (B14, G1). The search for its cause found a worse one, which no run met: [a damaged greeting](a-damaged-greeting.md) can lose a topic (A18, A19, G10, H1).
+- Two met a new bug: [a damaged length silences a connection](bugs/a-damaged-length.md) (B14, G1). The search for its cause found a worse one, which no run met: [a damaged greeting](bugs/a-damaged-greeting.md) can lose a topic (A18, A19, G10, H1).
 - Four restores named objects that had never arrived, all of a topic that keeps records for 12 s (C1). That is a known issue.
 - One restore found no checkpoint of a shard. Offsets of groups were lost, and two retries were stored twice (A8, D3, D4). Both are known issues.
 - In three, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
@@ -164,8 +164,8 @@ A sixth began by mistake with an early build of cluster version 4. The upgrade w
 
 No run at 4a330d31 broke anything. Three runs at 43bf0124 failed:
 
-- One of the two that restore from a lagging copy with `--skip-missing` found two new bugs. Offsets went back to [before the time that the restore gave](a-time-that-a-stand-in-does-not-keep.md) (A8, C3, F1).
-  4a330d31 fixes that, but for a restore that was interrupted or finds no checkpoint. Still open is that the catalog [named objects that had never arrived](a-late-object-taken-for-expired.md) (C1). The check took that for a false alarm (I1), but the status was right.
+- One of the two that restore from a lagging copy with `--skip-missing` found two new bugs. Offsets went back to [before the time that the restore gave](bugs/a-time-that-a-stand-in-does-not-keep.md) (A8, C3, F1).
+  4a330d31 fixes that, but for a restore that was interrupted or finds no checkpoint. Still open is that the catalog [named objects that had never arrived](bugs/a-late-object-taken-for-expired.md) (C1). The check took that for a false alarm (I1), but the status was right.
 - In the chaos run that began with an upgrade from 6cdd8af5, deleted users created three topics at brokers that still ran the old build (J5). That is a known issue.
 - The first with `weir revive --gone` left two shards without a leader, by the check's own fault: its operator never vouched, though the status said to. With one that does, the same seed held.
 
@@ -173,11 +173,11 @@ The check noticed all 19 histories that were doctored to test it, and a real los
 Only in the chaos runs does a power cut drop unsynced writes, and only their clusters were secured: two of those three. The third had sarama and KafkaJS.
 
 No run at af6557ec broke anything. In one, a wait for progress took all its 45 s, since the check never asked the broker that rightly went on leading. In another, a group went 76 s without a commit, of the 80 that are allowed.
-At 9be14b81 one run broke A1, A8, E2 and F2: [a shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
+At 9be14b81 one run broke A1, A8, E2 and F2: [a shard was revived from nothing while its survivor restarted](bugs/a-survivor-that-restarted.md).
 At 43bf0124, which has the fix, the same seed held.
-At f2a8a717 one run broke J5: [a deleted user created topics during an upgrade](a-deleted-user-during-an-upgrade.md). That has been fixed since, but for a change that is on its way as its user is deleted, and for brokers that still run the old build. No other run of the table from 46f491fc to af6557ec broke anything.
-At a584945a one run broke G12: [librdkafka asked a former coordinator for offsets](offsets-from-a-former-coordinator.md).
-The search for its cause found [a worse bug](an-unstable-offset-taken-for-none.md), which no run had met. 46f491fc has both fixes.
+At f2a8a717 one run broke J5: [a deleted user created topics during an upgrade](bugs/a-deleted-user-during-an-upgrade.md). That has been fixed since, but for a change that is on its way as its user is deleted, and for brokers that still run the old build. No other run of the table from 46f491fc to af6557ec broke anything.
+At a584945a one run broke G12: [librdkafka asked a former coordinator for offsets](bugs/offsets-from-a-former-coordinator.md).
+The search for its cause found [a worse bug](bugs/an-unstable-offset-taken-for-none.md), which no run had met. 46f491fc has both fixes.
 
 Two fixes gave up part of a promise to save data, and the documents now promise less than this list. The list stands, so G6, H3 and D8 count as broken:
 6f0d4053 has a single broker without a proof wait for the bucket, and c1116f8f widens the hole after `weir restore --skip-missing`.

@@ -10,7 +10,7 @@ a checkpoint that did not fit, and every replica crashed.
 |---|---|
 | Kafka's seven days | With 90 days of records, a service that was off for eight skips them in silence. Only if the operator asks: `groups.retention`. |
 | Evict the oldest group when full | The same loss, at a moment that an attacker chooses. Reasoned. |
-| **An idle group's offsets that lie below the start, and groups with nothing left** | Chosen. Nobody could resume from such an offset, so nothing is skipped that would have been read. [That was wrong](an-offset-below-the-start.md). |
+| **An idle group's offsets that lie below the start, and groups with nothing left** | Chosen. Nobody could resume from such an offset, so nothing is skipped that would have been read. [That was wrong](bugs/an-offset-below-the-start.md). |
 
 A consumer that uses `assign` is no member, so "idle" also needs a whole pass without a commit.
 

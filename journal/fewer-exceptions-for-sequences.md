@@ -2,8 +2,8 @@
 
 ## What KafkaJS may reuse
 
-**The problem.** Any batch of KafkaJS's that was no duplicate was stored. So [a client that only looks like it](clients-mistaken-for-kafkajs.md) had its gaps and old repeats stored.
-And after one gap, [each retry was stored twice for 70 minutes](kafkajs-skipped-once.md).
+**The problem.** Any batch of KafkaJS's that was no duplicate was stored. So [a client that only looks like it](bugs/clients-mistaken-for-kafkajs.md) had its gaps and old repeats stored.
+And after one gap, [each retry was stored twice for 70 minutes](bugs/kafkajs-skipped-once.md).
 
 **The wrong guess.** Two narrower rules had been built, and each stopped KafkaJS for good after a late request. We concluded that no broker could refuse its gaps.
 Both measured a gap from the *last* batch stored. But its counter is the sum of what is acknowledged or in flight. With nothing in flight, that cannot pass the *highest* number stored.
@@ -25,7 +25,7 @@ A row that version 6 left with overlapping sends has its batches in doubt, as a 
 
 ## An unknown producer's attempts
 
-**The problem.** Only a connection [hears every refusal](refusals-that-only-the-connection-hears.md), but the ledger added up attempts from any connection.
+**The problem.** Only a connection [hears every refusal](bugs/refusals-that-only-the-connection-hears.md), but the ledger added up attempts from any connection.
 
 **Provoked** with a raw client on three real brokers. It sent batch 5 to a follower and batch 6 to the leader, each time on a new connection. Batch 6 was stored, and so could have been taken for the answer to both.
 No stock client was made to do that.

@@ -17,7 +17,7 @@ One run of each, on a busy machine. The first row is below b988c235's count, but
 
 | option | what it costs | verdict |
 |---|---|---|
-| Topics whose records expire together share an object. | A topic that is purged, or whose neighbour's retention is lengthened, [stays in the bucket](erasure-beside-a-lengthened-neighbour.md). | Not built, since it keeps expired records for longer. |
+| Topics whose records expire together share an object. | A topic that is purged, or whose neighbour's retention is lengthened, [stays in the bucket](bugs/erasure-beside-a-lengthened-neighbour.md). | Not built, since it keeps expired records for longer. |
 | They share, and an object is rewritten when one of them must go. | With three topics in an object, purging one of 40 rewrites a twentieth of the bucket, which is over 100 TB at 90 days. Until that ends, its records stay. | Not built, for the same reason. It also needs a new format for the index. |
 | [A range may be a quarter of the quota.](patches/ranges-of-a-quarter.patch) | Two ranges are unsealed just before each seal, which is half of the quota and not an eighth. Producers are slowed from 70%, so the log outlasts a much shorter outage of the bucket. | It meets the count. It was not kept, because it spends the slack of just those logs that have least. |
 | [A new topic takes few shards,](patches/topics-on-few-shards.patch) once the cluster has many: three at least, and it is at most half of what each had. | A new topic with a large load has three leaders and not nine, until the planner has moved partitions. Uneven topics make uneven shards. | It halves the count at any size of log. It was not kept, because it spends slack too and still misses the aim. It would need a gate for the cluster version. |

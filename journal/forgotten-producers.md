@@ -67,7 +67,7 @@ ever missing when the second arrived. Now they lose requests too, and most often
 ## Why an eviction can still duplicate
 
 A retry is the same bytes as a first attempt. Only a memory of the first tells them apart, and a client may retry for minutes. So a shard that meets more new pairs in that time than it
-can remember must either make some producers wait, or take some retries for new. These were reasoned about, and [two refusals have since been built](a-share-of-no-producers.md#a-retry-can-outlast-any-share).
+can remember must either make some producers wait, or take some retries for new. These were reasoned about, and [two refusals have since been built](bugs/a-share-of-no-producers.md#a-retry-can-outlast-any-share).
 
 | option | verdict |
 |---|---|
@@ -76,7 +76,7 @@ can remember must either make some producers wait, or take some retries for new.
 | Refuse an unknown producer's batch that is dated before the partition's last eviction. | A van that was out of reach sends old records all the time, and would be stopped for good. |
 | Search the partition for the batch. | To be unknown is a van's usual state, so nearly every batch would cost a search, perhaps in the bucket. |
 
-So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-never-reused) says when it can happen. [The bound has since been moved](retries-of-evicted-producers.md) beyond what the fleet needs.
+So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-never-reused) says when it can happen. [The bound has since been moved](bugs/retries-of-evicted-producers.md) beyond what the fleet needs.
 
 ## What is left
 
@@ -85,4 +85,4 @@ So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-ne
 - sarama retries three times. An evicted one that also has to find a new leader uses all three. **That is a defect after a restore,** where a dead connection takes
   one attempt and the new leader wants three: `test_a_producer_carries_on_after_a_restore` failed 3 times in 150, with error 20. We have not seen what takes the extra attempt.
   Two attempts should be enough there, since no earlier leader is left to answer. But every replica applies that rule, so the change has to be in the log, behind a cluster version.
-  [It has since been fixed](saramas-four-attempts.md), in another way.
+  [It has since been fixed](bugs/saramas-four-attempts.md), in another way.

@@ -20,11 +20,11 @@ and four of them then ask for their offsets, to see that they carry on.
 did: 2.0 has v4, and 2.1 has v6. None of our other eight clients sends it. If KafkaJS ever sends a later one, its test fails.
 
 **The connection remembers, not the coordinator,** because OffsetFetch names no member. It also makes the error come even if the coordinator moves between the two requests.
-A join clears it, since a member then asks because it has new partitions. For a connection that breaks in that moment, [the broker remembers too](a-seek-over-a-broken-connection.md).
+A join clears it, since a member then asks because it has new partitions. For a connection that breaks in that moment, [the broker remembers too](bugs/a-seek-over-a-broken-connection.md).
 
 **Resets.** KafkaJS commits -1 for "latest" and -2 for "earliest". Both used to mean "the start, if the group is behind it". Now they are the end and the start, as the partition's leader
 gives them after the commit arrived. We first meant to take -1 as the end from every client. But to Kafka it means "no offset", after which a client may well start from the
 earliest, so for any other client going to the end could skip records. Theirs change nothing.
 
 **What we could not mend.** `admin.setOffsets` runs a consumer of its own, and waits for its first fetch. If that consumer meets any error, the promise is never settled. So a rewind by
-that call [no longer reports a false success](resets-that-kafkajs-took-for-done.md), but the error is only logged, and a script that awaits it ends with status 0.
+that call [no longer reports a false success](bugs/resets-that-kafkajs-took-for-done.md), but the error is only logged, and a script that awaits it ends with status 0.

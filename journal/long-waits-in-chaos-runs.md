@@ -1,6 +1,6 @@
 # Long waits in chaos runs
 
-Every claim held in these runs. [One more wait](a-reset-that-a-thin-link-lost.md) was Weir's fault.
+Every claim held in these runs. [One more wait](bugs/a-reset-that-a-thin-link-lost.md) was Weir's fault.
 
 **"Progress took 45.0 s" is the harness** (seed 140504). The nemesis does not ask a broker that its fault has put out of action, and so waits out its time if that broker goes on leading.
 One with a full disk rightly does while it has over half the quota of the others, and one with a slow disk did on a very busy machine. The other probes' writes to its partitions were never 3 s apart, and the claim counts those.

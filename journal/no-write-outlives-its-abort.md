@@ -1,14 +1,14 @@
 # No write outlives its transaction's abort
 
 **The problem.** A classic producer keeps its epoch, so a write that it gave up before an abort has the bytes of a present one.
-[A leader's memory of markers](a-write-that-was-given-up-before-an-abort.md) kept some out. Five cases were left, and the review of the known losses showed each with a test:
+[A leader's memory of markers](bugs/a-write-that-was-given-up-before-an-abort.md) kept some out. Five cases were left, and the review of the known losses showed each with a test:
 
 | case | why the guard missed it |
 |---|---|
-| librdkafka | To refuse its write [can hang its next abort](a-second-abort-that-hung.md), so it was spared. |
+| librdkafka | To refuse its write [can hang its next abort](bugs/a-second-abort-that-hung.md), so it was spared. |
 | KafkaJS | It was spared too, and its own batch was then stored beside the late one. |
 | an election, a move, or 15 minutes | Only the leader that saw the marker knew of it. |
-| [an undeletion](a-late-copy-after-an-undeletion.md) | The partition no longer knew the next number, and took 0. |
+| [an undeletion](bugs/a-late-copy-after-an-undeletion.md) | The partition no longer knew the next number, and took 0. |
 | kafka-python after a timeout | Error 47 made it take a new epoch, and its commit then succeeded with nothing. |
 
 A sixth turned up in the work: KafkaJS's late *offsets* were committed with its next transaction.
@@ -46,13 +46,13 @@ It now gets the one refusal that other clients get, and so does a binding under 
 
 ## KafkaJS
 
-To refuse its records once would show nothing, since a second attempt can wait behind the first on one connection. To hang up would, but at any retry it [can drop records](what-kafkajs-drops.md).
+To refuse its records once would show nothing, since a second attempt can wait behind the first on one connection. To hang up would, but at any retry it [can drop records](bugs/what-kafkajs-drops.md).
 So its numbers are checked strictly in a transaction. It gives the late batch's numbers to its next one, and whichever comes second gets error 45. It never repeats its offsets unasked, so those get the one refusal.
 
 **Cost.** After a send that failed although it was stored, every later send to that partition gets 45, until the application makes a new producer.
 To let it write over aborted numbers was considered. But if the aborted batch was acknowledged, its late copy would then be stored, and the producer's next batch would continue it.
 
-The independent tester of producers found that one lost answer was enough for that cost, for ten minutes after any election. The batch was [in doubt](kafkajs-reuses-acknowledged-numbers.md), so its retry got 46,
+The independent tester of producers found that one lost answer was enough for that cost, for ten minutes after any election. The batch was [in doubt](bugs/kafkajs-reuses-acknowledged-numbers.md), so its retry got 46,
 and all of the next 2,500 transactions got 45. The doubt is about an earlier send that waits at another leader, and a commit shows that there is none.
 So a transaction's batch is now in doubt only if the one before it is under an earlier leader or in doubt, and was not committed. To drop the doubt altogether would lose a batch that is like one which overtook another.
 `test_a_transaction_of_kafkajs_survives_a_lost_answer_at_a_new_leader`

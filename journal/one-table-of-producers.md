@@ -3,7 +3,7 @@
 **Problem.** At b988c235 a shard evicted producers beyond 500,000 pairs of producer and partition. With 3,000 keyed producers on
 400 partitions, Java and librdkafka had retries stored twice after a minute, with no error. The shard also refused millions of
 batches, and the rows that it set aside took more memory than keeping all would have.
-[No bounded table can admit everybody and know every retry](a-share-of-no-producers.md), so Weir now gives up the first.
+[No bounded table can admit everybody and know every retry](bugs/a-share-of-no-producers.md), so Weir now gives up the first.
 
 ## How rows lie in memory
 
@@ -42,7 +42,7 @@ A move, a restore or a smaller `memory` can overfill a table. Nothing was then f
 | A user with only a few rows is always admitted. | The sketch bounds that only if "few" is about 1,000 rows of eight million, which is three keyed producers. |
 | Only the rows of users who have few count against the last eighth. | Chosen. It needs no state, and it bounds the table at an eighth above what came unasked. |
 
-If the excess itself belongs to many small users, they all waited, as they do when they fill a table by themselves. [The smallest no longer do](small-users-at-an-overfilled-table.md).
+If the excess itself belongs to many small users, they all waited, as they do when they fill a table by themselves. [The smallest no longer do](bugs/small-users-at-an-overfilled-table.md).
 
 ## Moves
 

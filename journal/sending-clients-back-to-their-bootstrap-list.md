@@ -1,6 +1,6 @@
 # Sending clients back to their bootstrap list
 
-**The problem.** A broker that is cut off from its peers [hangs up on a client](clients-of-a-broker-that-is-cut-off.md) that has asked it in vain for 2 s.
+**The problem.** A broker that is cut off from its peers [hangs up on a client](bugs/clients-of-a-broker-that-is-cut-off.md) that has asked it in vain for 2 s.
 Metadata v13 (KIP-1102) has an error that looks made for this, REBOOTSTRAP_REQUIRED. The client forgets every broker, and starts again from its bootstrap list.
 
 **Method.** Three brokers had one shard, whose leader was cut off under a running producer and consumer. Two seconds later the producer was given 20 records.

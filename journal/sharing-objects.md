@@ -28,7 +28,7 @@ Deletion sent 100 keys and then paused; it now sends a second's worth, and the r
 
 **Later:** with a small log that was 270 PUTs a second, [which the logs felt](page-faults-and-new-segments.md). The 64 is now seven for each second of the range's age, and 4 at least.
 
-**Later still:** more topics [lie apart if they have a `retention.ms`](erasure-beside-a-lengthened-neighbour.md).
+**Later still:** more topics [lie apart if they have a `retention.ms`](bugs/erasure-beside-a-lengthened-neighbour.md).
 
 **Still weak.** The small partitions of one topic share, though `retention.bytes` trims each at its own pace.
 [docs/history.md](../docs/history.md) has the figure.

@@ -104,7 +104,7 @@ a pause, an archive that alone is down, and the ambush of I12. Removing the wait
 ## Known and not fixed
 
 - A cluster that was founded with one broker, has grown, and has that disk rolled back to when it was alone is not protected.
-  Only the bucket could tell that from a reboot, and brokers start without the bucket. P9 lists it as a limit. ([That has been fixed since](an-old-disk-that-heard-nobody.md).)
+  Only the bucket could tell that from a reboot, and brokers start without the bucket. P9 lists it as a limit. ([That has been fixed since](bugs/an-old-disk-that-heard-nobody.md).)
 - The model of rejoining has no tombstones.
 
 ## The last long run

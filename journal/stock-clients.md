@@ -52,7 +52,7 @@ for a record that `send` had resolved. When it retries, KafkaJS skips every brok
 first attempt, even if that broker has since taken over the failed partition. With a leader paused
 and then killed in mid-request, `send` resolved and 6 of its 20 records were in no log. No broker
 had acknowledged them, so Weir broke no promise, and we see nothing that it could do. It does
-[the same on Kafka](what-kafkajs-drops.md). An application that names its partitions can tell, because the partition is missing from what `send`
+[the same on Kafka](bugs/what-kafkajs-drops.md). An application that names its partitions can tell, because the partition is missing from what `send`
 returns; the suite's program checks that, and so now also checks KafkaJS's offsets.
 
 ## The refusal of transactions did not reach the user
@@ -67,7 +67,7 @@ which librdkafka and aiokafka stop at once. sarama tries 50 times, for five seco
 In one run on two busy cores, KafkaJS's consumer read every record through three failovers, having
 restarted itself once (so it can do that without lingering, too), and then never returned from
 `disconnect()`. It logged no request timeout in those 120 s, which points at the client.
-[The cause was found later](kafkajs-spins-in-disconnect.md).
+[The cause was found later](bugs/kafkajs-spins-in-disconnect.md).
 
 ## Smaller things
 - librdkafka silently stops compressing if it dislikes a broker's versions, and no consumer shows

@@ -48,7 +48,7 @@ librdkafka's copier then stalled in 4 of 6 runs with faults, on a busy machine. 
 
 Wrong guesses:
 
-- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call, and a transaction makes several calls.
+- KafkaJS's copier lost 3 to 14 records in each of three runs with faults. They had reached no partition, even uncommitted: this is [its known flaw](bugs/what-kafkajs-drops.md) with a `send` to several brokers. It now sends to one partition in a call, and a transaction makes several calls.
 - Connect's file source stopped at 420 of 500 lines with `batch.size=20`, with no fault and no open transaction. It stops at 420 on Kafka 4.4 too: what a full batch leaves in its buffer waits until the file grows.
   The default size avoids that, but makes one transaction of 500 lines, which few faults hit. So the test keeps 20, with lines as long as that buffer.
 

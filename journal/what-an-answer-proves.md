@@ -39,7 +39,7 @@ alternating runs on a busy machine, with quartiles of 86 to 132 and 90 to 136 ms
 
 ## An unanswered PUT
 
-It held up its shard for up to 150 s. That limit cannot be lowered, because on [a narrow link](a-narrow-bucket.md) megabytes wait
+It held up its shard for up to 150 s. That limit cannot be lowered, because on [a narrow link](bugs/a-narrow-bucket.md) megabytes wait
 unseen in the sockets' buffers. So a second PUT goes beside the first after 4 s, on a new connection, and one at a time.
 
 The first design doubled the wait after each hedge that lost, and halved it each minute. The guess was that one vain hedge

@@ -14,8 +14,8 @@ A review found that the standing tolerances of the simulator and the chaos run h
 Beside a lasting fault, groups must now commit in every partition, and a topic must be created, take writes and be deleted.
 `scripts/seeds` has gained plans with clocks that keep jumping, links that stay cut, a broker without the bucket and commands that are minutes late.
 
-**What it found.** False alarms: [records that seemed to be from the future](records-that-seemed-to-be-from-the-future.md), [a marker of a dead process](a-marker-of-a-dead-process.md),
-[a deposed leader that called its disk old](a-deposed-leader-that-called-its-disk-old.md), and [a majority that had only moved](a-majority-that-had-only-moved.md).
+**What it found.** False alarms: [records that seemed to be from the future](bugs/records-that-seemed-to-be-from-the-future.md), [a marker of a dead process](bugs/a-marker-of-a-dead-process.md),
+[a deposed leader that called its disk old](bugs/a-deposed-leader-that-called-its-disk-old.md), and [a majority that had only moved](bugs/a-majority-that-had-only-moved.md).
 
 **Checks that were wrong.**
 

@@ -1,7 +1,7 @@
 //! Holds requests to their account's quotas, and says what to tell their clients.
 //!
 //! No rule can refuse nothing, bound every wait and hold any number of producers to a rate. Where they conflict,
-//! the rate gives way: see journal/a-quota-that-only-delays.md.
+//! the rate gives way: see journal/bugs/a-quota-that-only-delays.md.
 //!
 //! Invariant: a quota refuses no produce or fetch, and holds none until its client gives up. An account without
 //! quotas pays one load for all of this.
