@@ -14,4 +14,4 @@ With it the seed ran on, and failed with "topic 7 was purged too soon". So small
 
 **Fix.** None was tried in the planner. The change that exposed it is kept, since it prevents a loss.
 
-**Test.** That seed has left the test of disasters, and is now `shards_that_crowd_three_short_disks_are_spread_again`, which is expected to fail. Any change of timing may let it pass. The bug then needs a test in the planner.
+**Test.** That seed was an expected failure until a change of timing let it pass, and it is back in the test of disasters. The bug is not fixed. `shards_that_crowd_three_short_disks_are_spread_again` now shows it in the planner, and is expected to fail.

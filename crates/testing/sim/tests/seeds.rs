@@ -84,27 +84,14 @@ fn with_disasters(seed: u64) -> Plan {
     twists.into_iter().fold(Plan::reshaping(seed), Plan::twisted)
 }
 
-/// This seed of [`with_disasters`] shows a known issue, so it has a test of its own.
-const CROWDED: u64 = 27;
-
-#[test]
-#[should_panic(expected = "stuck before every log is whole")]
-fn shards_that_crowd_three_short_disks_are_spread_again() {
-    let mut failure = None;
-    run_many(CROWDED..CROWDED + 1, 1, with_disasters, |run| failure = run.failure);
-    assert_eq!(failure, None);
-}
-
 #[test]
 fn no_disaster_tears_what_it_keeps_of_a_transaction_or_leaves_a_group_past_lost_output() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let (threads, seeds) = (available_parallelism().map_or(1, usize::from), SEEDS / 10);
-    for others in [0..CROWDED, CROWDED + 1..seeds] {
-        run_many(others, threads, with_disasters, |run| {
-            counts += run.counts;
-            failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
-        });
-    }
+    run_many(0..seeds, threads, with_disasters, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
     let replay = "weir-sim replay --reshaping --wild transactions,undelete,revivals SEED";
     assert!(failures.is_empty(), "`{replay}` shows each:\n{}", failures.join("\n"));
     let work = [counts.disasters, counts.undeleted_topics, counts.transactions.committed / 5];

@@ -162,3 +162,28 @@ fn a_step_of_spreading_that_waits_for_a_short_disk_is_given_up() {
     let wanted = &stage.catalog.shards()[&ShardId(0)].replicas;
     assert!(!wanted.contains(&BrokerId(3)), "it still waits");
 }
+
+/// A known issue, so it is expected to fail. It is the crowding that keeps those logs full.
+#[test]
+#[should_panic(expected = "they stay crowded")]
+fn shards_that_crowd_three_short_disks_are_spread_again() {
+    let are_spread_at = |fullness| {
+        let mut stage = Stage::new(3, 3, 5);
+        (3..6).for_each(|broker| stage.join(broker, broker % 3));
+        for _ in 0..10 * REPAIR_AFTER {
+            stage.now = stage.now + Duration::from_secs(1);
+            let mut view = stage.view();
+            for short in view.brokers.values_mut().take(3) {
+                short.troubles.push(format!("{SHORT_DISK} 0 MiB free"));
+            }
+            let shards = view.logs.iter_mut().filter(|it| *it.0 != LogId::Catalog);
+            shards.for_each(|(_, report)| report.fullness = fullness);
+            for step in stage.planner.plan(stage.now, &view) {
+                stage.catalog.apply(step).unwrap();
+            }
+        }
+        stage.catalog.shards().values().any(|it| it.replicas.iter().any(|broker| broker.0 >= 3))
+    };
+    assert!(are_spread_at(0.1), "even roomy logs stay where they are");
+    assert!(are_spread_at(0.9), "they stay crowded");
+}
