@@ -172,9 +172,11 @@ impl Clocks {
         let reached = self.most_have_reached();
         // A monotonic clock may run fast, so neither it nor a vote that it carries on counts by itself.
         let shown = middle(self.heard().filter_map(|it| Some(it.vote?.min(it.wall).at(it.at))));
+        // Nothing expires by a later time than it would be dated by, and the agreed time can be slow.
+        let shown = shown.zip(known).map(|((shown, _), known)| shown.min(known.at(now)));
         let expiry = shown
-            .filter(|_| self.hears_enough() && known.is_some() && !own.is_refused())
-            .map(|(shown, _)| reached.map_or(shown, |it| shown.min(it.at(now))) - step_back);
+            .filter(|_| self.hears_enough() && !own.is_refused())
+            .map(|shown| reached.map_or(shown, |it| shown.min(it.at(now))) - step_back);
         let earliest_date = reached.map(|it| it.back_by(step_back));
         let time = ClusterTime {
             clock: known.or_else(guess).or(Some(own.wall)),
