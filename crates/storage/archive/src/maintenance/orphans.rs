@@ -82,7 +82,10 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
                 then.checkpoint_bases(shard).iter().copied().chain(then.checkpoint(shard));
             to > then.recorded_end(shard) || chain.any(|it| it.key == *key)
         });
-        key.kind == Kind::Checkpoint && to < archived.recorded_end(shard) && was_needed
+        // A restore from a copy replaces the newest one by another at the same index.
+        let is_inherited = key.range.generation < archived.generation();
+        let end = archived.recorded_end(shard);
+        key.kind == Kind::Checkpoint && (to < end || (to == end && is_inherited)) && was_needed
     };
     let (mut orphans, mut at_risk) = (Vec::new(), BTreeMap::<_, Spans>::new());
     for page in listed.chunks(LISTING_PAGE) {
