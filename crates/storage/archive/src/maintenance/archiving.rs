@@ -156,6 +156,12 @@ async fn write_segments(maintenance: &Maintenance<'_>) {
             }
             Err(error) => {
                 at_head = false;
+                let error = match error {
+                    ArchiveError::Missing { .. } => {
+                        maintenance.check_unclaimed(&catalog).await.err().unwrap_or(error)
+                    }
+                    _ => error,
+                };
                 maintenance.rest(TASK, Err(error.into()), RETRY_AFTER).await;
             }
         }

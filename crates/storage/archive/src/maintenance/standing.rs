@@ -53,6 +53,18 @@ impl Maintenance<'_> {
         }
     }
 
+    /// A restore or a revival that has claimed the archive deletes by a catalog of its own. So an
+    /// object that this catalog misses is called missing only if no claim is in its way.
+    pub(super) async fn check_unclaimed(&self, catalog: &Catalog) -> Result<(), ArchiveError> {
+        let next = catalog.archive_end().next_segment;
+        for number in [next, next.next()] {
+            if let Some(ahead) = self.archive().segment(number).await? {
+                self.check_owner(catalog, &ahead).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks that a segment holds the start of what `catalog` would have put there.
     pub(super) async fn check_own(
         &self,
