@@ -186,3 +186,16 @@ The check allows two things that it once reported, since both are true answers. 
 A cluster that was restored from may refuse a change with 44.
 
 At 88417794, 25 runs with 420 faults and 30 million records found that 147 promises held and 5 were broken. Two other testers broke seven more. `git show 51f1e749:tests/PROMISES.md` has each verdict.
+
+## Four finds of the simulator as version 7 began
+
+Each showed in one seed, and a change of timing hid three of them again. They were replayed on the commit that showed them.
+
+| seed | what it showed | cause | outcome |
+|---|---|---|---|
+| `--backed-up 20` at dcf86e30 | A backup lacked a checkpoint. | A restore from a copy replaces the newest checkpoint by another at the same index, and the search for orphans kept only earlier ones. | Fixed. The seed passes there with the fix. |
+| `148` at dcf86e30 | A topic was purged early, by under a second. | With two wrong clocks there was no majority. A slow agreed time dated the deletion, and the true median expired it. | Fixed likewise. |
+| `304` at 87adacd4 | A false alarm that an object was missing. | The leader of a catalog that had been revived elsewhere looked for a seal's objects, which the revived one seems to have deleted. It now looks for a claim before it blames the bucket. | Fixed. That seed is in the tests. |
+| `--backed-up 26` at dcf86e30 | A false alarm that the voters' disks were old copies. | A broker on its founding disk heard nobody, and so knew of no other voter. By reading, the oracle asks too much. | Not changed. |
+
+Seeds 76, 84, 119 and 212 of `--reshaping --wild transactions,undelete,revivals` got stuck there with the groups over their limit, and `--reshaping --survivors --wild transactions 7100236` never sealed its backlog. Those were not traced.

@@ -278,3 +278,16 @@ fn only_the_clock_that_stands_apart_is_a_trouble() {
         assert_eq!(it.clocks.trouble(at(5)).is_some(), is_trouble);
     }
 }
+
+#[test]
+fn nothing_expires_by_a_later_time_than_the_agreed_one_by_which_wrong_clocks_date() {
+    let mut it = Broker::new(false);
+    for (id, wall) in [(1, -DAY), (2, DAY)] {
+        let (wall, slow) = (time(wall), Some(time(-2)));
+        let opinion = Some(ClockOpinion { vote: Some(wall), agreed: slow, reached: None });
+        let reading = ClockReading { wall, without_jump: wall, opinion };
+        it.clocks.hear(at(0), BrokerId(id), Some(reading));
+    }
+    it.read(0, 0, Accepts);
+    assert_eq!(it.expiry(), Some(-2));
+}

@@ -506,3 +506,16 @@ async fn a_former_home_is_known_for_a_copy_and_the_present_one_is_not() {
     settle().await;
     assert_eq!(check_is_home(&cluster.bucket, "west/").await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_a_copy_leaves_its_checkpoint_to_a_backup_that_began_before() {
+    let (old, _) = sealed(2).await;
+    let needed = old.now().history().checkpoint(SHARD).unwrap().key.to_string();
+    let mut new = restored(&old).await;
+    assert_ne!(new.now().history().checkpoint(SHARD).unwrap().key.to_string(), needed);
+    new.config.backup_window = weir_archive::MaintenanceConfig::default().backup_window;
+    let new = resumed(new).await;
+    let _maintenance = new.maintenance();
+    tokio::time::sleep(new.config.backup_window * 3 / 4).await;
+    assert!(new.bucket.peek(&needed).is_some());
+}
