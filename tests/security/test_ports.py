@@ -263,14 +263,15 @@ def test_users_and_acls_survive_a_restore_from_a_bucket_that_holds_no_secret(own
     assert weir(*resume, "--secret-file", cluster.secrets / "secret").returncode == 0
 
 
-def bench(cluster, bootstrap):
+def bench(cluster, bootstrap, *flags):
     login = ["--tls-ca", cluster.certificate, "--password-file", cluster.secrets / "admin-password"]
     small = ["--scale=0.01", "--warmup=0", "--duration=3", "--set=producers.*.count=10"]
-    return weir("bench", "peak", "--bootstrap", bootstrap, *small, *login)
+    return weir("bench", "peak", "--bootstrap", bootstrap, *small, *login, *flags)
 
 
-def test_the_load_generator_checks_a_secured_cluster(cluster):
-    done = bench(cluster, cluster.bootstrap)
+@pytest.mark.parametrize("flags", [[], ["--mechanism=scram-sha-256"]], ids=["plain", "scram"])
+def test_the_load_generator_checks_a_secured_cluster(cluster, flags):
+    done = bench(cluster, cluster.bootstrap, *flags)
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -27,7 +27,7 @@ On two machines, whose clocks must agree for end-to-end latency to mean anything
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// peak, bulk, replay, fleet, lone or the path of a TOML file; or `neighbours`, `transactions` or `merge`
+    /// peak, production, bulk, replay, fleet, lone or the path of a TOML file; or `neighbours`, `transactions` or `merge`
     pub workload: String,
     /// After `merge`: the files that the parts of a run saved. After `neighbours`: some of backfill, flood,
     /// tiny, replays and fan-out [default: all]

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::compression::Compression;
 use crate::data::{Data, EVENT_RECORD_BYTES, STAMP_BYTES};
 
-const BUILT_IN: [(&str, &str); 11] = [
+const BUILT_IN: [(&str, &str); 12] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
+    ("production", include_str!("../../../../workloads/production.toml")),
     ("bulk", include_str!("../../../../workloads/bulk.toml")),
     ("replay", include_str!("../../../../workloads/replay.toml")),
     ("fleet", include_str!("../../../../workloads/fleet.toml")),

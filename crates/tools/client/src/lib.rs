@@ -44,7 +44,7 @@ pub use connection::Connection;
 pub use consumer::Consumer;
 pub use dialer::Dialer;
 pub use groups::{Group, GroupListing, Member};
-pub use login::{Login, Mechanism};
+pub use login::{Conversation, Login, Mechanism};
 pub use metadata::{Placement, Topic};
 pub use offsets::{Offsets, Position, Span};
 pub use partition::Partition;

@@ -1,6 +1,8 @@
 //! Logging in with SASL: PLAIN, or the client's half of SCRAM (RFC 5802).
 
 use std::num::NonZero;
+use std::str::FromStr;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -30,8 +32,30 @@ pub struct Login {
     pub mechanism: Mechanism,
 }
 
+/// The client's side of one login, without I/O.
+pub enum Conversation {
+    AwaitsWelcome,
+    AwaitsChallenge { nonce: String },
+    AwaitsSignature { expected: String },
+}
+
+/// The last password that was salted. That takes a millisecond, and a client of many connections
+/// is sent the same salt on each.
+static LAST_SALTED: Mutex<Option<(Salting, Vec<u8>)>> = Mutex::new(None);
+
+type Salting = (Mechanism, String, Vec<u8>, NonZero<u32>);
+
+impl FromStr for Mechanism {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let named = Self::ALL.into_iter().find(|it| name.eq_ignore_ascii_case(it.name()));
+        named.context("give --mechanism SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")
+    }
+}
+
 impl Mechanism {
-    pub const ALL: [Self; 3] = [Self::ScramSha256, Self::ScramSha512, Self::Plain];
+    const ALL: [Self; 3] = [Self::ScramSha256, Self::ScramSha512, Self::Plain];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -59,9 +83,31 @@ impl Mechanism {
 }
 
 impl Login {
-    /// All that PLAIN sends.
-    pub fn plain_token(&self) -> String {
-        format!("\0{}\0{}", self.user, self.password)
+    /// The first message, and what must follow it.
+    pub fn begin(&self) -> (String, Conversation) {
+        if self.mechanism == Mechanism::Plain {
+            return (format!("\0{}\0{}", self.user, self.password), Conversation::AwaitsWelcome);
+        }
+        let nonce = Alphanumeric.sample_string(&mut rand::rng(), 32);
+        (format!("n,,{}", self.hello(&nonce)), Conversation::AwaitsChallenge { nonce })
+    }
+
+    /// Takes the broker's answer, and gives the next message unless the login is complete.
+    pub fn hear(&self, conversation: &mut Conversation, answer: &[u8]) -> Result<Option<String>> {
+        match conversation {
+            Conversation::AwaitsWelcome => Ok(None),
+            Conversation::AwaitsChallenge { nonce } => {
+                let (proof, expected) = (self.prove(nonce, str::from_utf8(answer)?))
+                    .context(Final("the broker's SCRAM challenge is malformed or weak".into()))?;
+                *conversation = Conversation::AwaitsSignature { expected };
+                Ok(Some(proof))
+            }
+            Conversation::AwaitsSignature { expected } => {
+                let impostor = Final("the broker could not prove that it knows this user".into());
+                ensure!(answer == expected.as_bytes(), impostor);
+                Ok(None)
+            }
+        }
     }
 
     pub(crate) async fn perform(&self, connection: &mut Connection) -> Result<()> {
@@ -75,15 +121,12 @@ impl Login {
         let offered = Vec::from_iter(answer.mechanisms.iter().map(|it| it.as_str())).join(" or ");
         let advice = format!("the broker does not take {name}; give --mechanism {offered}");
         ensure!(answer.error_code == 0, Final(advice));
-        if self.mechanism == Mechanism::Plain {
-            return self.say(connection, self.plain_token()).await.map(drop);
+        let (mut message, mut conversation) = self.begin();
+        while let Some(next) =
+            self.hear(&mut conversation, &self.say(connection, message).await?)?
+        {
+            message = next;
         }
-        let nonce = Alphanumeric.sample_string(&mut rand::rng(), 32);
-        let challenge = self.say(connection, format!("n,,{}", self.hello(&nonce))).await?;
-        let (proof, expected) = (self.prove(&nonce, str::from_utf8(&challenge)?))
-            .context(Final("the broker's SCRAM challenge is malformed or weak".into()))?;
-        let impostor = Final("the broker could not prove that it knows this user".into());
-        ensure!(self.say(connection, proof).await? == expected, impostor);
         Ok(())
     }
 
@@ -100,13 +143,24 @@ impl Login {
         format!("n={},r={nonce}", self.user.replace('=', "=3D").replace(',', "=2C"))
     }
 
+    fn salted(&self, salt: Vec<u8>, iterations: NonZero<u32>) -> Vec<u8> {
+        let salting = (self.mechanism, self.password.clone(), salt, iterations);
+        let mut last = LAST_SALTED.lock().expect("no holder panics");
+        last.take_if(|(known, _)| *known != salting);
+        let (_, salted) = last.get_or_insert_with(|| {
+            let salted = self.mechanism.salted(&self.password, &salting.2, iterations);
+            (salting, salted)
+        });
+        salted.clone()
+    }
+
     /// The answer to `r=NONCE,s=SALT,i=ITERATIONS`, and what the broker must then say.
     fn prove(&self, our_nonce: &str, challenge: &str) -> Option<(String, String)> {
         let field = |name| challenge.split(',').find_map(|field| field.strip_prefix(name));
         let nonce = field("r=").filter(|nonce| nonce.starts_with(our_nonce))?;
         let iterations = field("i=")?.parse().ok().filter(|it| ITERATIONS.contains(it))?;
         let salt = BASE64.decode(field("s=")?).ok()?;
-        let salted = self.mechanism.salted(&self.password, &salt, NonZero::new(iterations)?);
+        let salted = self.salted(salt, NonZero::new(iterations)?);
 
         let (algorithm, _) = self.mechanism.algorithms();
         let sign = |key: &[u8], text: &str| {

@@ -133,12 +133,7 @@ impl Profile {
     fn dialer(&self, password: Option<String>) -> Result<Dialer> {
         let uses_tls = self.tls == Some(true) || self.tls_ca.is_some();
         let tls = uses_tls.then(|| trusting(self.tls_ca.as_deref())).transpose()?;
-        let is_named = |it: &Mechanism| {
-            self.mechanism.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(it.name()))
-        };
-        let mechanism = Mechanism::ALL.into_iter().find(is_named);
-        let mechanism =
-            mechanism.context("give --mechanism SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")?;
+        let mechanism = self.mechanism.as_deref().map_or(Ok(Mechanism::ScramSha256), str::parse)?;
         ensure!(
             uses_tls || mechanism != Mechanism::Plain,
             "PLAIN sends the password; give --tls-ca"

@@ -1,18 +1,18 @@
 //! TLS and a login, for a cluster that asks for them. They hold for the whole process.
-//!
-//! The login is PLAIN: it needs no answer to go on, so it is just bytes sent ahead of a producer's
-//! first request. Once a client is in, a broker treats every mechanism alike.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
-use kafka_protocol::messages::{RequestHeader, SaslAuthenticateRequest, SaslHandshakeRequest};
-use kafka_protocol::protocol::{Encodable, Request};
+use kafka_protocol::messages::{
+    RequestHeader, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest,
+    SaslHandshakeResponse,
+};
+use kafka_protocol::protocol::{Decodable, Encodable, Request};
 use rustls::{ClientConfig, ClientConnection};
-use weir_client::{Address, Connection, Dialer, Login, Mechanism, trusting};
+use weir_client::{Address, Connection, Conversation, Dialer, Login, Mechanism, trusting};
 
-use super::client_id;
+use super::{client_id, unless_refused};
 use crate::primitives::put_frame;
 
 static SECURITY: OnceLock<Security> = OnceLock::new();
@@ -22,19 +22,27 @@ pub struct SecurityArgs {
     /// Uses TLS, trusting these certificates.
     #[arg(long, value_name = "FILE.pem", env = "WEIR_TLS_CA")]
     pub tls_ca: Option<PathBuf>,
-    /// Logs in with SASL PLAIN, and the password in this file
+    /// Logs in with the password in this file
     #[arg(long, value_name = "FILE", env = "WEIR_PASSWORD_FILE", requires = "tls_ca")]
     pub password_file: Option<PathBuf>,
     /// Whom to log in as
     #[arg(long, env = "WEIR_USER", default_value = "admin")]
     pub user: String,
+    /// PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512
+    #[arg(long, env = "WEIR_MECHANISM", default_value = "PLAIN")]
+    pub mechanism: Mechanism,
 }
 
 pub struct Security {
     tls: Arc<ClientConfig>,
     dialer: Dialer,
-    /// The requests of a login. Empty if there is no password.
-    login: Vec<u8>,
+}
+
+/// A login on a socket that does not block.
+pub struct Greeting {
+    login: &'static Login,
+    conversation: Conversation,
+    is_offer_answered: bool,
 }
 
 impl SecurityArgs {
@@ -42,18 +50,13 @@ impl SecurityArgs {
         let Some(file) = &self.tls_ca else { return Ok(()) };
         let tls = trusting(Some(file))?;
         let mut dialer = Dialer { tls: Some(tls.clone()), ..open() };
-        let mut requests = Vec::new();
         if let Some(file) = &self.password_file {
             let password =
                 weir_input::text::read_password(file).context("reading --password-file")?;
             let user = weir_input::user_name(&self.user).into();
-            let login = Login { user, password, mechanism: Mechanism::Plain };
-            let token = login.plain_token().into();
-            put(&mut requests, SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
-            put(&mut requests, SaslAuthenticateRequest::default().with_auth_bytes(token))?;
-            dialer.login = Some(login);
+            dialer.login = Some(Login { user, password, mechanism: self.mechanism });
         }
-        SECURITY.get_or_init(|| Security { tls, dialer, login: requests });
+        SECURITY.get_or_init(|| Security { tls, dialer });
         Ok(())
     }
 }
@@ -80,19 +83,35 @@ impl Security {
         let session = ClientConnection::new(self.tls.clone(), address.certified_name()?);
         let mut session = session.map_err(std::io::Error::other)?;
         session.set_buffer_limit(None);
-        std::io::Write::write_all(&mut session.writer(), &self.login)?;
         Ok(Box::new(session))
     }
 
-    /// How many responses a session gets before that to its own first request.
-    pub fn login_responses(&self) -> usize {
-        if self.login.is_empty() { 0 } else { 2 }
+    /// Begins a login, if there is a password, and adds its first requests to `out`.
+    pub fn greet(&'static self, out: &mut Vec<u8>) -> Result<Option<Box<Greeting>>> {
+        let Some(login) = &self.dialer.login else { return Ok(None) };
+        let (message, conversation) = login.begin();
+        put(out, SaslHandshakeRequest::default().with_mechanism(login.mechanism.name().into()))?;
+        put(out, SaslAuthenticateRequest::default().with_auth_bytes(message.into()))?;
+        Ok(Some(Box::new(Greeting { login, conversation, is_offer_answered: false })))
     }
 }
 
-/// Both responses have their error code right after the correlation id.
-pub fn is_welcome(response: &[u8]) -> bool {
-    response.get(4..6) == Some(&[0, 0])
+impl Greeting {
+    /// Takes a response, and adds any further request to `out`. Says whether the login is complete.
+    pub fn hear(&mut self, response: &[u8], out: &mut Vec<u8>) -> Result<bool> {
+        let mut body = response.get(4..).context("a response has no correlation id")?;
+        if !std::mem::replace(&mut self.is_offer_answered, true) {
+            unless_refused(SaslHandshakeResponse::decode(&mut body, 1)?.error_code)?;
+            return Ok(false);
+        }
+        let answer = SaslAuthenticateResponse::decode(&mut body, 1)?;
+        unless_refused(answer.error_code)?;
+        let Some(next) = self.login.hear(&mut self.conversation, &answer.auth_bytes)? else {
+            return Ok(true);
+        };
+        put(out, SaslAuthenticateRequest::default().with_auth_bytes(next.into()))?;
+        Ok(false)
+    }
 }
 
 fn put<R: Request>(out: &mut Vec<u8>, request: R) -> Result<()> {

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::MAX_IN_FLIGHT;
 use super::routes::RouteNo;
 use super::stream::Attempt;
-use crate::client::security::{Security, is_welcome};
+use crate::client::security::{Greeting, Security};
 use crate::client::{Address, BrokerId};
 use crate::clock::Time;
 use crate::layout::Partition;
@@ -44,8 +44,8 @@ pub struct Link {
     unsent: Vec<u8>,
     /// The start of a response whose end has not arrived.
     pub unfinished: Vec<u8>,
-    /// How many responses to the login are still to come, ahead of any other.
-    login_responses: usize,
+    /// Until its login is complete. Requests meanwhile wait in `unsent`.
+    greeting: Option<Box<Greeting>>,
     pub broker: BrokerId,
 }
 
@@ -76,7 +76,7 @@ impl Link {
             tls: None,
             unsent: Vec::new(),
             unfinished: Vec::new(),
-            login_responses: 0,
+            greeting: None,
             broker,
         }
     }
@@ -90,8 +90,10 @@ impl Link {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(security) = Security::get() {
-            self.tls = Some(security.session(address)?);
-            self.login_responses = security.login_responses();
+            let (mut tls, mut requests) = (security.session(address)?, Vec::new());
+            self.greeting = security.greet(&mut requests).map_err(io::Error::other)?;
+            tls.writer().write_all(&requests)?;
+            self.tls = Some(tls);
         }
         self.socket = Some(socket);
         Ok(())
@@ -100,6 +102,7 @@ impl Link {
     pub fn close(&mut self) {
         self.socket = None;
         self.tls = None;
+        self.greeting = None;
         self.requests.clear();
         self.batches.clear();
         self.unsent = Vec::new();
@@ -108,7 +111,10 @@ impl Link {
 
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         if let (Some(socket), Some(tls)) = (&mut self.socket, &mut self.tls) {
-            tls.writer().write_all(bytes)?;
+            match self.greeting {
+                Some(_) => self.unsent.extend_from_slice(bytes),
+                None => tls.writer().write_all(bytes)?,
+            }
             while tls.wants_write() && unless_waiting(tls.write_tls(socket))?.is_some() {}
             return Ok(());
         }
@@ -156,19 +162,21 @@ impl Link {
         if self.tls.is_none() {
             return Ok(());
         }
-        // The handshake may have something to say, or have let requests go.
-        self.write(&[]).and(self.take_login_responses(received))
+        self.take_login_responses(received)?;
+        // The handshake or the login may have something to say, or have let requests go.
+        self.resume_writing()
     }
 
     fn take_login_responses(&mut self, received: &mut Vec<u8>) -> io::Result<()> {
-        while self.login_responses > 0
+        while let (Some(greeting), Some(tls)) = (&mut self.greeting, &mut self.tls)
             && let Some(response) = Input(received).frame()
         {
-            if !is_welcome(response) {
-                return Err(ErrorKind::PermissionDenied.into());
+            let mut request = Vec::new();
+            if greeting.hear(response, &mut request).map_err(|_| ErrorKind::PermissionDenied)? {
+                self.greeting = None;
             }
+            tls.writer().write_all(&request)?;
             received.drain(..4 + response.len());
-            self.login_responses -= 1;
         }
         Ok(())
     }
