@@ -10,7 +10,7 @@ use weir_types::{
     CatalogVersion, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedArrivals, UnarchivedTopics};
+use crate::{Catalog, Move, MoveId, PlacementEpoch, Topic, UnarchivedArrivals, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -86,22 +86,32 @@ pub struct PartitionAssignment {
 
 impl Catalog {
     pub fn assignment(&self, shard: ShardId) -> ShardAssignment {
+        let all = Vec::from_iter(self.stored_topics());
+        self.assignment_among(shard, &all, self.outlines_of(self.backlog.changed_topics()))
+    }
+
+    /// What it would be if there were no other topics than these, which are sorted.
+    pub(crate) fn assignment_among(
+        &self,
+        shard: ShardId,
+        among: &[&Topic],
+        unarchived: UnarchivedTopics,
+    ) -> ShardAssignment {
         let archived = self.archive.through;
         let progress = self.progress(shard);
-        let (topics, deleted_topics) =
-            self.topics.ids().iter().partition(|&&id| self.topic_by_id(id).is_some());
+        let ids = |is_live| among.iter().filter(move |it| it.is_live() == is_live).map(|it| it.id);
         ShardAssignment {
             version: self.assignment_version(shard),
             incarnation: progress.incarnation,
             sealed: progress.sealed,
             recorded: self.recorded_for_moves(shard),
             writable: self.is_writable() && progress.began <= archived,
-            topics,
-            deleted_topics,
+            topics: ids(true).collect(),
+            deleted_topics: ids(false).collect(),
             last_undeletion: self.last_undeletion(),
-            partitions: self.partition_assignments(shard),
+            partitions: self.partition_assignments(shard, among),
             move_roles: self.move_roles(shard),
-            unarchived: self.unarchived_topics(),
+            unarchived,
             unarchived_arrivals: self.unarchived_arrivals(shard),
             may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
             keeps_log_digest: true,
@@ -135,9 +145,9 @@ impl Catalog {
         }
     }
 
-    fn partition_assignments(&self, shard: ShardId) -> Vec<PartitionAssignment> {
+    fn partition_assignments(&self, shard: ShardId, among: &[&Topic]) -> Vec<PartitionAssignment> {
         let mut assignments = Vec::new();
-        for topic in self.stored_topics() {
+        for topic in among {
             for (id, (&on, &placement_epoch)) in
                 topic.partitions().zip(topic.shards.iter().zip(&topic.placement_epochs))
             {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use weir_types::{CatalogVersion, LogId, ShardId, TopicId};
 
 use crate::command::Accepted;
-use crate::limits::MAX_TOPICS;
+use crate::limits::MAX_NAMES_HELD_BACK;
 use crate::{Catalog, Command, Rejection};
 
 impl Catalog {
@@ -33,7 +33,9 @@ impl Catalog {
 
     pub(crate) fn hold_back_name(&mut self, id: TopicId, version: CatalogVersion) {
         if let Some(name) = self.topic_by_id(id).map(|topic| topic.name.clone()) {
-            Arc::make_mut(&mut self.topics).note_namesake(|deleted| deleted.name == name);
+            let namesakes = self.topics.deleted_like(&name).filter(|it| it.name == name);
+            let namesakes = namesakes.map(|it| it.id).collect();
+            Arc::make_mut(&mut self.topics).note_namesakes(namesakes);
             Arc::make_mut(&mut self.deleted_names).insert(name, version);
         }
     }
@@ -54,7 +56,7 @@ impl Catalog {
         if self.deleted_names.contains_key(name) {
             return Err(Rejection::NameHeldBack(name.to_owned()));
         }
-        if self.deleted_names.len() >= MAX_TOPICS {
+        if self.deleted_names.len() >= MAX_NAMES_HELD_BACK {
             return Err(Rejection::TooManyNamesHeldBack);
         }
         Ok(())

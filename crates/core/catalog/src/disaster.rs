@@ -62,7 +62,7 @@ impl Catalog {
         (0..self.progress.len() as u16).for_each(|shard| self.note_loss(ShardId(shard)));
         (self.revival, self.is_superseded) = (None, false);
         self.skip_unarchived_ids();
-        for id in self.topics.ids().to_vec() {
+        for id in self.topics.ids() {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
@@ -306,7 +306,7 @@ impl Catalog {
     pub(crate) fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
         let terms = Vec::from_iter(self.progress.iter().map(|it| it.incarnation.first_term()));
         let topics = Arc::make_mut(&mut self.topics);
-        for id in topics.ids().to_vec() {
+        for id in topics.ids() {
             let topic = topics.get_mut(id).expect("it is listed");
             for (index, numbering) in topic.numberings.iter_mut().enumerate() {
                 if let Some(hole) = numbering.holes.last_mut().filter(|hole| hole.made == made)

@@ -130,7 +130,7 @@ impl Catalog {
         topics.purged = Arc::default();
         topics.used_names.raise_all(|it| it.max(era.first_offset()));
         topics.next_id = topics.next_id.max(TopicId(floor.topic as u32));
-        for id in topics.ids().to_vec() {
+        for id in topics.ids() {
             let topic = topics.get_mut(id).expect("its id is listed");
             // The resumption and an added partition each go on one hole further.
             let below = Offset(floor.offset - UNSEALED_OFFSET_LIMIT);
@@ -195,8 +195,16 @@ impl Catalog {
         let floors = self.topics.used_names.iter().map(|(_, it)| it.floor);
         let (mut offset, mut shift) =
             (floors.max().unwrap_or_default(), purged.fold(EpochShift(0), Ord::max));
+        // Every status asks for this. Both lists are sorted, so neither is searched.
+        let mut sealed = self.history.partitions().peekable();
         for topic in self.topics.iter() {
-            let ends = topic.partitions().map(|it| self.sealed_end_past_holes(it));
+            let ends = topic.partitions().zip(topic.numberings.iter()).map(|(id, numbering)| {
+                while sealed.next_if(|it| it.0 < id).is_some() {}
+                let end = sealed.next_if(|it| it.0 == id).map_or(Offset(0), |it| it.1);
+                let end = numbering.past_holes(end, self.version);
+                debug_assert_eq!(end, self.sealed_end_past_holes(id));
+                end
+            });
             offset = ends.fold(offset.max(topic.new_numbering(topic.fresh_start).start), Ord::max);
             let shifts = topic.placement_epochs.iter().map(|it| it.shift);
             let added = PlacementEpoch::first(topic.fresh_start);

@@ -71,6 +71,7 @@ mod shard_commands;
 mod shards;
 mod size;
 mod topic_commands;
+mod topic_maps;
 mod topics;
 mod transactional_inputs;
 mod unarchived;
@@ -78,6 +79,7 @@ mod undelete;
 mod upgrade;
 mod used_names;
 
+pub use amendment::AmendmentBase;
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};

@@ -1,10 +1,32 @@
 //! How much a catalog may hold. Every broker keeps all of it in memory.
 
-pub(crate) const MAX_TOPICS: usize = 10_000;
+use weir_types::ClusterVersion;
+
+/// For the live topics of a whole cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct TopicLimits {
+    pub topics: usize,
+    pub partitions: u32,
+}
+
+impl TopicLimits {
+    pub const NEWEST: Self = Self { topics: 150_000, partitions: 1_500_000 };
+    pub const VERSION_6: Self = Self { topics: 10_000, partitions: 200_000 };
+
+    pub fn at(version: ClusterVersion) -> Self {
+        if version.has_higher_limits() { Self::NEWEST } else { Self::VERSION_6 }
+    }
+}
+
+impl std::fmt::Display for TopicLimits {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{} topics and {} partitions", self.topics, self.partitions)
+    }
+}
 
 pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
 
-pub(crate) const MAX_PARTITIONS: u32 = 200_000;
+pub(crate) const MAX_NAMES_HELD_BACK: usize = 10_000;
 
 pub(crate) const MAX_NAME_LENGTH: usize = 249;
 
@@ -28,8 +50,8 @@ pub fn check_shard_count(shards: u16, brokers: usize) -> Result<(), String> {
     ))
 }
 
-/// The places for unanswered deletions. One user gets half, and so may delete every topic at once.
-pub const MAX_UNANSWERED: usize = 2 * MAX_TOPICS;
+/// The places for unanswered deletions. One user gets half.
+pub const MAX_UNANSWERED: usize = 20_000;
 
 /// Users, client ids and pairs of them that have a quota of their own.
 pub const MAX_QUOTA_ENTITIES: usize = 10_000;

@@ -110,7 +110,7 @@ impl Catalog {
 
     /// For the upgrade. Names that were purged before it are not known.
     pub(crate) fn note_names_of_deleted_topics(&mut self) {
-        for deletion in Vec::from_iter(self.topics.deletions().iter().copied()) {
+        for deletion in Vec::from_iter(self.topics.deletions().into_iter().copied()) {
             let topic = self.topics.get(deletion.topic).expect("a deletion goes with its topic");
             let used = UsedName {
                 floor: self.recorded_end_of(topic) + UNSEALED_OFFSET_LIMIT,

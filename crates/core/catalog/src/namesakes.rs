@@ -18,9 +18,9 @@ impl Catalog {
     /// For each partition that a deleted or purged topic of that name had, its place in the latest.
     pub(crate) fn places_of_namesakes(&self, name: &str) -> Vec<(ShardId, EpochShift)> {
         let checksum = crc32c(name.as_bytes());
-        let deleted = self.deleted_topics().filter(|(_, it)| it.name == name);
+        let deleted = self.topics.deleted_like(name).filter(|it| it.name == name);
         let purged = self.topics.purged.iter().filter(|it| it.name_checksum == checksum);
-        let mut all = Vec::from_iter(deleted.map(|(_, it)| remains(it)).chain(purged.cloned()));
+        let mut all = Vec::from_iter(deleted.map(remains).chain(purged.cloned()));
         all.sort_by_key(|it| it.id);
         let mut places = Vec::new();
         for namesake in all.iter().rev() {

@@ -5,8 +5,8 @@ use weir_index::HistoryRejection;
 use weir_types::{BrokerId, ClusterVersion, Generation, Incarnation, Offset, PartitionId, ShardId};
 
 use crate::limits::{
-    MAX_GROUP_SETTINGS, MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES,
-    MAX_SHARDS, MAX_TOPICS,
+    MAX_GROUP_SETTINGS, MAX_MOVES, MAX_NAMES_HELD_BACK, MAX_PARTITIONS_PER_TOPIC,
+    MAX_QUOTA_ENTITIES, MAX_SHARDS, TopicLimits,
 };
 use crate::{ArchiveSegmentNumber, BadSetting};
 
@@ -64,7 +64,11 @@ pub enum Rejection {
          {MAX_PARTITIONS_PER_TOPIC}"
     )]
     BadPartitionCount { has: u32, wanted: u32 },
-    #[error("a cluster holds {MAX_TOPICS} topics and {MAX_PARTITIONS} partitions; delete some")]
+    #[error(
+        "a cluster holds {} ({} before cluster version 7); delete some",
+        TopicLimits::NEWEST,
+        TopicLimits::VERSION_6
+    )]
     ClusterFull,
     #[error(transparent)]
     BadSetting(#[from] BadSetting),
@@ -141,7 +145,7 @@ pub enum Rejection {
     )]
     NameWasAnothers(String),
     #[error(
-        "a shard has yet to log the last {MAX_TOPICS} deletions of topics; see in `weir status` \
+        "a shard has yet to log the last {MAX_NAMES_HELD_BACK} deletions of topics; see in `weir status` \
          that every shard has a leader that hears the catalog's"
     )]
     TooManyNamesHeldBack,

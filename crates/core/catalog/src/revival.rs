@@ -77,7 +77,7 @@ impl Catalog {
         for topic in old.stored_topics().filter(|it| !it.is_live()) {
             self.carry_over_settings(topic, old.version);
         }
-        let topics = old.unarchived_topics();
+        let topics = old.outlines_of(old.backlog.changed_topics());
         while self.lost_change(&topics, old.version).is_some_and(|lost| self.apply(lost).is_ok()) {}
         for topic in old.stored_topics() {
             self.carry_over_settings(topic, old.version);
@@ -203,8 +203,8 @@ impl Catalog {
         let skip = self.skip_for_added_partitions();
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
-        topics.note_namesake(|_| true);
-        for id in topics.ids().to_vec() {
+        topics.note_namesakes(topics.deletions().into_iter().map(|it| it.topic).collect());
+        for id in topics.ids() {
             let topic = topics.get_mut(id).expect("its id is listed");
             topic.fresh_start = topic.fresh_start + skip;
         }
@@ -218,9 +218,9 @@ impl Catalog {
         (1 + spread) * UNSEALED_OFFSET_LIMIT
     }
 
-    pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
+    pub(crate) fn outlines_of(&self, topics: impl Iterator<Item = TopicId>) -> UnarchivedTopics {
         let outline = |id| (id, self.topics.get(id).map(TopicOutline::with_shifts));
-        BTreeSet::from_iter(self.backlog.changed_topics()).into_iter().map(outline).collect()
+        BTreeSet::from_iter(topics).into_iter().map(outline).collect()
     }
 
     /// Whether the partition is unknown, but a shard may yet give it back. To record its extents
@@ -272,7 +272,7 @@ impl Catalog {
                 self.mark_deleted(id, logged, version);
                 let topics = Arc::make_mut(&mut self.topics);
                 topics.change(id, name_as_logged);
-                topics.note_namesake(|it| it.id == id);
+                topics.note_namesakes(vec![id]);
                 self.note_used_name(id, version);
             }
             // Its deletion was lost too. That comes first, since another topic may have taken its name.
@@ -282,7 +282,7 @@ impl Catalog {
             Lifecycle::Undeleted { .. } => {
                 let topics = Arc::make_mut(&mut self.topics);
                 topics.change(id, name_as_logged);
-                topics.note_namesake(|it| it.id == id);
+                topics.note_namesakes(vec![id]);
                 let free = names_for(&name, id).find(|name| self.topic(name).is_none());
                 self.mark_undeleted(
                     id,

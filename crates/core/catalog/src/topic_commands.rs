@@ -6,6 +6,7 @@ use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId, UNSEALED
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
+use crate::limits::TopicLimits;
 use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 
 impl Catalog {
@@ -18,7 +19,7 @@ impl Catalog {
         avoid: &[ShardId],
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        self.topics.check_new(name, partitions)?;
+        self.topics.check_new(name, partitions, TopicLimits::at(self.cluster_version))?;
         self.topics.check_no_collision(name)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
         let settings = TopicSettings::parse(given, self.cluster_version)?;
@@ -46,7 +47,11 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
-        self.topics.check_growth(topic.shards.len() as u32, partitions)?;
+        self.topics.check_growth(
+            topic.shards.len() as u32,
+            partitions,
+            TopicLimits::at(self.cluster_version),
+        )?;
         self.check_placed()?;
         // The lost catalog may have added the same partitions, on other shards.
         if self.revival.is_some() {

@@ -6,11 +6,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use weir_types::{CatalogVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId};
+use immutable_chunkmap::set::Set;
+use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId};
 
-use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
+use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS_PER_TOPIC, TopicLimits};
 use crate::numbering::Numbering;
+use crate::topic_maps::{ById, ByName};
 use crate::used_names::UsedNames;
 use crate::{EpochShift, Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
 
@@ -106,14 +107,14 @@ pub(crate) struct PurgedTopic {
 /// Deleted ones are among them, but have no name to be found by, and count toward no limit.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
-    by_id: FxHashMap<TopicId, Arc<Topic>>,
-    by_name: Arc<KeyedMap<Arc<str>, TopicId>>,
+    by_id: ById<Topic>,
+    by_name: ByName,
     /// Those of them that have a `.` in their name, by that name with `_` in its place.
-    dotted: Arc<BTreeSet<(String, TopicId)>>,
-    /// Sorted.
-    ids: Vec<TopicId>,
+    dotted: Set<(String, TopicId), 32>,
     partitions_on: BTreeMap<ShardId, u32>,
-    deletions: Arc<BTreeSet<TopicDeletion>>,
+    deletions: Set<TopicDeletion, 32>,
+    /// By their names with `_` for `.`.
+    deleted_by_name: Set<(String, TopicId), 32>,
     deleted_partitions: usize,
     pub last_undeletion: CatalogVersion,
     pub next_id: TopicId,
@@ -124,31 +125,37 @@ pub(crate) struct Topics {
 
 impl Topics {
     pub fn named(&self, name: &str) -> Option<&Topic> {
-        self.get(*self.by_name.get(name)?)
+        self.get(self.by_name.get(name)?)
     }
 
     #[inline]
     pub fn get(&self, id: TopicId) -> Option<&Topic> {
-        self.by_id.get(&id).map(Arc::as_ref)
+        self.by_id.get(id).map(Arc::as_ref)
     }
 
     pub fn get_mut(&mut self, id: TopicId) -> Option<&mut Topic> {
-        self.by_id.get_mut(&id).map(Arc::make_mut)
+        self.by_id.get_mut(id).map(Arc::make_mut)
     }
 
     pub fn numbering(&self, partition: PartitionId) -> Option<&Numbering> {
         self.get(partition.topic)?.numberings.get(partition.index as usize)
     }
 
-    pub fn ids(&self) -> &[TopicId] {
-        &self.ids
+    /// Sorted.
+    pub fn ids(&self) -> Vec<TopicId> {
+        self.iter().map(|topic| topic.id).collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Topic> {
-        self.ids.iter().filter_map(|&id| self.get(id))
+        self.by_id.values()
     }
 
-    pub fn deletions(&self) -> &BTreeSet<TopicDeletion> {
+    /// All that differ between the two, and perhaps others. It is quick if one began as a copy of the other.
+    pub fn changed_since(&self, earlier: &Self) -> BTreeSet<TopicId> {
+        self.by_id.unshared(&earlier.by_id).chain(earlier.by_id.unshared(&self.by_id)).collect()
+    }
+
+    pub fn deletions(&self) -> &Set<TopicDeletion, 32> {
         &self.deletions
     }
 
@@ -161,15 +168,20 @@ impl Topics {
         self.named(name).ok_or_else(|| Rejection::UnknownTopic(name.to_owned()))
     }
 
-    pub fn check_new(&self, name: &str, partitions: u32) -> Result<(), Rejection> {
+    pub fn check_new(
+        &self,
+        name: &str,
+        partitions: u32,
+        most: TopicLimits,
+    ) -> Result<(), Rejection> {
         check_topic_name(name)?;
-        if self.by_name.contains_key(name) {
+        if self.by_name.get(name).is_some() {
             return Err(Rejection::TopicExists(name.to_owned()));
         }
-        if self.by_name.len() >= MAX_TOPICS {
+        if self.by_name.len() >= most.topics {
             return Err(Rejection::ClusterFull);
         }
-        self.check_growth(0, partitions)
+        self.check_growth(0, partitions, most)
     }
 
     /// Kafka refuses these too, so a cluster that had both could not be mirrored to one.
@@ -183,11 +195,11 @@ impl Topics {
         })
     }
 
-    pub fn check_growth(&self, has: u32, wanted: u32) -> Result<(), Rejection> {
+    pub fn check_growth(&self, has: u32, wanted: u32, most: TopicLimits) -> Result<(), Rejection> {
         if wanted <= has || wanted > MAX_PARTITIONS_PER_TOPIC {
             return Err(Rejection::BadPartitionCount { has, wanted });
         }
-        if self.partitions_on.values().sum::<u32>() + (wanted - has) > MAX_PARTITIONS {
+        if self.partitions_on.values().sum::<u32>() + (wanted - has) > most.partitions {
             return Err(Rejection::ClusterFull);
         }
         Ok(())
@@ -228,7 +240,7 @@ impl Topics {
 
     /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
     pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
-        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        let Some(topic) = self.by_id.get_mut(id).map(Arc::make_mut) else { return };
         topic.fresh_start = topic.fresh_start.max(fresh_start);
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             match topic.is_live() {
@@ -258,7 +270,7 @@ impl Topics {
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
     /// topic uses every shard; among those, to the one that has the fewest of all.
     pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
-        let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        let Some(topic) = self.by_id.get_mut(id).map(Arc::make_mut) else { return };
         let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
         for &shard in &topic.shards {
             own.entry(shard).and_modify(|count| *count += 1);
@@ -304,39 +316,41 @@ impl Topics {
         }
     }
 
+    /// The deleted topics that had this name, or one that differs from it only in `.` and `_`.
+    pub fn deleted_like(&self, name: &str) -> impl Iterator<Item = &Topic> {
+        let unified = name.replace('.', "_");
+        let alike = self.deleted_by_name.range((unified.clone(), TopicId(0))..);
+        let ids = alike.take_while(move |(other, _)| *other == unified);
+        ids.map(|&(_, id)| self.get(id).expect("a deletion goes with its topic"))
+    }
+
     /// Another topic may have had the name of each of these deleted ones.
-    pub fn note_namesake(&mut self, had_one: impl Fn(&Topic) -> bool) {
-        for deletion in self.deletions.iter() {
-            let topic =
-                self.by_id.get_mut(&deletion.topic).expect("a deletion goes with its topic");
-            if topic.sole_holder_since.is_some() && had_one(topic) {
-                Arc::make_mut(topic).sole_holder_since = None;
+    pub fn note_namesakes(&mut self, ids: Vec<TopicId>) {
+        for id in ids {
+            if self.get(id).is_some_and(Topic::is_deleted_without_heir) {
+                self.get_mut(id).expect("it was just found").sole_holder_since = None;
             }
         }
     }
 
     /// A topic has just been given this name.
     pub fn note_twin(&mut self, name: &str) {
-        let unify = |byte| if byte == b'.' { b'_' } else { byte };
-        for deletion in self.deletions.iter().take_while(|_| name.contains(['.', '_'])) {
-            let topic =
-                self.by_id.get_mut(&deletion.topic).expect("a deletion goes with its topic");
-            if topic.name != name && topic.name.bytes().map(unify).eq(name.bytes().map(unify)) {
-                Arc::make_mut(topic).has_later_twin = true;
-            }
+        let twins = self.deleted_like(name).filter(|it| it.name != name && !it.has_later_twin);
+        for id in Vec::from_iter(twins.map(|it| it.id)) {
+            self.get_mut(id).expect("it was just found").has_later_twin = true;
         }
     }
 
     pub fn remove(&mut self, id: TopicId) -> Option<Arc<Topic>> {
-        let topic = self.by_id.remove(&id)?;
-        self.ids.remove(self.ids.binary_search(&id).expect("every topic's id is listed"));
+        let topic = self.by_id.remove(id)?;
         if let Some(deletion) = topic.deletion() {
-            Arc::make_mut(&mut self.deletions).remove(&deletion);
+            self.deletions.remove_cow(&deletion);
+            self.deleted_by_name.remove_cow(&(topic.name.replace('.', "_"), id));
             self.deleted_partitions -= topic.shards.len();
         } else {
-            Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
+            self.by_name.remove(topic.name.as_str());
             if topic.name.contains('.') {
-                Arc::make_mut(&mut self.dotted).remove(&(topic.name.replace('.', "_"), id));
+                self.dotted.remove_cow(&(topic.name.replace('.', "_"), id));
             }
             for shard in &topic.shards {
                 self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
@@ -347,18 +361,18 @@ impl Topics {
 
     pub fn insert(&mut self, topic: Arc<Topic>) {
         if let Some(deletion) = topic.deletion() {
-            Arc::make_mut(&mut self.deletions).insert(deletion);
+            self.deletions.insert_cow(deletion);
+            self.deleted_by_name.insert_cow((topic.name.replace('.', "_"), topic.id));
             self.deleted_partitions += topic.shards.len();
         } else {
-            Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+            self.by_name.insert(&topic.name, topic.id);
             if topic.name.contains('.') {
-                Arc::make_mut(&mut self.dotted).insert((topic.name.replace('.', "_"), topic.id));
+                self.dotted.insert_cow((topic.name.replace('.', "_"), topic.id));
             }
             for &shard in &topic.shards {
                 *self.partitions_on.entry(shard).or_default() += 1;
             }
         }
-        self.ids.insert(self.ids.partition_point(|&id| id < topic.id), topic.id);
         self.by_id.insert(topic.id, topic);
     }
 }

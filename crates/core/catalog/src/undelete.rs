@@ -14,7 +14,7 @@ use weir_types::{CatalogVersion, Timestamp, TopicId};
 
 use crate::backlog::{ORDINARY_BYTES, Reveals};
 use crate::command::Accepted;
-use crate::limits::{MAX_PARTITIONS, MAX_TOPICS};
+use crate::limits::TopicLimits;
 use crate::{Catalog, Command, Lifecycle, Outcome, Rejection, Topic, TopicDeletion};
 
 const PURGES_AT_ONCE: usize = 64;
@@ -25,7 +25,7 @@ impl Catalog {
     /// Those that can be brought back, in the order of their deletion.
     pub fn deleted_topics(&self) -> impl DoubleEndedIterator<Item = (TopicDeletion, &Topic)> {
         let topic = |id| self.topics.get(id).expect("a deletion goes with its topic");
-        self.topics.deletions().iter().map(move |&it| (it, topic(it.topic)))
+        self.topics.deletions().into_iter().map(move |&it| (it, topic(it.topic)))
     }
 
     /// When a topic was last brought back. An older copy of the catalog may know it by another name.
@@ -134,7 +134,8 @@ impl Catalog {
 
     /// If the command of this version has deleted a topic, it was at this user's request.
     pub(crate) fn note_deleter(&mut self, user: &str, version: CatalogVersion) {
-        if let Some(&last) = self.topics.deletions().last().filter(|it| it.version == version)
+        let last = self.topics.deletions().into_iter().next_back().copied();
+        if let Some(last) = last.filter(|it| it.version == version)
             && let Some(topic) = Arc::make_mut(&mut self.topics).get_mut(last.topic)
         {
             topic.lifecycle = Lifecycle::Deleted { version, by: user.to_owned(), at: None };
@@ -163,7 +164,11 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         let topic = self.still_deleted(deletion)?;
-        self.topics.check_new(name, topic.shards.len() as u32)?;
+        self.topics.check_new(
+            name,
+            topic.shards.len() as u32,
+            TopicLimits::at(self.cluster_version),
+        )?;
         // Version 4 allowed such twins, and one of those must be able to rejoin the other.
         let is_renamed = topic.name != name;
         if is_renamed || topic.has_later_twin {
@@ -219,10 +224,11 @@ impl Catalog {
     }
 }
 
-/// As many deleted topics and partitions are kept as there may be live ones.
-const FULL: u64 = MAX_TOPICS as u64 * MAX_PARTITIONS as u64;
+const KEPT_TOPICS: u64 = 10_000;
+const KEPT_PARTITIONS: u64 = 200_000;
+const FULL: u64 = KEPT_TOPICS * KEPT_PARTITIONS;
 
 /// [`FULL`] at either limit.
 fn fullness(topics: usize, partitions: usize) -> u64 {
-    (topics as u64 * u64::from(MAX_PARTITIONS)).max(partitions as u64 * MAX_TOPICS as u64)
+    (topics as u64 * KEPT_PARTITIONS).max(partitions as u64 * KEPT_TOPICS)
 }

@@ -249,7 +249,7 @@ impl ShardRevival {
                     ..LogSpan::default()
                 };
                 let contents = UploadContents {
-                    runs: range.runs(|topic| turn.catalog.retention_class(topic)),
+                    runs: range.runs(|topic| turn.catalog.retention_class(topic)).into(),
                     checkpoint: range.after.clone(),
                     ..UploadContents::default()
                 };

@@ -22,7 +22,7 @@ use weir_types::{
 
 use crate::command::{self, Decoded};
 use crate::kept_checkpoints::KeptCheckpoints;
-use crate::ledger::partition::Span;
+use crate::ledger::partition::{Span, Spans};
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
@@ -61,7 +61,7 @@ pub struct Range {
     pub age: Option<Duration>,
     /// Likewise, when it took its first record.
     pub first_at: Option<Timestamp>,
-    pub(crate) spans: FxHashMap<PartitionId, Span>,
+    pub(crate) spans: Spans,
     /// Those whose markers it holds.
     pub aborted: Arc<AbortedByPartition>,
 }

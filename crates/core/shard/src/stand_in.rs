@@ -92,7 +92,7 @@ impl StandIn {
         }
         let mut known =
             BTreeMap::from_iter(ledger.partitions.keys().map(|&id| (id, Known::default())));
-        for (id, mut donated) in donor.partitions {
+        for (id, mut donated) in donor.partitions.iter().map(|(&id, it)| (id, it.clone())) {
             // One that has left and come back since has brought newer producers along.
             if let Some(own) = ledger.partitions.get_mut(&id)
                 && own.placement_epoch.moves == donated.placement_epoch.moves

@@ -129,6 +129,16 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether the catalog holds over a million partitions and users, and the index over three levels.
+    pub fn has_higher_limits(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
+    /// Whether a heartbeat gives the brokers that its sender hears as runs of ids.
+    pub fn sends_brokers_as_runs(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

@@ -96,8 +96,8 @@ impl AdmittedJob {
                 let UploadContents { runs, checkpoint, filling, since_cut, .. } = contents;
                 let recorded = upload.recorded.as_ref().map(|seal| seal.table.clone());
                 let lay_out = || match recorded {
-                    Some(table) => Layout::like(runs, &table).packed(),
-                    None => Layout::new(runs, filling).packed(),
+                    Some(table) => Layout::like(runs.to_vec(), &table).packed(),
+                    None => Layout::new(runs.to_vec(), filling).packed(),
                 };
                 let mut seal = tokio::select! {
                     biased;
@@ -266,12 +266,12 @@ mod tests {
             arrival: None,
         };
         let contents = UploadContents {
-            runs: vec![FinishedRun {
+            runs: std::sync::Arc::new(vec![FinishedRun {
                 partition,
                 retention_class: Default::default(),
                 chunks: vec![chunk],
                 aborted: Vec::new(),
-            }],
+            }]),
             filling: None,
             since_cut: None,
             checkpoint: Bytes::new(),

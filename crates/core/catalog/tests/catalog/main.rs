@@ -1,6 +1,7 @@
 //! What the catalog decides by itself. Whatever involves the archive is tested in `weir-archive`.
 
 mod commands;
+mod counts;
 mod late_commands;
 mod placement;
 mod revocations;

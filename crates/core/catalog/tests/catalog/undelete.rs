@@ -131,6 +131,8 @@ fn deleted_topics_crowd_out_no_live_one_and_a_user_who_churns_loses_only_its_own
         names.iter().for_each(|name| drop(catalog.apply(create(name, 10_000, &[])).unwrap()));
     };
     fill(&mut catalog);
+    (0..130)
+        .for_each(|it| drop(catalog.apply(create(&format!("kept-{it}"), 10_000, &[])).unwrap()));
     assert_eq!(catalog.apply(undelete(scans, "scans")), Err(Rejection::ClusterFull));
     names.iter().for_each(|name| _ = delete_as("bob", &mut catalog, name));
     fill(&mut catalog);

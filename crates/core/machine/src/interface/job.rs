@@ -233,7 +233,7 @@ pub enum UploadOwner {
 /// A range's records and checkpoint, and what is known of their timing.
 #[derive(Default)]
 pub struct UploadContents {
-    pub runs: Vec<FinishedRun>,
+    pub runs: Arc<Vec<FinishedRun>>,
     pub checkpoint: Bytes,
     pub filling: Option<Filling>,
     pub since_cut: Option<Duration>,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::{Catalog, Command as CatalogCommand, PartitionAssignment, ShardAssignment};
+use weir_catalog::{AmendmentBase, Catalog, Command as CatalogCommand};
 use weir_log::footprint;
 use weir_machine::interface::shard_event::Purpose;
 use weir_raft::Replica;
@@ -23,8 +23,10 @@ const GIVE_BACK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct AssignmentProposer {
     proposed: CatalogVersion,
-    /// That one, whole, if this leader proposed it. Then it is sure to be applied before the next.
-    last: Option<ShardAssignment>,
+    /// Of that one, if this leader proposed it. Then it is sure to be applied before the next.
+    base: Option<AmendmentBase>,
+    /// It would take no more than this if it were whole.
+    whole_bytes: usize,
     /// The last assignment had no room in the log.
     withheld: Option<Withheld>,
     /// The catalog's version when a lost change was last given back to it, and when to try again.
@@ -38,7 +40,13 @@ struct Withheld {
 
 impl AssignmentProposer {
     pub fn new(shard: &Shard) -> Self {
-        Self { proposed: shard.adopted(), last: None, withheld: None, giving_back: None }
+        Self {
+            proposed: shard.adopted(),
+            base: None,
+            whole_bytes: 0,
+            withheld: None,
+            giving_back: None,
+        }
     }
 
     /// A revived catalog may lack topics or hand-overs that this log has taken records for, and its assignment
@@ -78,20 +86,16 @@ impl AssignmentProposer {
         self.giving_back.is_some()
     }
 
-    /// The catalog's assignment, if the log lacks it and it is time to offer it.
-    pub fn due(&self, now: Moment, catalog: &Catalog, id: ShardId) -> Option<ShardAssignment> {
-        let is_new = catalog.assignment_version(id) > self.proposed;
-        let may_try = self.withheld.as_ref().is_none_or(|withheld| now >= withheld.retry_at);
-        (is_new && may_try).then(|| catalog.assignment(id))
+    /// Whether the log lacks the catalog's assignment, and it is time to offer it.
+    pub fn is_due(&self, now: Moment, catalog: &Catalog, id: ShardId) -> bool {
+        catalog.assignment_version(id) > self.proposed
+            && self.withheld.as_ref().is_none_or(|withheld| now >= withheld.retry_at)
     }
 
-    pub fn offer(
-        &mut self,
-        turn: &Turn,
-        mut assignment: ShardAssignment,
-        shard: &Shard,
-        replica: &mut Replica,
-    ) {
+    pub fn offer(&mut self, turn: &Turn, id: ShardId, shard: &Shard, replica: &mut Replica) {
+        let logged_start = |partition| shard.bounds(partition).map(|bounds| bounds.start);
+        let (mut assignment, base) =
+            turn.catalog.assignment_after(self.base.as_ref(), id, logged_start);
         // A restored checkpoint lacks a partition whose deletion the catalog has lost, and until the
         // cluster is resumed no hole says where that ends.
         if !turn.catalog.is_writable() && turn.catalog.fenced_by().is_none() {
@@ -100,21 +104,20 @@ impl AssignmentProposer {
                 told.floor = told.floor.max(turn.catalog.history().sealed_end(told.id));
             }
         }
-        // A ledger takes a start only as far as its partition's end.
-        let is_unsettled = |told: &PartitionAssignment| {
-            shard.bounds(told.id).is_some_and(|bounds| bounds.start < told.start)
-        };
-        let whole = ShardCommand::Adopt(assignment.clone()).encode();
-        let entry = match &self.last {
-            Some(last) => ShardCommand::Adopt(assignment.amending(last, is_unsettled)).encode(),
-            None => whole.clone(),
-        };
-        // Or the ledger could grow, in small steps, beyond what a checkpoint or a new leader has room for.
-        let bytes = footprint(whole.len().max(entry.len()));
+        let version = assignment.version;
+        let entry = ShardCommand::Adopt(assignment).encode();
         let room = Room::Assignments.bytes_left(replica.fullness(), replica.smallest_quota());
+        // The whole one must fit too. Or the ledger could grow, in small steps, beyond what a checkpoint
+        // or a new leader has room for. Its rows have higher numbers than an amendment's, and so are longer.
+        let whole_bytes = match self.whole_bytes + 2 * entry.len() {
+            _ if self.base.is_none() => entry.len(),
+            at_most if footprint(at_most) <= room => at_most,
+            _ => ShardCommand::Adopt(turn.catalog.assignment(id)).encode().len(),
+        };
+        let bytes = footprint(whole_bytes.max(entry.len()));
         if bytes <= room && replica.propose(entry).is_ok() {
-            (self.proposed, self.withheld) = (assignment.version, None);
-            self.last = Some(assignment);
+            (self.proposed, self.withheld) = (version, None);
+            (self.base, self.whole_bytes) = (Some(base), whole_bytes);
         } else {
             self.withheld = Some(Withheld { bytes, retry_at: turn.now + TRY_AGAIN_AFTER });
         }

@@ -56,6 +56,8 @@ use crate::uploader::Uploader;
 
 /// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
 const SEAL_IS_OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// Several times a step of its work, since the shards of one thread may all be at it.
+const SEALER_YIELDS_FOR: Duration = Duration::from_millis(8);
 
 pub(crate) struct ShardLeader {
     pub term: Term,
@@ -76,6 +78,7 @@ pub(crate) struct ShardLeader {
     assignment_proposer: AssignmentProposer,
     end_reporter: EndReporter,
     is_seal_overdue: bool,
+    sealer_resumes_at: Moment,
 }
 
 impl ShardLeader {
@@ -105,6 +108,7 @@ impl ShardLeader {
                 .succeeding(turn.view.shard(id)),
             end_reporter: EndReporter::default(),
             is_seal_overdue: false,
+            sealer_resumes_at: Moment::NEVER,
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, (id, incarnation), term, shard),
         }
@@ -175,6 +179,9 @@ impl ShardLeader {
         let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
         self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;
 
+        if turn.now >= self.sealer_resumes_at {
+            self.sealer_resumes_at = Moment::NEVER;
+        }
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         let (id, incarnation) = (self.id, self.incarnation);
         if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation)
@@ -182,7 +189,11 @@ impl ShardLeader {
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
-            self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
+            if self.sealer_resumes_at == Moment::NEVER
+                && self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader)
+            {
+                self.sealer_resumes_at = turn.now + SEALER_YIELDS_FOR;
+            }
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let takes_changes = self.is_assigned(turn) && sealing::lost_entry(shard, replica).is_none();
@@ -226,7 +237,11 @@ impl ShardLeader {
         if self.read_index.has_confirmed(replica) {
             return Moment::START;
         }
-        self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
+        self.read_index
+            .ask_at()
+            .min(self.sealer_resumes_at)
+            .min(self.coordination.next_wake())
+            .min(self.reads.next_wake())
     }
 
     /// Whether it can seal this entry, which it has applied, without reading it from the disk.
@@ -278,6 +293,9 @@ impl ShardLeader {
         }
         turn.out.refuse(self.mover.abdicate(), Refusal::NotLeader);
         self.reads.refuse_all(turn.out);
+        if self.tail.is_slow_to_free() {
+            turn.out.start(BlockingJob::Free(Box::new((self.tail, self.sealing.sealer))));
+        }
     }
 
     fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
@@ -311,9 +329,9 @@ impl ShardLeader {
             shard,
             self.mover.takes_chunks(),
         ) && replica.takes_proposals()
-            && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
+            && self.assignment_proposer.is_due(turn.now, turn.catalog, self.id)
         {
-            self.assignment_proposer.offer(turn, assignment, shard, replica);
+            self.assignment_proposer.offer(turn, self.id, shard, replica);
         }
     }
 
@@ -329,6 +347,9 @@ impl ShardLeader {
         if let Some(range) = self.tail.poll(turn.now, shard, replica.persisted()) {
             read_watch.watch(turn.now, &range);
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
+        }
+        for contents in self.tail.take_dropped() {
+            turn.out.start(BlockingJob::Free(Box::new(contents)));
         }
         if let Some(order) = self.tail.order_slab() {
             turn.out.start(BlockingJob::TouchSlab { log, owner, order });

@@ -78,6 +78,7 @@ impl Sealing {
         }
     }
 
+    /// Returns whether it has left work for the next turn.
     pub fn upload_and_record(
         &mut self,
         turn: &mut Turn,
@@ -85,12 +86,12 @@ impl Sealing {
         shard: &Shard,
         tail: &mut Tail,
         uploader: &mut Uploader,
-    ) {
+    ) -> bool {
         // The other brokers could not read what this one put into another bucket (I13).
         if turn.view.own.fitness.may(Duty::Seal).is_err() {
-            return;
+            return false;
         }
-        let Some(oldest) = shard.unsealed().front() else { return };
+        let Some(oldest) = shard.unsealed().front() else { return false };
         // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
         // Whoever has taken the archive over deletes those objects as orphans.
@@ -130,10 +131,12 @@ impl Sealing {
                 }
                 SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),
                 SealStep::Record(seal) => {
-                    turn.out.propose(CatalogCommand::Seal(seal), Purpose::Seal);
+                    turn.out.propose(CatalogCommand::Seal(*seal), Purpose::Seal);
                 }
+                SealStep::Yield => return true,
             }
         }
+        false
     }
 
     fn look_for_uploads(&mut self, turn: &mut Turn, id: ShardId, some_wait: bool) {

@@ -26,7 +26,8 @@ pub(crate) struct TrafficGauge {
 
 impl TrafficGauge {
     pub fn new(now: Moment, shard: &Shard) -> Self {
-        let (counts, entry_bytes) = (shard.bytes_taken().collect(), shard.entry_bytes());
+        let (counts, entry_bytes) =
+            (shard.bytes_taken().filter(|&(_, bytes)| bytes > 0).collect(), shard.entry_bytes());
         Self {
             traffic: None,
             since: now,
@@ -57,8 +58,12 @@ impl TrafficGauge {
         };
         let mut busiest: Vec<_> = self.counts.iter().filter_map(rate).collect();
         let rate = busiest.iter().map(|(_, rate)| rate).sum();
-        busiest.sort_unstable_by_key(|&(partition, rate)| (std::cmp::Reverse(rate), partition));
-        busiest.truncate(BUSIEST);
+        let rank = |&(partition, rate): &(PartitionId, u64)| (std::cmp::Reverse(rate), partition);
+        if busiest.len() > BUSIEST {
+            busiest.select_nth_unstable_by_key(BUSIEST, rank);
+            busiest.truncate(BUSIEST);
+        }
+        busiest.sort_unstable_by_key(rank);
         self.traffic = Some(Traffic { rate, log_rate, busiest, ack_wait });
     }
 }

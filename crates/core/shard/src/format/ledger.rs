@@ -46,7 +46,7 @@ impl Format for Ledger {
             allowance,
             log_digest,
         } = self;
-        let mut partitions = Vec::from_iter(partitions);
+        let mut partitions = Vec::from_iter(partitions.iter());
         partitions.sort_unstable_by_key(|&(id, _)| id);
         proto::Ledger {
             catalog_version: adopted.to_proto(),
@@ -101,7 +101,7 @@ impl Ledger {
             |it| unpack_partition(it, &mut self, (!has_producer_table).then_some(clock.now));
         let partitions = unpack_map(proto.partitions, unpack)?;
         let Self { partitions: replaced, census, mut sweep, .. } = self;
-        replaced.into_values().for_each(|it| sweep.abandon(it.producers.table));
+        replaced.values().for_each(|it| sweep.abandon(it.producers.table.clone()));
 
         require(clock.horizon <= clock.now)?;
         let mut ledger = Self {

@@ -7,16 +7,15 @@ pub(crate) mod allowance;
 mod arrivals;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
+mod partition_map;
 mod sweep;
 mod topics;
 mod transactions;
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedArrivals, UnarchivedTopics};
 use weir_group::Groups;
 use weir_transaction::Transactions;
@@ -27,7 +26,8 @@ use weir_types::{
 };
 
 use self::allowance::Allowance;
-use self::partition::{Partition, Span};
+use self::partition::{Partition, Span, Spans};
+use self::partition_map::PartitionMap;
 use self::sweep::Sweep;
 use crate::packing::Row;
 use crate::producers::producer::Content;
@@ -72,7 +72,7 @@ pub(crate) struct Ledger {
     pub unarchived: UnarchivedTopics,
     /// Likewise, with the producers that came with each.
     pub unarchived_arrivals: UnarchivedArrivals,
-    pub partitions: FxHashMap<PartitionId, Partition>,
+    pub partitions: PartitionMap,
     /// Until the first assignment, what the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
     pub allowance: Allowance,
@@ -270,7 +270,7 @@ impl Ledger {
     }
 
     /// Ends the open range at `index`, and says what it holds.
-    pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
+    pub fn cut(&mut self, index: LogIndex, age: Duration) -> Spans {
         self.allowance.cut(index);
         self.transactions.fallbacks.retain(&self.groups);
         if !self.is_assigned {
@@ -333,20 +333,15 @@ impl Ledger {
             }
             // One with another placement epoch has left and come back, between two assignments or two
             // checkpoints.
-            let partition = match self.partitions.entry(told.id) {
-                Entry::Occupied(it) if it.get().placement_epoch == told.placement_epoch => {
-                    it.into_mut()
+            if self.placement_epoch(told.id) != Some(told.placement_epoch) {
+                let role = assignment.move_roles.get(&told.id);
+                self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
+                let new = Partition::new(told, role, self.clock, &mut self.census);
+                if let Some(gone) = self.partitions.insert(told.id, new) {
+                    self.sweep.abandon(gone.producers.table);
                 }
-                entry => {
-                    let role = assignment.move_roles.get(&told.id);
-                    if let Entry::Occupied(gone) = &entry {
-                        self.sweep.abandon(gone.get().producers.table.clone());
-                    }
-                    self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
-                    let new = Partition::new(told, role, self.clock, &mut self.census);
-                    entry.insert_entry(new).into_mut()
-                }
-            };
+            }
+            let partition = self.partitions.get_mut(&told.id).expect("it has just been seen to");
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
                 partition.open = Span::empty(told.floor);
@@ -355,15 +350,21 @@ impl Ledger {
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
         if assignment.amends.is_some() || self.partitions.len() > assignment.partitions.len() {
-            let is_gone = |&id: &PartitionId, _: &mut Partition| match &assignment.amends {
-                Some(amendment) => !amendment.keeps_partition(id),
-                None => assignment.partition(id).is_none(),
-            };
-            self.partitions
-                .extract_if(is_gone)
-                .for_each(|(_, it)| self.sweep.abandon(it.producers.table));
+            for id in self.partitions_lost_by(assignment) {
+                let gone = self.partitions.remove(&id).expect("it was listed");
+                self.sweep.abandon(gone.producers.table);
+            }
             let parts = &mut self.transactions.parts;
             parts.retain(|it| it.partition().is_none_or(|id| self.partitions.contains_key(&id)));
+        }
+    }
+
+    fn partitions_lost_by(&self, assignment: &ShardAssignment) -> Vec<PartitionId> {
+        let own = self.partitions.keys().copied();
+        match &assignment.amends {
+            Some(it) if it.purged_topics.is_empty() && it.lost_partitions.is_empty() => Vec::new(),
+            Some(amendment) => own.filter(|&id| !amendment.keeps_partition(id)).collect(),
+            None => own.filter(|&id| assignment.partition(id).is_none()).collect(),
         }
     }
 }

@@ -56,9 +56,22 @@ impl Ledger {
         let ShardAssignment { topics: mut live, deleted_topics: mut deleted, unarchived, .. } =
             assignment;
         self.last_undeletion = assignment.last_undeletion;
+        if self.is_at_version_7 {
+            self.groups.reserve_room_for_deleted_topics();
+        }
         match assignment.amends {
             None => self.unarchived = unarchived,
             Some(amendment) => {
+                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
+                self.unarchived.extend(unarchived);
+                // Nearly all bring only new topics, or none, and need not go through the others.
+                let newest = self.topics.last().max(self.deleted_topics.last());
+                if amendment.purged_topics.is_empty()
+                    && deleted.is_empty()
+                    && live.iter().all(|it| Some(it) > newest)
+                {
+                    return self.topics.extend(live);
+                }
                 let amended = |before: &[TopicId], joined: &[TopicId], left: &[TopicId]| {
                     let stays = |id: &&TopicId| amendment.keeps_topic(**id) && !has(left, **id);
                     let mut all =
@@ -71,12 +84,7 @@ impl Ledger {
                     amended(&self.topics, &live, &deleted),
                     amended(&self.deleted_topics, &deleted, &live),
                 );
-                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
-                self.unarchived.extend(unarchived);
             }
-        }
-        if self.is_at_version_7 {
-            self.groups.reserve_room_for_deleted_topics();
         }
         self.follow_with_offsets(&live, &deleted);
         self.doubt_sequences_in_undeleted(&live);

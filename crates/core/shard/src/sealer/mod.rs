@@ -16,6 +16,8 @@
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -115,7 +117,7 @@ enum Pacing {
 }
 
 struct Uploading {
-    runs: Vec<FinishedRun>,
+    runs: Arc<Vec<FinishedRun>>,
     checkpoint: Bytes,
     bytes: u64,
     /// `NEVER` unless the last attempt has failed.
@@ -131,13 +133,15 @@ pub enum SealStep<'a> {
     /// Without a pace it goes as fast as it can.
     Upload {
         range: &'a Range,
-        runs: Vec<FinishedRun>,
+        runs: Arc<Vec<FinishedRun>>,
         checkpoint: Bytes,
         pace: Option<Pace>,
     },
     /// The rest of each upload that has a pace is to go within this time.
     Hurry(Duration),
-    Record(Seal),
+    Record(Box<Seal>),
+    /// The next upload is being got ready. Poll again in the next turn, which should come soon.
+    Yield,
 }
 
 impl Sealer {
@@ -283,7 +287,7 @@ impl Sealer {
             && now >= *record_at
         {
             *record_at = now + RETRY_AFTER;
-            return Some(SealStep::Record(seal.clone()));
+            return Some(SealStep::Record(Box::new(seal.clone())));
         }
 
         self.uploading.retain(|&to, _| to > recorded);
@@ -301,16 +305,17 @@ impl Sealer {
             self.awaited_checkpoint = Some(range.to);
             return None;
         };
-        let upload = self.uploading.entry(to).or_insert_with(|| {
-            let contents = tail.contents_to_upload(to);
-            contents.assert_is(range);
-            Uploading {
-                runs: contents.runs(&range.aborted, retention_class),
-                checkpoint: checkpoint.clone(),
-                bytes: contents.memory(),
-                retry_at: now,
+        let upload = match self.uploading.entry(to) {
+            Entry::Occupied(failed) => failed.into_mut(),
+            Entry::Vacant(new) => {
+                let contents = tail.contents_to_upload(to);
+                let Some(runs) = contents.runs_to_upload(range, retention_class) else {
+                    return Some(SealStep::Yield);
+                };
+                let (checkpoint, bytes) = (checkpoint.clone(), contents.memory());
+                new.insert(Uploading { runs, checkpoint, bytes, retry_at: now })
             }
-        });
+        };
         upload.retry_at = Moment::NEVER;
         let runs = upload.runs.clone();
         Some(SealStep::Upload { range, runs, checkpoint, pace: self.pace_of(now, range, waiting) })

@@ -31,6 +31,8 @@ pub(super) struct ClosedRanges {
     /// The sealer's: those that it is uploading, which share their buffers with the upload, and its
     /// next. All are named by their cuts.
     pub held: Vec<LogIndex>,
+    /// The wide ones that have just gone.
+    pub dropped: Vec<Contents>,
 }
 
 pub(super) struct Closed {
@@ -78,7 +80,7 @@ impl ClosedRanges {
     }
 
     pub fn drop_sealed(&mut self, now: Moment, sealed: LogIndex) {
-        self.ranges.retain(|range| range.to > sealed || range.is_being_read(now));
+        self.retain(|range| range.to > sealed || range.is_being_read(now));
     }
 
     /// Drops ranges until the rest take no more than `memory`, if they may go. False if one of those
@@ -93,9 +95,14 @@ impl ClosedRanges {
             let Some(to) = may_go.min_by_key(|range| range.worth(now)).map(|range| range.to) else {
                 return unheld().next().is_none();
             };
-            self.ranges.retain(|range| range.to != to);
+            self.retain(|range| range.to != to);
         }
         true
+    }
+
+    fn retain(&mut self, keep: impl Fn(&Closed) -> bool) {
+        let gone = self.ranges.extract_if(.., |range| !keep(range));
+        self.dropped.extend(gone.map(|range| range.contents).filter(Contents::is_wide));
     }
 }
 

@@ -129,7 +129,11 @@ impl Tail {
     }
 
     pub fn cut(&mut self, now: Moment, to: LogIndex) {
-        let mut contents = std::mem::take(&mut self.open).finish();
+        let mut contents = std::mem::take(&mut self.open);
+        // A wide one is finished over many turns, before its upload.
+        if !contents.is_wide() {
+            contents = contents.finish();
+        }
         self.open.stock = std::mem::take(&mut contents.stock);
         self.closed.add(now, to, contents, true);
     }
@@ -155,6 +159,7 @@ impl Tail {
         if now >= self.warm.1 {
             self.warm.0.clear();
         }
+        self.closed.dropped.clear();
         self.closed.drop_sealed(now, shard.sealed_through());
         let room = self.budget.saturating_sub(self.memory_beside_closed());
         let room = room.min(self.seal_size.saturating_mul(MOST_HELD));
@@ -166,6 +171,16 @@ impl Tail {
             self.unpack_inherited().or_else(|| self.next_read_back(now, shard, room, persisted))?;
         self.read_back_at = Moment::NEVER;
         Some(read_back)
+    }
+
+    /// The ranges that the last `poll` gave up, if they are worth freeing on another thread.
+    pub fn take_dropped(&mut self) -> Vec<Contents> {
+        std::mem::take(&mut self.closed.dropped)
+    }
+
+    /// Likewise for all of it.
+    pub fn is_slow_to_free(&self) -> bool {
+        self.open.is_wide() || self.closed.iter().any(|range| range.contents.is_wide())
     }
 
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
@@ -216,10 +231,10 @@ impl Tail {
     }
 
     /// The range must be in memory.
-    pub(crate) fn contents_to_upload(&mut self, to: LogIndex) -> &Contents {
+    pub(crate) fn contents_to_upload(&mut self, to: LogIndex) -> &mut Contents {
         let range = self.closed.get_mut(to).expect("only a range in memory is uploaded");
         range.is_uploaded = true;
-        &range.contents
+        &mut range.contents
     }
 
     /// The few batches among which is the first unsealed record at or after `from` that is

@@ -104,7 +104,7 @@ impl Leader {
                     self.shard.release(seal.range.to);
                     self.sealer.sealed(seal.range.to);
                 }
-                Some(SealStep::Hurry(_)) => {}
+                Some(SealStep::Hurry(_) | SealStep::Yield) => {}
                 None => return,
             }
         }
@@ -177,6 +177,46 @@ fn seal_of(range: &Range) -> Seal {
         cut_at: None,
         table,
     }
+}
+
+#[test]
+fn a_range_of_many_partitions_is_finished_over_several_turns_and_is_freed_elsewhere() {
+    let mut leader = Leader::new(1.0);
+    let ids = Vec::from_iter((0..5000).map(|index| PartitionId::new(SCANS.topic, index)));
+    let (start, floor, placement_epoch) = Default::default();
+    let partitions =
+        ids.iter().map(|&id| PartitionAssignment { id, start, floor, placement_epoch }).collect();
+    let assignment = ShardAssignment {
+        version: CatalogVersion(2),
+        writable: true,
+        partitions,
+        ..Default::default()
+    };
+    leader.apply(ShardCommand::Adopt(assignment).encode());
+    let (mut packer, batch) =
+        (Packer::new(0), BatchBuilder::default().record(Timestamp(1), b"a").build());
+    for &id in &ids {
+        packer.push(id, &batch);
+    }
+    leader.apply(packer.finish().into());
+    leader.apply(ShardCommand::Cut { age: Duration::ZERO, first_at: None }.encode());
+
+    let (Leader { now, mut shard, mut tail, mut sealer, .. }, mut yields) = (leader, 0);
+    let runs = loop {
+        let read = tail.read(now, &shard, ids[4999], Offset(0), EVERYTHING);
+        assert!(matches!(read, Ok(Records::Tail(slices)) if slices.len() == 1));
+        match sealer.poll(now, &shard, &mut tail, LogIndex(0), |_| Default::default()).unwrap() {
+            SealStep::Upload { runs, .. } => break runs,
+            step => yields += usize::from(matches!(step, SealStep::Yield)),
+        }
+    };
+    assert_eq!(yields, 2);
+    assert!(
+        runs.iter().map(|it| (it.partition, it.chunks.len())).eq(ids.iter().map(|&id| (id, 1)))
+    );
+    shard.release(shard.last_cut());
+    tail.poll(now + Duration::from_secs(5), &shard, LogIndex(0));
+    assert_eq!(tail.take_dropped().len(), 1);
 }
 
 #[test]

@@ -72,3 +72,16 @@ fn one_more_topic_takes_little_of_the_log_however_many_there_are() {
     catalog.apply(create("one-more".into(), 1)).unwrap();
     assert!(format::encode(&catalog.assignment(SHARD).amending(&last, |_| false)).len() < 100);
 }
+
+#[test]
+fn an_amendment_that_brings_only_the_upgrade_changes_all_that_a_whole_assignment_would() {
+    let before = assignment(1, &[0]);
+    let after = ShardAssignment { is_at_version_7: true, ..assignment(2, &[0]) };
+    let [whole, amended] = [after.clone(), after.amending(&before, |_| false)].map(|next| {
+        let mut ledger = Ledger::default();
+        ledger.adopt(before.clone());
+        ledger.adopt(next);
+        format::encode(&ledger)
+    });
+    assert_eq!(amended, whole);
+}
