@@ -20,7 +20,7 @@ Four cases still had failing tests. A consumer that uses `assign` sends the same
 The first entry rejected this rule without building it, because everyone expects a new topic to begin at 0. Tools ask for the earliest offset, since retention moves it anyway.
 Test suites do assert 0, so `topics.reuse_offsets` gives them Kafka's behaviour.
 
-The fence of a member that names itself stays. It stores the new topic's start for the whole group, which a consumer at `latest` needs after a rebalance. It also covers forgotten names.
+At first we kept the fence of a member that names itself. It stores the new topic's start for the whole group, and it covers forgotten names. [It is narrower now](#members-that-run-through-a-recreation).
 
 ## What it meets
 
@@ -53,6 +53,32 @@ We took aiokafka's quirk for a guard against old positions alone, and dropped it
 A member that is put out commits as an outsider before it joins again, and repeats that for ever if a partition is unknown. So it is still told of a rebalance, and its commit is refused as a whole.
 
 That tester also measured what the fence costs. A running member reads the new topic until its next commit is refused, and then reads it again from the start. Most of 15 stock consumers repeated records so, and none of the classic ones skipped any.
+
+## Members that run through a recreation
+
+Two faults were left. The fence made members repeat records. And a KIP-848 member at `latest` that had given up the old topic never committed beyond its fence, so its group got no start, and it skipped records.
+
+We ran Apache Kafka 4.4 as a control. The topic was absent for 15 s, and the member was paused while 400 records were written to the new one. Java and librdkafka each read none of them. So that is what `latest` means there, but Weir can do better.
+
+| option | outcome |
+|---|---|
+| State it as a limit | The member subscribed before any of those records existed, so nobody expects it to skip them. |
+| Give every group the start of a recreated topic | A consumer that begins at `latest` a month later would read the month. |
+| Go by the offsets that were set aside with the old topic | A purge removes them, and a member may never have committed. |
+| Store when each member subscribed | It is exact through a change of coordinator, but it changes what is stored. Not built. |
+| **Look at the subscriptions before any request that could change them** | Chosen. A new coordinator goes by the fences, which err only toward reading more. |
+
+A member's commit is now refused only if the topic did not begin at its name's present floor. We had meant to ask for a floor above 0. That is wrong twice: an empty topic leaves a floor of 0, and a disaster may have lost a later namesake.
+A transaction's commit is still refused. A consumer group may have given the partition to another member, and both would copy it. The abort hides the repeats.
+A member's old position is raised to the first offset, or it would be a step back from the start that its group was just given.
+
+| change | before | after |
+|---|---|---|
+| the narrower fence | 10 of 10 kinds of member repeated records. | None does. |
+| starts for subscribers | Java and librdkafka skipped records under KIP-848, by name or by pattern. | Neither does. |
+
+Each figure is one run of each client. In the control's scenario, nine of ten kinds of member now read all 400 records once. KafkaJS read none. We infer that it leaves its group when its topic is missing, and then is a new consumer.
+On three brokers KafkaJS also repeated a record in one of two runs. Its log in the other run shows it joining several times at once, which fails its commits. Its test therefore has one broker.
 
 ## Offsets that were kept for a deleted topic
 

@@ -1,6 +1,8 @@
 """A topic that is created again begins above every offset that its name has had, so no consumer skips any of it (T7)."""
 
 import contextlib
+import os
+import signal
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
@@ -9,9 +11,9 @@ from cluster import SMALL_LOG, wait_until, weir
 from kits import any_request
 from kits.late_commands import Operator
 from kits.restores import HOLE, QUICK, lose_every_disk_and_restore
-from stock import LIBRDKAFKA, each_client
+from stock import CLIENTS, KAFKAJS, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, each_client
 from test_groups import replace
-from topic import PARTITIONS, check_read_once
+from topic import PARTITIONS, Topic, check_read_once, records_of
 
 pytestmark = pytest.mark.weir_only
 
@@ -30,6 +32,55 @@ def test_a_group_that_has_committed_its_old_positions_reads_all_of_the_new_topic
     commit_everywhere(topic, 7)
     check_read_once(stored, topic.start(client, "consume", default_reset=True))
     topic.wait_committed(stored)
+
+
+def members(assignor, clients):
+    return [pytest.param(it, assignor, id=f"{it.name}-{assignor or 'classic'}") for it in clients if it.has("recreated_topics")]
+
+
+def running_member(topic, client, assignor, **job):
+    """On its own `auto.offset.reset`, it has read and committed all of the old topic."""
+    old = topic.produce(LIBRDKAFKA)
+    commit_everywhere(topic, 0)
+    member = topic.start(client, "consume", assignor=assignor, default_reset=True, **job)
+    check_read_once(old, member)
+    topic.wait_committed(old)
+    return member, old
+
+
+@pytest.fixture
+def lone_topic(start_cluster):
+    """KafkaJS joins again once for each broker that fails a fetch, and so fails its own commits. Java would create a missing topic."""
+    with Topic(start_cluster(brokers=1, settings=SMALL_LOG | {"topics.auto_create": "false"}).bootstrap) as topic:
+        yield topic.create()
+
+
+@pytest.mark.parametrize("client, assignor", members(None, CLIENTS) + members("uniform", NEW_PROTOCOL_CLIENTS))
+def test_a_member_that_runs_through_a_recreation_reads_each_record_once(request, client, assignor):
+    topic = request.getfixturevalue("lone_topic" if client is KAFKAJS else "topic")
+    member, old = running_member(topic, client, assignor)
+    os.killpg(member.process.pid, signal.SIGSTOP)
+    replace(topic)
+    topic.produce(LIBRDKAFKA, count=400)
+    os.killpg(member.process.pid, signal.SIGCONT)
+    topic.wait_committed(topic.check_stored(LIBRDKAFKA))
+    new = topic.produce(LIBRDKAFKA)
+    topic.wait_committed(new)
+    assert sorted(records_of(member)) == sorted(old + new)
+
+
+@pytest.mark.parametrize("by_pattern", [False, True], ids=["name", "pattern"])
+@pytest.mark.parametrize("client, assignor", members("uniform", NEW_PROTOCOL_CLIENTS))
+def test_a_member_that_has_given_up_the_old_topic_begins_at_the_start_of_the_new(lone_topic, client, assignor, by_pattern):
+    topic = lone_topic
+    member, old = running_member(topic, client, assignor, pattern=f"^{topic.name}$" if by_pattern else None)
+    topic.observer.admin.delete_topics([topic.name])[topic.name].result()
+    wait_until(lambda: member.events("revoked"), "the member to give up the old topic")
+    os.killpg(member.process.pid, signal.SIGSTOP)
+    topic.given, topic.acks = {}, []
+    new = topic.create().produce(LIBRDKAFKA, count=400)
+    os.killpg(member.process.pid, signal.SIGCONT)
+    check_read_once(old + new, member)
 
 
 def test_a_consumer_that_assigns_itself_partitions_reads_all_of_the_new_topic(topic):

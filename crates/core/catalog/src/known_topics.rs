@@ -47,6 +47,13 @@ impl KnownTopics for Catalog {
         self.stored_topic(topic).map_or(topic, Topic::named_at)
     }
 
+    /// A disaster raises the name's floor, since it may have lost a later topic of that name.
+    fn continues_from(&self, topic: TopicId) -> Option<Offset> {
+        let topic = self.topic_by_id(topic).filter(|it| it.as_new_as() == it.id)?;
+        (self.topics.used_names.get(&topic.name)?.floor <= topic.name_floor)
+            .then_some(topic.name_floor)
+    }
+
     fn log_start(&self, partition: PartitionId) -> Offset {
         self.start(partition).unwrap_or_default()
     }

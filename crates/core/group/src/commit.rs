@@ -62,6 +62,17 @@ pub(crate) struct Screened {
 }
 
 impl Commit {
+    /// A position in an earlier topic of the name leads to the first record. As it is, it would be a step
+    /// back from the start that its group is given, which fails a transaction or a member of KafkaJS.
+    pub(crate) fn lift_old_positions(&mut self, topics: &dyn KnownTopics) {
+        for of_topic in self.offsets.chunk_by_mut(|a, b| a.0.topic == b.0.topic) {
+            let Some(first) = topics.continues_from(of_topic[0].0.topic) else { continue };
+            for (_, old) in of_topic.iter_mut().filter(|(_, it)| it.offset < first) {
+                (old.offset, old.leader_epoch) = (first, None);
+            }
+        }
+    }
+
     /// Takes the offsets and resets out of it.
     pub(crate) fn screen(
         &mut self,

@@ -75,3 +75,5 @@ pub const LONGEST_GATHERING: Duration = Duration::from_secs(3);
 pub const SAVE_RETRY: Duration = Duration::from_secs(1);
 /// The status names a group that lacked room for this long. By then it has tried again.
 pub const SHORTAGE_IS_NEWS_FOR: Duration = Duration::from_secs(40);
+/// The places that one look keeps. An assignment can name one partition a million times.
+pub(crate) const MOST_INTERRUPTED: usize = 1 << 16;

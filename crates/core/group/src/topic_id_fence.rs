@@ -1,10 +1,12 @@
 //! Tells a member's offsets in a topic from those in an earlier topic of the same name.
 //!
 //! Consumers know topics by name, and keep their positions when one is deleted and created again.
-//! Stored for the new topic, such a position would stay (P7), and the group would skip up to it.
+//! If the new topic began at 0, such a position would stay (P7), and the group would skip up to it.
 //!
-//! Invariant: a member has no position that it reached in an earlier topic of the same name as one
-//! that is within its fence.
+//! Invariant: in a topic that is within its fence, no position that a member reached in an earlier
+//! topic of the same name can skip a record.
+
+use std::collections::BTreeSet;
 
 use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
 
@@ -54,6 +56,11 @@ pub trait KnownTopics {
         self.as_new_as(topic)
     }
 
+    /// Where it began, if its name was used before and is known to have had no higher offset.
+    fn continues_from(&self, _topic: TopicId) -> Option<Offset> {
+        None
+    }
+
     fn log_start(&self, _partition: PartitionId) -> Offset {
         Offset(0)
     }
@@ -65,6 +72,15 @@ pub trait KnownTopics {
     fn allows_rewind(&self, _group: &str) -> bool {
         false
     }
+}
+
+pub(crate) fn partitions_of(
+    which: BTreeSet<TopicId>,
+    topics: &dyn KnownTopics,
+) -> impl Iterator<Item = PartitionId> {
+    let count = |topic| topics.partition_count(topic).unwrap_or(0);
+    let all = move |topic| (0..count(topic)).map(move |it| PartitionId::new(topic, it));
+    which.into_iter().flat_map(all)
 }
 
 /// The first topic that did not yet exist when a member was given its partitions.
@@ -79,14 +95,24 @@ impl TopicIdFence {
         self.0.is_some_and(|first_unknown| topics.named_at(topic) >= first_unknown)
     }
 
+    /// Whether a position that the member has under this topic's name could skip some of its records.
+    pub fn doubts(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
+        self.excludes(topic, topics) && topics.continues_from(topic).is_none()
+    }
+
+    /// Whether it has been created again beyond the fence, above all earlier positions.
+    pub fn excludes_as_heir(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
+        self.excludes(topic, topics) && topics.continues_from(topic).is_some()
+    }
+
     /// The fence of a consumer that goes from one assignment to the next.
     ///
     /// A cooperative one keeps its positions through a rebalance, and commits those that it gives
-    /// up afterwards. So its fence never passes a topic that has taken a name which it held.
+    /// up afterwards. So its fence never passes a topic that it doubts, if it held that name.
     pub fn after(self, held: &[u8], assigned: &[u8], topics: &dyn KnownTopics) -> Self {
         let held = subscription::assigned_topics(held);
         let is_replaced =
-            |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it, topics));
+            |name: &&str| topics.named(name).is_some_and(|it| self.doubts(it, topics));
         if held.iter().flatten().any(is_replaced) {
             return self;
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_catalog::{Catalog, Command, Era, Founding, Outcome, Rejection, TopicDeletion};
+use weir_group::KnownTopics;
 use weir_types::{BootId, ClusterVersion, Offset, ShardId, UNSEALED_OFFSET_LIMIT as HOLE};
 
 use crate::commands::{create, founding, grow, register};
@@ -169,4 +170,23 @@ fn names_that_were_deleted_at_version_6_count_once_the_upgrade_is_finished() {
     assert_eq!(next_start(&catalog), 0);
     catalog.apply(Command::Upgrade { to: ClusterVersion::SEVENTH }).unwrap();
     assert_eq!(next_start(&catalog), HOLE);
+}
+
+#[test]
+fn a_topic_continues_its_name_only_while_no_higher_position_can_exist() {
+    let continues = |it: &Catalog| it.continues_from(it.topic("scans").unwrap().id);
+    let mut catalog = scans(1);
+    assert_eq!(continues(&catalog), None);
+    delete(&mut catalog, 50);
+
+    let mut reusing = catalog.clone();
+    let at_0 =
+        reusing.reusing_offsets(reusing.requested(create("scans", 1, &[]), reusing.version()));
+    reusing.apply(at_0).unwrap();
+    assert_eq!(continues(&reusing), None);
+
+    ask(&mut catalog, create("scans", 1, &[])).unwrap();
+    assert_eq!(continues(&catalog), Some(Offset(50)));
+    catalog.begin_generation(1, BootId(1));
+    assert_eq!(continues(&catalog), None);
 }

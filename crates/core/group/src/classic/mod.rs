@@ -31,14 +31,11 @@ use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
 use crate::subscription;
-use crate::topic_id_fence::TopicIdFence;
+use crate::topic_id_fence::{TopicIdFence, partitions_of};
 use crate::{
     Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, KnownTopics, Leaver,
     PartitionSet, limits,
 };
-
-/// Of one look. An assignment can name one partition a million times.
-const MOST_INTERRUPTED: usize = 1 << 16;
 
 pub(crate) struct ClassicGroup {
     pub name: Arc<str>,
@@ -227,12 +224,18 @@ impl ClassicGroup {
     }
 
     /// What its members hold in topics that are deleted, or have come back since they were assigned.
-    /// `with_heirs` adds all of each topic that has taken the name of such a one.
+    /// `with_heirs` adds all of each topic that has taken the name of such a one, or one that they wait for.
     pub fn interrupted(&self, topics: &dyn KnownTopics, with_heirs: bool) -> PartitionSet {
         let mut heirs = BTreeSet::new();
         let (mut found, mut lost) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for member in self.members.values() {
             let Some(fence) = member.fence.0 else { continue };
+            if with_heirs && fence < topics.next_id() {
+                let metadata = member.profile.metadata(&self.agreement.protocol);
+                let names = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
+                let subscribed = names.filter_map(|it| topics.named(str::from_utf8(it).ok()?));
+                heirs.extend(subscribed.filter(|&it| member.fence.excludes_as_heir(it, topics)));
+            }
             for (name, indexes) in
                 subscription::assigned(&member.profile.assignment).into_iter().flatten()
             {
@@ -266,11 +269,7 @@ impl ClassicGroup {
             let indexes = indexes.iter().map(|it| u32::from_be_bytes(*it));
             indexes.filter(move |&it| it < count).map(move |it| PartitionId::new(topic, it))
         });
-        let of_heirs = heirs.into_iter().flat_map(|topic| {
-            (0..topics.partition_count(topic).unwrap_or(0))
-                .map(move |it| PartitionId::new(topic, it))
-        });
-        partitions.chain(of_heirs).take(MOST_INTERRUPTED).collect()
+        partitions.chain(partitions_of(heirs, topics)).take(limits::MOST_INTERRUPTED).collect()
     }
 
     /// Nothing less makes a cooperative consumer drop its positions, and ask where the group is.

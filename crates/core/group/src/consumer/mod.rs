@@ -8,6 +8,7 @@
 //! leaves only once the log says that its owner gave it up or is gone.
 
 mod admission;
+mod heirs;
 mod reconciliation;
 mod saving;
 mod shortage;
@@ -64,6 +65,8 @@ pub(crate) struct ConsumerGroup {
     /// Nobody is overdue before then.
     look_at: Moment,
     shortage: Shortage,
+    /// The catalog's next topic id when this coordinator last looked for `heirs`.
+    pub heirs_sought_at: Option<TopicId>,
 }
 
 struct Member {
@@ -117,6 +120,7 @@ impl ConsumerGroup {
             targets: None,
             look_at: Moment::NEVER,
             shortage: Shortage::default(),
+            heirs_sought_at: None,
         };
         for (id, consumer) in &stored.members {
             group.insert(now, id.clone(), consumer.clone(), None);

@@ -54,9 +54,12 @@ impl Coordinator {
         let lapsed = self.fence_of_lapsed_member(now, groups, &commit, topics);
         let stale = std::mem::take(&mut commit.stale);
         let is_fenced = |it: PartitionId| {
-            stale.contains(&it)
-                || lapsed.into_iter().chain([fence]).any(|fence| fence.excludes(it.topic, topics))
+            let is_refused = |fence| refuses(fence, instance.is_some(), it.topic, topics);
+            stale.contains(&it) || lapsed.into_iter().chain([fence]).any(is_refused)
         };
+        if commit.caller.is_some() {
+            commit.lift_old_positions(topics);
+        }
         let fenced = commit.offsets.iter().map(|(it, _)| *it).filter(|&it| is_fenced(it));
         let fenced = BTreeSet::from_iter(fenced);
         let is_a_members =
@@ -220,7 +223,8 @@ impl Coordinator {
         let fence = live.fence(Some(&caller.member));
         let given = commit.offsets.iter().map(|(partition, _)| partition);
         let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
-        partitions.any(|it| commit.stale.contains(it) || fence.excludes(it.topic, topics))
+        let is_refused = |topic| refuses(fence, commit.transactor.is_some(), topic, topics);
+        partitions.any(|it| commit.stale.contains(it) || is_refused(it.topic))
     }
 
     pub(super) fn delete_offsets(
@@ -253,4 +257,15 @@ impl Coordinator {
         let catalog_version = topics.catalog_version();
         GroupChange::DeleteAndKeep { group, partitions, once, most, catalog_version }
     }
+}
+
+/// A refusal makes the member read the new topic again. Only a transaction can take back what it has read,
+/// and it must, since a consumer group may have given the same partition to another member.
+fn refuses(
+    fence: TopicIdFence,
+    is_transaction: bool,
+    topic: TopicId,
+    topics: &dyn KnownTopics,
+) -> bool {
+    if is_transaction { fence.excludes(topic, topics) } else { fence.doubts(topic, topics) }
 }

@@ -3,7 +3,7 @@
 //! A deletion makes members forget their positions: they are relieved of the partitions, are put out, or
 //! restart by themselves. Once the topic is back, they might start at the end wherever their group has no
 //! offset. So each such partition gets its start, before the request that could take it from its member.
-//! So does a new topic that has taken the name of one which a classic member still holds.
+//! So does a new topic that has taken a name which a member holds, or subscribes to.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use weir_types::{Moment, PartitionId};
 use super::Coordinator;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
+use crate::topic_id_fence::partitions_of;
 use crate::{
     Committed, GroupChange, GroupRefusal, GroupRequest, Groups, KnownTopics, LowerCommits,
     MemberEpoch, PartitionSet, limits,
@@ -46,6 +47,9 @@ impl Coordinator {
             }
             live.places_kept_at = Some(topics.topics_version());
         }
+        if let LiveGroup::Consumer(live) = live {
+            live.heirs_sought_at = Some(topics.next_id());
+        }
         self.store_starts(topics, (group, &owner), &lacking);
         Ok((bytes > 0).then_some((owner, bytes)))
     }
@@ -69,9 +73,7 @@ impl Coordinator {
         {
             return Err(GroupRefusal::Busy);
         }
-        let all = recreated
-            .into_iter()
-            .flat_map(|topic| (0..count(topic)).map(move |it| PartitionId::new(topic, it)));
+        let all = partitions_of(recreated, topics);
         let rest = all.filter(|it| !fenced.contains(it) && groups.position(group, *it).is_none());
         self.store_starts(topics, (group, user), &Vec::from_iter(rest));
         Ok(())
@@ -128,8 +130,24 @@ impl Coordinator {
         let name = request.group()?;
         let live = match (self.live.get(name)?, request) {
             (LiveGroup::Consumer(live), GroupRequest::ConsumerHeartbeat(it)) => {
-                return (it.epoch > MemberEpoch::JOIN)
-                    .then(|| live.interrupted(&it.member, topics));
+                if it.epoch < MemberEpoch::JOIN {
+                    return None;
+                }
+                let mut interrupted = match it.epoch {
+                    MemberEpoch::JOIN => PartitionSet::default(),
+                    _ => live.interrupted(&it.member, topics),
+                };
+                let mut heirs = BTreeSet::from_iter(live.newly_matched_heirs(it, topics));
+                if live.may_have_new_heirs(topics) {
+                    heirs.extend(live.subscribed_heirs(topics));
+                    let (members, weight) = self.live.size(name);
+                    self.queue.charge_for_reading(now, members, weight);
+                }
+                if !heirs.is_empty() {
+                    let all = partitions_of(heirs, topics).take(limits::MOST_INTERRUPTED);
+                    interrupted = interrupted.union(&all.collect());
+                }
+                return Some(interrupted);
             }
             (LiveGroup::Classic(it), _) if it.places_kept_at != Some(topics.topics_version()) => it,
             _ => return None,

@@ -4,6 +4,7 @@ use weir_group::GroupRefusal::*;
 use weir_group::*;
 use weir_types::{ClusterVersion, Offset, PartitionId};
 
+use crate::consumer::{Client, converge};
 use crate::stage::*;
 
 /// The group's only member joins, and assigns itself the first partition of each topic.
@@ -66,10 +67,10 @@ fn an_undeleted_topic_never_gets_the_position_of_the_topic_that_had_its_name_mea
 
 #[test]
 fn a_member_of_a_consumer_group_goes_on_committing_in_a_topic_that_was_back_before_it_noticed() {
-    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
-    crate::consumer::converge(&mut stage, [&mut member]);
+    let (mut stage, mut member) = (Stage::new(), Client::new("a", &["scans"]));
+    converge(&mut stage, [&mut member]);
     stage.topics.undelete(SCANS.topic);
-    crate::consumer::converge(&mut stage, [&mut member]);
+    converge(&mut stage, [&mut member]);
     assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
 }
 
@@ -324,11 +325,11 @@ fn a_commit_that_is_in_doubt_leaves_the_group_at_an_offset_that_can_be_read() {
 
 #[test]
 fn a_member_of_a_consumer_group_is_given_a_renamed_topic_anew_before_it_commits_there() {
-    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
-    crate::consumer::converge(&mut stage, [&mut member]);
+    let (mut stage, mut member) = (Stage::new(), Client::new("a", &["scans"]));
+    converge(&mut stage, [&mut member]);
     stage.topics.undelete(SCANS.topic);
     assert_ne!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
-    crate::consumer::converge(&mut stage, [&mut member]);
+    converge(&mut stage, [&mut member]);
     assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
 }
 
@@ -357,8 +358,8 @@ fn a_transaction_leaves_a_recreated_topic_at_its_start_whether_or_not_it_names_i
 
 #[test]
 fn a_transaction_that_names_no_member_of_a_consumer_group_leaves_a_recreated_topic_at_its_start() {
-    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
-    crate::consumer::converge(&mut stage, [&mut member]);
+    let (mut stage, mut member) = (Stage::new(), Client::new("a", &["scans"]));
+    converge(&mut stage, [&mut member]);
     let recreated = stage.topics.create("scans");
     let reply = stage.ask(in_transaction(commit(None, &[(recreated, 900)])));
     assert_eq!(
@@ -498,4 +499,73 @@ fn a_member_that_joins_again_before_it_commits_finds_the_start_of_the_new_topic(
     take(&mut stage, again(&member), &["scans"]);
     let offsets = [0, 1].map(|it| stage.committed(PartitionId::new(recreated.topic, it)));
     assert_eq!(offsets, [Some(900); 2]);
+}
+
+fn continuing_at(start: u64) -> Stage {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::SEVENTH);
+    (stage.topics.continues_names, stage.topics.start) = (true, Offset(start));
+    stage
+}
+
+#[test]
+fn a_member_commits_on_in_a_topic_that_begins_above_its_old_position() {
+    let mut stage = continuing_at(900);
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    for (offset, stored) in [(70, 900), (905, 905)] {
+        assert_eq!(stage.ask(commit(Some(&member), &[(recreated, offset)])), accepted());
+        assert_eq!(stage.committed(recreated), Some(stored));
+    }
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
+
+#[test]
+fn a_transaction_commits_nothing_in_a_new_topic_that_another_member_may_be_given() {
+    let (mut stage, mut member) = (continuing_at(900), Client::new("a", &["scans"]));
+    converge(&mut stage, [&mut member]);
+    let recreated = stage.topics.create("scans");
+    let reply = stage.ask(in_transaction(commit(Some(&member.caller()), &[(recreated, 905)])));
+    assert_eq!(reply, GroupReply::Each(vec![Err(UnknownMember)]));
+    assert_eq!(stage.committed(recreated), Some(900));
+}
+
+#[test]
+fn a_classic_group_that_waits_for_a_deleted_topic_begins_at_the_start_of_the_next() {
+    let mut stage = continuing_at(900);
+    stage.topics.resize(SCANS.topic, 0);
+    let join = Join { protocols: offering(&["range"], "scans"), ..newcomer() };
+    let member = take(&mut stage, join, &[]);
+    let recreated = stage.topics.create("scans");
+    take(&mut stage, again(&member), &["scans"]);
+    assert_eq!(stage.committed(recreated), Some(900));
+}
+
+#[test]
+fn a_consumer_group_that_waits_for_a_deleted_topic_begins_at_its_start_whoever_is_given_it() {
+    for fails_over in [false, true] {
+        let (mut stage, mut member) = (continuing_at(900), Client::new("a", &["scans"]));
+        converge(&mut stage, [&mut member]);
+        stage.topics.resize(SCANS.topic, 0);
+        converge(&mut stage, [&mut member]);
+        let recreated = stage.topics.create("scans");
+        if fails_over {
+            stage.fail_over();
+        }
+        Client::new("b", &["scans"]).ask(&mut stage).unwrap();
+        assert_eq!(stage.committed(recreated), Some(900));
+    }
+}
+
+#[test]
+fn a_member_that_subscribes_after_a_recreation_is_given_no_start() {
+    let (mut stage, mut member) = (continuing_at(900), Client::new("a", &["routes"]));
+    converge(&mut stage, [&mut member]);
+    let recreated = stage.topics.create("scans");
+    member.heartbeat.topics = Some(["scans".to_owned()].into());
+    member.ask(&mut stage).unwrap();
+    stage.topics.create("routes");
+    converge(&mut stage, [&mut member]);
+    assert_eq!((member.owned.contains(recreated), stage.committed(recreated)), (true, None));
 }

@@ -27,6 +27,8 @@ pub struct Created {
     /// Deleted, and not yet purged.
     pub kept: Option<TopicId>,
     pub start: Offset,
+    /// A topic that is created again begins at `start`, above all earlier positions.
+    pub continues_names: bool,
 }
 
 impl Created {
@@ -86,6 +88,11 @@ impl KnownTopics for Created {
 
     fn as_new_as(&self, topic: TopicId) -> TopicId {
         self.undeleted.get(&topic).copied().unwrap_or(topic)
+    }
+
+    fn continues_from(&self, topic: TopicId) -> Option<Offset> {
+        let (earlier, name) = (self.topics.get(..topic.0 as usize)?, self.name_of(topic)?);
+        (self.continues_names && earlier.iter().any(|it| it.0 == name)).then_some(self.start)
     }
 
     fn log_start(&self, _: PartitionId) -> Offset {
