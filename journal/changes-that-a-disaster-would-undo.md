@@ -47,6 +47,11 @@ The archive's requests got no answer, each change was asked for twice, and then 
 | a lower commit | Success. librdkafka and kafka-python repeat by themselves, so one call of `commit` succeeded, and the restore undid it. | The coordinator now makes the group's later commits from outside wait too, until that seal is in the bucket. |
 | a deletion of ACLs that names no user | Success, since it found no user to delete for. This was found by reading. | It waits for the archive in any case. |
 | a trim, a change of settings | A timeout again. | Nothing. |
-| a deletion of a topic or a group | That there is none. | That is true, and any listing says so too. The promises say that it confirms nothing. |
+| a deletion of a topic or a group | That there is none. | At first we only documented it, since any listing says so too. But programs take it for success, so it now waits like the first attempt. |
+
+"Not found" waits whether or not that name was ever deleted, since a shard may have no room to remember a deleted group. So to delete a group that never existed can cost a seal, and times out over a stalled archive.
+
+Over that archive, `weir acl delete` said that the broker does not answer, because it listens for 10 s and the broker waited for 25 s. Requests that name a version of the catalog, as only Weir's commands do, now wait for 9 s.
+`weir topic trim` said that the cluster cannot answer, because DeleteRecords has no field for a message. The message now travels in a tagged field.
 
 The command that resumes transactions also ended the hold on expiry. So an operator who followed only the status's first line let a shorter retention delete records. Each hold now needs its own command.

@@ -11,6 +11,7 @@ from cluster import SMALL_LOG, pause_all, wait_until, weir
 from kits import any_request
 from kits import record_requests as wire
 from kits.restores import lose_every_disk_and_restore
+from kits.stalled_archive import stalled_archive
 from survivors import follow_the_advice, replace_disks
 
 
@@ -62,6 +63,36 @@ def test_a_restore_brings_back_no_group_of_those_deleted_together_over_a_slow_bu
     lose_every_disk_and_restore(cluster)
     back = [it["name"] for it in json.loads(weir("group", "list", "--json", f"--bootstrap={cluster.bootstrap}"))]
     assert [name for name in back if not failures[name]] == [], "confirmed deletions were undone"
+
+
+@pytest.mark.parametrize("what", ["topic", "group"])
+def test_a_repeated_deletion_is_told_not_found_only_once_the_first_is_in_the_bucket(start_cluster, what):
+    def delete():
+        deletions = admin.delete_topics(["scans"]) if what == "topic" else admin.delete_consumer_groups(["readers"])
+        (deletion,) = deletions.values()
+        return deletion.exception(120).args[0].code()
+
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    assert any_request.commit(cluster.brokers[0].kafka, "readers", "scans", 0, 0) == 0
+    with stalled_archive(cluster) as tap:
+        admin = AdminClient({"bootstrap.servers": cluster.bootstrap, "log_level": 0})
+        assert [delete(), delete()] == [KafkaError.REQUEST_TIMED_OUT] * 2
+        tap.handle = None
+        not_found = KafkaError.UNKNOWN_TOPIC_OR_PART if what == "topic" else KafkaError.GROUP_ID_NOT_FOUND
+        wait_until(lambda: delete() == not_found, "the bucket to have the deletion")
+        cluster.brokers[0].kill()
+    cluster.brokers[0].command.remove(tap.flag)
+    lose_every_disk_and_restore(cluster)
+    assert json.loads(weir(what, "list", "--json", f"--bootstrap={cluster.bootstrap}")) == []
+
+
+def test_a_trim_says_that_the_bucket_lacks_it(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "300ms"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    weir("produce", "scans", f"--dir={cluster.dir}", input="first\nsecond")
+    with stalled_archive(cluster):
+        assert "a restore would undo it" in weir("topic", "trim", "scans", "--before=1", f"--dir={cluster.dir}", succeeds=False)
 
 
 @pytest.mark.parametrize("before", [2, 1])

@@ -18,6 +18,7 @@ from kits.hostile_user import SETTINGS, ask
 from kits.old_disks import LOGS_ALONE, holds_within
 from kits.operating import comes_true, operate
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
+from kits.stalled_archive import stalled_archive
 from secured import MECHANISMS, Secured, is_listening
 from traffic import Topic
 
@@ -378,6 +379,15 @@ def test_without_the_bucket_a_revocation_succeeds_only_if_every_broker_has_it(tm
             wait_until(lambda: up[0].status()["catalog"]["leader"] in [it.id for it in up], "the others to go on")
             assert b"the bucket lacks it so far" in ask(link, deletion_of(second))
         wait_until(lambda: not any(logs_in(cluster, it, second) for it in up), "it to be in force all the same")
+
+
+def test_a_deletion_of_acls_says_that_the_bucket_lacks_it(tmp_path):
+    with Secured(tmp_path, brokers=1, shards=1) as cluster:
+        acl = "van", "--topic=scans", "--operation=read", f"--dir={cluster.start().dir}"
+        weir("user", "create", "van", acl[-1], input="a long password")
+        weir("acl", "create", *acl)
+        with stalled_archive(cluster):
+            assert "a restore would undo it" in weir("acl", "delete", *acl, succeeds=False)
 
 
 def test_a_revocation_that_a_broker_may_lack_does_not_succeed_by_being_repeated(tmp_path):

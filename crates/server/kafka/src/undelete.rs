@@ -16,8 +16,8 @@ use weir_group::{DeletedOffsets, DeletionId, GroupRefusal, GroupReply, GroupRequ
 use weir_node::Refusal;
 use weir_types::{CatalogVersion, ShardId};
 
-use crate::admin::confirmation::{Confirmation, NOT_ARCHIVED, time_out};
-use crate::admin::submit::submit;
+use crate::admin::confirmation::{Confirmation, NOT_ARCHIVED, time_out_deletion};
+use crate::admin::submit::{submit, submit_deletion};
 use crate::admin::{Failure, authorize, deadline, wait_until_topics_have_spread};
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
@@ -104,7 +104,7 @@ impl Confirmation for DeleteTopicsResponse {
     fn time_out(&mut self) {
         self.responses
             .iter_mut()
-            .for_each(|it| time_out(&mut it.error_code, &mut it.error_message));
+            .for_each(|it| time_out_deletion(&mut it.error_code, &mut it.error_message));
         // A purge.
         if let Some(field) = self.unknown_tagged_fields.get_mut(&UNDELETE_TAG) {
             let (error_code, error_message) = (Code::RequestTimedOut.code(), NOT_ARCHIVED.into());
@@ -131,7 +131,8 @@ async fn carry_out<B: Backend>(
             wait_until_topics_have_spread(call).await;
         }
         Asked::PurgeTopic { id } => {
-            submit(call, deadline, || Ok(Command::PurgeTopic(own_deletion(call, id)?.0))).await?;
+            let purge = || Ok(Command::PurgeTopic(own_deletion(call, id)?.0));
+            submit_deletion(call, deadline, purge).await?;
             wait_until_topics_have_spread(call).await;
         }
         Asked::UndeleteGroup { id, name: group } => {

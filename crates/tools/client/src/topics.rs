@@ -202,6 +202,7 @@ impl Client {
 
     /// Deletes each partition's records before its offset.
     pub async fn delete_records(&self, starts: &Offsets) -> Result<()> {
+        const MESSAGE_TAG: i32 = 119;
         const HELD_BACK: &str = "a group may have to read some of these records again, since its \
             transaction is not yet sealed; ask again in a few minutes. After a restore or a revival, \
             first do what `weir status` says. At cluster version 6, restart the consumers of that \
@@ -221,7 +222,9 @@ impl Client {
             anyhow::Ok(results.try_for_each(|it| {
                 let is_held =
                     it.error_code == ResponseError::RequestTimedOut.code() && it.low_watermark >= 0;
-                check_explained(it.error_code, &is_held.then(|| HELD_BACK.into()))
+                let said = it.unknown_tagged_fields.get(&MESSAGE_TAG);
+                let said = said.map(|it| String::from_utf8_lossy(it).into_owned().into());
+                check_explained(it.error_code, &said.or(is_held.then(|| HELD_BACK.into())))
             })?)
         };
         let ask_all = async |_| {

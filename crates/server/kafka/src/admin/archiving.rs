@@ -57,10 +57,12 @@ async fn awaited_by<B: Backend>(call: &Call<'_, B>, usual_end: Instant) -> Await
     if let Some((version, deadline)) = call.has_taken_away.take() {
         let until = match call.frame.api {
             Api::AlterConfigs | Api::IncrementalAlterConfigs => usual_end,
-            // Only a revocation waits then, for a broker that may be down. Weir's commands listen for 10 s.
+            // Only a revocation waits then, for a broker that may be down.
             _ if !call.view().is_archiving() => {
                 deadline.min(Instant::now() + ARCHIVED_WITHIN).max(usual_end)
             }
+            // It is one of Weir's commands, which listen for 10 s.
+            _ if call.frame.decided_on.is_some() => usual_end,
             _ => deadline.max(usual_end),
         };
         let goal = match call.frame.api {

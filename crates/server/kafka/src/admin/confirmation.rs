@@ -11,6 +11,8 @@ use crate::codes::Code;
 
 pub(crate) const NOT_ARCHIVED: &str =
     "the change may be in force, but the bucket lacks it so far, and a restore would undo it";
+/// For `weir topic trim`, since DeleteRecords has no field for a message.
+const MESSAGE_TAG: i32 = 119;
 
 pub(crate) trait Confirmation: Encodable {
     /// Takes back each success.
@@ -23,6 +25,20 @@ pub(crate) fn time_out(code: &mut i16, message: &mut Option<StrBytes>) {
         *code = Code::RequestTimedOut.code();
         *message = Some(StrBytes::from_static_str(NOT_ARCHIVED));
     }
+}
+
+/// Whoever repeats a deletion takes this for success, so it needs the same proof.
+pub(crate) fn is_not_found(code: i16) -> bool {
+    use Code::{GroupIdNotFound, ResourceNotFound, UnknownTopicId, UnknownTopicOrPartition};
+    let all = [UnknownTopicOrPartition, UnknownTopicId, GroupIdNotFound, ResourceNotFound];
+    all.iter().any(|it| it.code() == code)
+}
+
+pub(crate) fn time_out_deletion(code: &mut i16, message: &mut Option<StrBytes>) {
+    if is_not_found(*code) {
+        *code = 0;
+    }
+    time_out(code, message);
 }
 
 macro_rules! with_messages {
@@ -47,11 +63,7 @@ with_messages!(
 impl Confirmation for AlterUserScramCredentialsResponse {
     fn time_out(&mut self) {
         for it in &mut self.results {
-            // Whoever repeats a deletion takes this for success.
-            if it.error_code == Code::ResourceNotFound.code() {
-                it.error_code = 0;
-            }
-            time_out(&mut it.error_code, &mut it.error_message);
+            time_out_deletion(&mut it.error_code, &mut it.error_message);
         }
     }
 }
@@ -62,6 +74,7 @@ impl Confirmation for DeleteRecordsResponse {
             // An error beside a start means that a group holds the trim back.
             if it.error_code == 0 {
                 it.low_watermark = -1;
+                it.unknown_tagged_fields.insert(MESSAGE_TAG, NOT_ARCHIVED.into());
             }
             time_out(&mut it.error_code, &mut None);
         }
@@ -70,12 +83,16 @@ impl Confirmation for DeleteRecordsResponse {
 
 impl Confirmation for DeleteGroupsResponse {
     fn time_out(&mut self) {
-        self.results.iter_mut().for_each(|it| time_out(&mut it.error_code, &mut None));
+        self.results.iter_mut().for_each(|it| time_out_deletion(&mut it.error_code, &mut None));
     }
 }
 
 impl Confirmation for OffsetDeleteResponse {
     fn time_out(&mut self) {
+        // A group goes with its last offset.
+        if is_not_found(self.error_code) {
+            self.error_code = Code::RequestTimedOut.code();
+        }
         for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {
             time_out(&mut it.error_code, &mut None);
         }

@@ -12,6 +12,7 @@ use weir_node::Refusal;
 use weir_types::CatalogVersion;
 use weir_types::format::encode;
 
+use super::confirmation::is_not_found;
 use super::{Failure, RETRY_PAUSE};
 use crate::Backend;
 use crate::accounts::Ticket;
@@ -50,6 +51,19 @@ pub(crate) async fn submit<B: Backend>(
         ticket.into_iter().for_each(Ticket::redeem);
     }
     result
+}
+
+/// If there is nothing to delete, an earlier try may have done it, and the archive may still lack that.
+pub(crate) async fn submit_deletion<B: Backend>(
+    call: &Call<'_, B>,
+    deadline: Instant,
+    decide: impl Fn() -> Result<Command, Failure>,
+) -> Result<Outcome, Failure> {
+    submit(call, deadline, decide).await.inspect_err(|failure| {
+        if is_not_found(failure.code.code()) {
+            call.await_the_archive(deadline);
+        }
+    })
 }
 
 /// A request waits once, for the ticket of its first change. False if it is refused.

@@ -21,7 +21,7 @@ use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
 use super::repeated_deletions;
-use super::submit::submit;
+use super::submit::{submit, submit_deletion};
 use super::{Failure, authorize, code_and_message, deadline, each, wait_until_topics_have_spread};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
@@ -197,7 +197,7 @@ pub async fn delete<B: Backend>(
     let named = asked.iter().filter_map(|it| repeated_deletions::of_topic(call, it.0.as_ref()?));
     repeated_deletions::note_request(call, named, deadline).await;
     let results = asked.into_iter().map(async |(name, id)| {
-        let deleted = submit(call, deadline, || deletion(call, name.as_ref(), id)).await;
+        let deleted = submit_deletion(call, deadline, || deletion(call, name.as_ref(), id)).await;
         (name, id, deleted)
     });
     let results = each_and_spread(call, results).await;

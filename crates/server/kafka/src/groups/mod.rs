@@ -21,6 +21,7 @@ use weir_access::{Operation, Resource};
 use weir_group::{Deletion, GroupRefusal, GroupReply, GroupRequest};
 
 use crate::Backend;
+use crate::admin::confirmation::is_not_found;
 use crate::admin::repeated_deletions;
 use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
@@ -120,14 +121,19 @@ async fn delete<B: Backend>(
         _ => None,
     };
     let shard = call.view().catalog.shard_of_group(&name);
+    let takes_away = !matches!(request, GroupRequest::Undelete { .. });
     let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;
     call.note_progress();
+    // An earlier try may have done it, and the bucket may still lack that.
+    let finds_it_gone = takes_away
+        && matches!(&reply, GroupReply::Refused(it) if is_not_found(codes::group(it).code()));
     let (deletion, deleted) = match reply {
         GroupReply::Refused(GroupRefusal::MayBeRepeated(earlier)) => (Some(earlier), None),
         GroupReply::Refused(_) => (None, None),
         _ => (once, Some(Deleted { name, partitions })),
     };
-    call.client.admin.has_deleted_in.borrow_mut().extend(shard.filter(|_| deleted.is_some()));
+    let awaited = shard.filter(|_| deleted.is_some() || finds_it_gone);
+    call.client.admin.has_deleted_in.borrow_mut().extend(awaited);
     if let Some((keeper, deletion)) = shard.map(Keeper::Shard).zip(deletion) {
         repeated_deletions::note_answer(call, Answer { deletion, keeper, deleted });
     }
