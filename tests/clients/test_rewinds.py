@@ -168,12 +168,18 @@ def test_kafkajs_seeks_back_and_resets_in_a_group_that_allows_rewinds(topic):
 # --- KafkaJS commits backward by itself.
 
 # The first answer with the record "tardy" is held until the record after it is committed. An election can prevent that.
+# Given the brokers' pids, it kills its coordinator once the backward commit is answered, and says when it has joined again.
 LATE_ANSWER = """
 const { Kafka, logLevel } = require("kafkajs");
-let deliver, isDelivered;
+const OFFSET_COMMIT = 8, pids = JSON.parse(process.argv[2]);
+let deliver, isDelivered, coordinator, hasKilled, hasJoined;
 const release = () => isDelivered || ((isDelivered = true), deliver(), console.log("released"));
 function socketFactory({ host, port, onConnect }) {
-  const socket = require("net").connect({ host, port }, onConnect), emit = socket.emit.bind(socket);
+  const socket = require("net").connect({ host, port }, onConnect), emit = socket.emit.bind(socket), write = socket.write.bind(socket);
+  socket.write = (request, ...rest) => {
+    if (request.readInt16BE(4) === OFFSET_COMMIT) coordinator = `${host}:${port}`;
+    return write(request, ...rest);
+  };
   socket.emit = (event, ...rest) => {
     if (event !== "data" || deliver || !rest[0].includes("tardy")) return emit(event, ...rest);
     deliver = () => emit(event, ...rest);
@@ -187,6 +193,11 @@ const consumer = kafka.consumer({ groupId: "billing", metadataMaxAge: 200, maxWa
 const finish = (how) => (console.log(how), process.exit(0));
 consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || finish(String(payload.error)));
 consumer.on(consumer.events.COMMIT_OFFSETS, ({ payload }) => payload.topics[0].partitions[0].offset === "1" || release());
+const kill = () => hasKilled || ((hasKilled = true), process.kill(pids[coordinator], "SIGKILL"));
+if (pids) consumer.on(consumer.events.COMMIT_OFFSETS, ({ payload }) => {
+  if (isDelivered) payload.topics[0].partitions[0].offset === "1" ? kill() : setTimeout(kill, 5000);
+});
+consumer.on(consumer.events.GROUP_JOIN, () => hasKilled && (hasJoined || ((hasJoined = true), console.log("joined"))));
 const eachMessage = async ({ message }) => String(message.value) === "last" && setTimeout(finish, 500, "carries on");
 consumer.connect().then(() => consumer.subscribe({ topic: "scans", fromBeginning: true })).then(() => consumer.run({ eachMessage }));
 setTimeout(finish, 240000, "hangs");
@@ -194,7 +205,10 @@ setTimeout(finish, 240000, "hangs");
 
 
 @pytest.mark.weir_only
-def test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders(start_cluster):
+@pytest.mark.parametrize("coordinator", ["lives", "dies"])
+def test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders(start_cluster, coordinator):
+    """If the coordinator dies, the next one sees just what it would after a seek back."""
+
     def run(line, **options):
         return weir(*line.split(), f"--dir={cluster.dir}", **options)
 
@@ -205,7 +219,8 @@ def test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_lead
     cluster.wait_in_sync()
     run("topic create scans --partitions=1")
     run("produce scans", input="tardy")
-    command, folder = ["node", "-e", LATE_ANSWER, cluster.bootstrap], ROOT / "tests/clients/programs/node"
+    pids = {broker.kafka: broker.pid for broker in cluster.brokers} if coordinator == "dies" else None
+    command, folder = ["node", "-e", LATE_ANSWER, cluster.bootstrap, json.dumps(pids)], ROOT / "tests/clients/programs/node"
     with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as consumer, contextlib.ExitStack() as stack:
         stack.callback(consumer.kill)
         old = consumer.stdout.readline().strip()
@@ -214,6 +229,10 @@ def test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_lead
             run(f"move --topic=scans --partition=0 --to={shards[0]}")
         run("produce scans", input="prompt")
         assert consumer.stdout.readline().strip() == "released"
+        if pids:
+            assert consumer.stdout.readline().strip() == "joined"
+            (killed,) = [broker for broker in cluster.brokers if not broker.running()]
+            killed.restart()
         run("produce scans", input="last")
         assert consumer.stdout.readline().strip() == "carries on"
 
@@ -285,7 +304,7 @@ def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster
 IS_LOST = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
-    reason="only the coordinator's memory has the seek",
+    reason="it looks just like a late commit, whose consumer must carry on",
 )
 
 
