@@ -41,3 +41,26 @@ But KafkaJS commits backward by itself, on its defaults. It has a fetcher for ea
 The independent tester of rewinds delayed one answer while the leader changed. The consumer committed 4 and then 2, and was ended for good. It takes such a delay: 36 restarts, pauses and moves ended none of 18 consumers.
 The refusal would only have halved the moment in which a seek can be lost, and only in applications that any other seek back ends. So the commit succeeds, and those applications allow rewinds.
 `test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders`
+
+**The ignored commit was then put in the shard's log, and that is no cure either.** The prototype wrote the member, its generation and the lower offset as the metadata of the offset that stays, before it answered.
+The next commit that was taken cleared that mark. Only a coordinator that had inherited it acted on it, and only for a member's question. We ran two histories, and killed the coordinator in each just after it had answered the backward commit.
+One is the seek. The other is the late answer, in a consumer that seeks nowhere.
+
+| what the next coordinator tells the member | the seek | the late answer | P7 |
+|---|---|---|---|
+| The higher offset, as today | It is lost in silence. | The consumer carries on. | It holds. |
+| POLICY_VIOLATION | Its test passes. | The consumer was ended for good, in 2 runs of 2. | It holds. |
+| The lower offset | Its test passes. | The consumer carries on. | OffsetFetch goes backward. |
+
+We had hoped that the member's id, or what it does next, would tell the two apart. But in both histories KafkaJS restarted itself, and sent FindCoordinator, JoinGroup, SyncGroup and OffsetFetch on a new connection.
+No heartbeat or commit reached the next coordinator before that question. The seeking consumer also sent LeaveGroup as it restarted, so a leave must not clear the mark.
+The log can therefore say that a commit went backward, but not why. Only the last row serves both consumers, and a group that allows rewinds already gets it.
+`test_kafkajs_carries_on_when_the_old_leaders_records_come_after_the_new_leaders[dies]` now holds the second history.
+
+One more sign was reasoned, and not built. A late answer comes from a former leader, so its commit is never above the offset at which the present leader began. A mark could be kept only for commits above that.
+But a seek into older records would still be lost. And an application that commits out of order would be ended by a failover, as in the third cure above.
+
+**A monitor was also told from its member by its lookup.** `fetchOffsets` sends FindCoordinator before each question, and a member that only reconnects sends none. So the prototype answered any connection that had sent one.
+The monitor's test, which has one broker, then passed. But KafkaJS sends the lookup to a broker that it picks at random. On three brokers 7 new monitors of 30 were answered, against none without the rule.
+By its source, a member also sends that lookup in `describeGroup`, and when another of its fetchers joins again, so the rule would let a few more seeks be lost in silence. It was not kept.
+The log does not help here: a killed member and one whose connection broke leave the same mark, and both questions can be the first request on their connection.
