@@ -519,3 +519,19 @@ async fn a_restore_from_a_copy_leaves_its_checkpoint_to_a_backup_that_began_befo
     tokio::time::sleep(new.config.backup_window * 3 / 4).await;
     assert!(new.bucket.peek(&needed).is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_from_a_copy_leaves_the_firsts_checkpoint_until_the_window_has_passed() {
+    let window = weir_archive::MaintenanceConfig::default().backup_window;
+    let first = resumed(restored(&sealed(2).await.0).await).await;
+    let needed = first.now().history().checkpoint(SHARD).unwrap().key.to_string();
+    let mut second = restored(&first).await;
+    assert_ne!(second.now().history().checkpoint(SHARD).unwrap().key.to_string(), needed);
+    second.config.backup_window = window;
+    let second = resumed(second).await;
+    let _maintenance = second.maintenance();
+    tokio::time::sleep(window * 3 / 4).await;
+    assert!(second.bucket.peek(&needed).is_some(), "a backup that began between them lacks it");
+    tokio::time::sleep(3 * window).await;
+    assert!(second.bucket.peek(&needed).is_none(), "it is kept for good");
+}
