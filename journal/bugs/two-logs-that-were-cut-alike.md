@@ -72,4 +72,21 @@ So a damaged log that has no leader now carries its digest on over the headers, 
 A sound log agrees, so no sound shard stops. It costs one more reading of the sealed entries.
 The tests are `a_leaderless_log_that_is_damaged_where_it_differs_from_a_forks_takes_no_record` and `a_leaderless_log_that_is_damaged_knows_its_own_history`.
 
-Where a header or the checkpoint is lost, or the entries are of version 4, the argument above still holds. `nor_does_one_that_has_lost_the_header_of_that_entry` is expected to fail.
+Where a header or the checkpoint is lost, or the entries are of version 4, the argument above still holds.
+
+## At cluster versions 6 and 7
+
+A replica now takes no checkpoint from before version 6 in place of its log. `nor_does_one_that_has_lost_the_header_of_that_entry` was changed to give its fork such a checkpoint, and passes.
+That is less than it asked before: with a fork of version 6 or 7, its old steps still fail. They are back as `a_log_that_has_lost_a_header_does_not_take_the_history_of_a_fork_at_version_7`, and its twin for 6.
+
+**No fault that Weir promises to survive leads there.**
+
+1. A replica takes a checkpoint only at an entry that it holds, of the same index and term (`may_replace_checkpoint`), and only of its own incarnation.
+2. By Raft's log matching, two logs with that entry are the same up to it, unless a term had two leaders.
+3. That takes a majority which has forgotten its votes. A disk without a proof is mute until it has heard every other voter (I12), and a single broker's waits for the archive.
+4. A growth, a restore and a revival each begin a generation or an incarnation, so the old disks seal nothing in it. Version 4's growth did not, and its checkpoints are the ones that are refused.
+
+What remains are the two [stated limits](../../docs/promises.md) of step 3: a false vouch, and two disks that are rolled back at once. Those lose acknowledged records by themselves. The digest is only a second defence there.
+
+**Why that defence cannot be whole.** Let the damage take every header and checksum in which the two logs differ. That disk is then the same as a sound one with the same damage, which must go on (P1).
+To refuse both was built, and lost 100 records without any fork, as told above. A digest in every write's outline would survive more damage. It changes the log's format and every write, for a case that needs a broken promise, a coincidence and damage together, so it was not built.

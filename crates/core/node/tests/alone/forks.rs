@@ -18,7 +18,7 @@ use crate::broker::*;
 const LOG: LogId = LogId::Shard(SHARD, Incarnation(0));
 const OTHER: BrokerId = BrokerId(1);
 
-async fn founded_at(version: ClusterVersion) -> Broker {
+pub(crate) async fn founded_at(version: ClusterVersion) -> Broker {
     let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1, version };
     let disk = MemoryDisk::new(1);
     open(&disk, BootId(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
@@ -146,6 +146,27 @@ async fn nor_does_one_that_has_lost_the_header_of_that_entry() {
     assert!(!has_truncated(&broker), "it has dropped records that no bucket has");
     let troubles = broker.view.unwrap().brokers[&ME].troubles.join("; ");
     assert!(troubles.contains("its log is damaged"), "{troubles}");
+}
+
+async fn meet_without_the_header(version: ClusterVersion) {
+    let base = founded_at(version).await;
+    let broker = meet(base, &["the forks one"], &["soon damaged!"], as_it_is).await;
+    let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
+    (at - 80..=at).for_each(|at| broker.disk.flip_bit(&file, at));
+    assert_it_keeps_its_log_and_takes_no_record(broker).await;
+}
+
+/// Such a fork takes two leaders in one term, and so a false vouch or two disks that were rolled back at once.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes the history for its own")] // A known issue.
+async fn a_log_that_has_lost_a_header_does_not_take_the_history_of_a_fork_at_version_6() {
+    meet_without_the_header(ClusterVersion::SIXTH).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes the history for its own")] // A known issue.
+async fn a_log_that_has_lost_a_header_does_not_take_the_history_of_a_fork_at_version_7() {
+    meet_without_the_header(ClusterVersion::SEVENTH).await;
 }
 
 #[tokio::test(start_paused = true)]
