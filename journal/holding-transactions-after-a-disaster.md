@@ -51,10 +51,24 @@ A listing that is not archived can be lost in the catalog's revival, and version
 | a move, a split | Groups stay on their shard, so the listings stay true. |
 | undeletion | A topic keeps its id, and its listing goes only after its purge. |
 | a slow bucket | The cluster's first commit, and the end of a hold, each wait for one segment. |
-| the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold, unless it is a restore that has not been resumed. |
+| the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold, unless it is a restore that has not been resumed, or a revival that is not archived. |
 
 ## What the independent tester of disasters found
 
 - A bucket of version 6 was restored, upgraded and then resumed. Neither version's guard applied, and a copier that used `assign` skipped a record. The upgrade now begins the hold in that case.
 - A copier whose first commit is lost is held, but then has no offset, and `auto.offset.reset=latest` skips its input. This is open.
   The catalog's listing does not say which group it was. A cure would make a group's first commit in each partition wait for a seal.
+
+## A disaster at version 6, and then the upgrade
+
+Without a hold, version 6's guards must last across `weir upgrade finish`. The members' marks and the holds on trims are in the ledger, and do. Three things did not, and each had a failing test.
+
+| gap | cure |
+|---|---|
+| The retry of a commit that names no member was let through at version 7, although its member might not know yet that it was put out. So input could be skipped. | That refusal stays for members that are put out while their group holds trims, which only a disaster at version 6 causes. |
+| A shard that could not log a revival in time logged the upgrade first, and then took the revival for one of version 7. It held no trims. | Its leader logs the disaster before that assignment. |
+| A revival that was not archived reached every shard after the upgrade, with the same result. | The upgrade begins the hold. |
+
+Version 6's four holes stay open for its own disasters. A copier that uses `assign`, and that ran through one, skips input at its next commit, before the upgrade or after it.
+To hold at every upgrade that follows a disaster would close that for a copier that has been idle since. But version 6 does not note whether transactions were used, or whether the applications have been restarted.
+So every cluster that was ever restored would refuse trims and stop its exactly-once applications at the upgrade. That was not built.

@@ -164,6 +164,24 @@ mod tests {
     }
 
     #[test]
+    fn a_revival_at_version_6_holds_transactions_if_the_upgrade_comes_before_it_is_archived() {
+        for is_archived in [false, true] {
+            let (catalog, broker) = (&mut founded(ClusterVersion::SIXTH), weir_types::BrokerId(0));
+            let info = crate::BrokerInfo { knows: ClusterVersion::SEVENTH, ..Default::default() };
+            catalog.apply(Command::Register { broker, info }).unwrap();
+            archive(catalog);
+            let (incarnation, among) = (catalog.shard_incarnation(SHARD), [broker].into());
+            let salvage = Box::default();
+            catalog.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+            if is_archived {
+                archive(catalog);
+            }
+            catalog.apply(Command::Upgrade { to: ClusterVersion::SEVENTH }).unwrap();
+            assert_eq!(catalog.transactions_held_since().is_none(), is_archived);
+        }
+    }
+
+    #[test]
     fn a_catalog_that_is_revived_at_version_7_holds_expiry_until_it_is_resumed() {
         for (version, holds) in [(ClusterVersion::SIXTH, false), (ClusterVersion::SEVENTH, true)] {
             let catalog = &mut founded(version);

@@ -43,8 +43,9 @@ impl Catalog {
             self.note_names_of_deleted_topics();
         }
         self.cluster_version = to;
-        // It will be resumed at this version, whose groups rely on the hold.
-        if begins_holds && matches!(self.writes, Writes::AwaitResume { .. }) {
+        // The shards will go on from that disaster at this version, whose groups rely on the hold.
+        let is_unannounced = self.log_ends().len() < self.log_ends.len();
+        if begins_holds && (is_unannounced || matches!(self.writes, Writes::AwaitResume { .. })) {
             self.hold_transactions();
         }
         self.forget_changes_but_of_access(version);

@@ -290,7 +290,10 @@ impl ClassicGroup {
     /// An expelled member learns that it is out only from its next heartbeat, and comes back under another id.
     pub fn may_have_an_unaware_outcast(&self) -> bool {
         self.members.len() < self.full_size
-            || (self.members.is_empty() && self.fence(None) != TopicIdFence::NONE)
+    }
+
+    pub fn has_expelled_its_last(&self) -> bool {
+        self.members.is_empty() && self.fence(None) != TopicIdFence::NONE
     }
 
     pub fn leave(

@@ -152,17 +152,22 @@ impl Coordinator {
             Some(caller) => Vec::from_iter(group.past_lost_output.get(&*caller.member)),
             None => Vec::from_iter(&group.past_lost_output),
         };
+        let is_at_version_6 = !self.version.holds_after_disasters();
+        // Only a disaster at version 6 makes a group hold trims, and its guards outlast the upgrade.
+        let refuses_retries = is_at_version_6 || groups.holds_trims(&commit.group);
         let may_be_unaware = commit.caller.is_none()
-            && !self.version.holds_after_disasters()
             && matches!(self.live.get(&commit.group), Some(LiveGroup::Classic(it))
-                if it.may_have_an_unaware_outcast());
+                if it.may_have_an_unaware_outcast() || (is_at_version_6 && it.has_expelled_its_last()));
         if meant.is_empty() && !may_be_unaware {
             return Ok(());
         }
         self.with_live(now, &commit.group, |live, out| {
             for id in meant {
                 match live {
-                    LiveGroup::Classic(live) => live.expel_past_lost_output(now, id, out),
+                    LiveGroup::Classic(live) if refuses_retries => {
+                        live.expel_past_lost_output(now, id, out)
+                    }
+                    LiveGroup::Classic(live) => live.expel(now, id, out),
                     LiveGroup::Consumer(live) => live.put_out(id, out),
                 }
             }

@@ -123,3 +123,21 @@ fn a_group_holds_no_trim_once_a_member_has_made_a_plain_commit() {
     assert_eq!(stage.ask(commit(Some(&member), &[(SCANS, 5)])), accepted());
     assert_eq!(hold(&stage), None);
 }
+
+#[test]
+fn the_upgrade_lets_no_retry_through_of_a_commit_that_is_past_output_lost_at_version_6() {
+    for is_put_out_first in [false, true] {
+        let mut stage = Stage::new();
+        stage.settle([newcomer(), newcomer()]);
+        lose_output(&mut stage);
+        if !is_put_out_first {
+            stage.coordinator.set_version(weir_types::ClusterVersion::SEVENTH);
+        }
+        assert!(is_unnamed_copy_refused(&mut stage));
+        stage.coordinator.set_version(weir_types::ClusterVersion::SEVENTH);
+        let [first] = stage.settle([newcomer()]);
+        assert!(is_unnamed_copy_refused(&mut stage), "the slower one's retry is let through");
+        stage.settle([newcomer(), again(&first)]);
+        assert!(!is_unnamed_copy_refused(&mut stage));
+    }
+}

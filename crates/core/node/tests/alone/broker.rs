@@ -164,10 +164,14 @@ impl Broker {
 
     /// For one that was founded with that capacity.
     pub async fn restart_with(self, capacity: u64, boot_id: BootId) -> Self {
-        let mut broker =
-            Self::configured(ME, capacity, MEMORY, ClusterVersion::NEWEST, self.disk, boot_id);
+        let mut broker = Self::new_with(capacity, self.disk, boot_id);
         broker.run().await;
         broker
+    }
+
+    /// Likewise, but it has not run yet.
+    pub fn new_with(capacity: u64, disk: MemoryDisk, boot_id: BootId) -> Self {
+        Self::configured(ME, capacity, MEMORY, ClusterVersion::NEWEST, disk, boot_id)
     }
 
     /// It has not run yet.

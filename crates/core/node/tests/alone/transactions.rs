@@ -25,7 +25,10 @@ const LONG: Duration = Duration::from_secs(900);
 
 /// `SCANS` is on the first, and `PARCELS` on the second.
 async fn two_shards() -> Broker {
-    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    with_a_second_shard(Broker::found_with(8 * CAPACITY).await).await
+}
+
+async fn with_a_second_shard(mut broker: Broker) -> Broker {
     broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
     broker.create("parcels", 1).await;
     broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
@@ -683,6 +686,37 @@ async fn a_revival_takes_a_group_on_another_shard_back_only_if_it_loses_that_gro
         let goes_on = copier.send(broker, near).await;
         assert_eq!(goes_on, Err(Refusal::Transaction(Fenced)), "it may be past lost output");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_holds_trims_if_its_shard_hears_of_a_revival_at_version_6_only_with_the_upgrade() {
+    let broker = crate::forks::founded_at(ClusterVersion::SIXTH).await;
+    let broker = &mut with_a_second_shard(broker.restart_with(8 * CAPACITY, BootId(3)).await).await;
+    broker.produce().await.unwrap();
+    let id = id_on(broker, shard_of(broker, GROUP));
+    let mut copier = Producer::start(broker, &id, Classic).await;
+    copier.commit_offset(broker, 1).await;
+    assert_eq!(copier.end(broker, Committing).await, Ok(()));
+    broker.run_and_archive().await;
+
+    // Without a clock the shard logs no disaster, as if it had no leader until the upgrade is finished.
+    let bucket = broker.bucket.clone();
+    *broker = Broker::new_with(8 * CAPACITY, broker.disk.clone(), BootId(4));
+    (broker.bucket, broker.trusts_its_bucket) = (bucket, true);
+    broker.run().await;
+    revive(broker, ShardId(1 - shard_of(broker, GROUP).0)).await;
+    broker.ask(Request::Catalog(Command::Upgrade { to: ClusterVersion::SEVENTH })).await;
+    broker.has_a_clock = true;
+    broker.run_and_archive().await;
+    let (catalog, of_group) = (catalog_of(broker), shard_of(broker, GROUP));
+    assert_eq!((catalog.log_ends().len(), catalog.transactions_held_since()), (1, None));
+    assert_eq!(catalog.transactional_inputs_incomplete_since(of_group), None);
+
+    let trim = Some([(SCANS, Offset(9))].into());
+    let query = GroupRequest::Forward(weir_group::OffsetQuery { trim, ..Default::default() });
+    let GroupReply::Offsets(needed) = ask_group(broker, query).await else { panic!("refused") };
+    assert_eq!(needed.len(), 1, "a trim may take input whose output is lost");
+    assert!(catalog.lists_transactional_input(SCANS.topic, of_group));
 }
 
 #[tokio::test(start_paused = true)]

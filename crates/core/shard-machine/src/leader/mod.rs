@@ -26,6 +26,7 @@ pub(crate) mod sealing;
 pub(crate) mod traffic;
 mod transactional_commits;
 pub(crate) mod transactions;
+mod version_6;
 
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
 use self::transactions::TransactionLead;
+pub(crate) use self::version_6::logs_a_disaster_first;
 use crate::commits::answer_ends;
 use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
@@ -196,7 +198,8 @@ impl ShardLeader {
             }
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
-        let takes_changes = self.is_assigned(turn) && sealing::lost_entry(shard, replica).is_none();
+        let takes_changes =
+            self.is_assigned(turn, shard) && sealing::lost_entry(shard, replica).is_none();
         self.coordination.poll(turn, takes_changes, shard, replica);
         if self.tail.is_open_range_full() {
             self.sealing.sealer.cut_soon();
@@ -211,8 +214,9 @@ impl ShardLeader {
     }
 
     /// Whether the log has every assignment, as far as the catalog here can tell.
-    pub fn is_assigned(&self, turn: &Turn) -> bool {
+    pub fn is_assigned(&self, turn: &Turn, shard: &Shard) -> bool {
         self.assignment_proposer.withheld_bytes().is_none()
+            && !logs_a_disaster_first(turn.catalog, shard)
             && !self.assignment_proposer.is_giving_back()
             && !turn.view.own.fitness.is_catalog_revived
     }
@@ -329,6 +333,7 @@ impl ShardLeader {
             shard,
             self.mover.takes_chunks(),
         ) && replica.takes_proposals()
+            && !logs_a_disaster_first(turn.catalog, shard)
             && self.assignment_proposer.is_due(turn.now, turn.catalog, self.id)
         {
             self.assignment_proposer.offer(turn, self.id, shard, replica);

@@ -5,6 +5,7 @@ use weir_shard::Shard;
 use weir_types::{CatalogVersion, Moment, ProducerEpoch, TransactionRefusal};
 
 use super::ShardReplica;
+use crate::leader::logs_a_disaster_first;
 use crate::leader::transactions::{Proposed, Takes, TransactionLead};
 use crate::turn::Turn;
 
@@ -28,13 +29,15 @@ impl ShardReplica {
         let is_new = turn.catalog.assignment_version(self.id) == CatalogVersion(0);
         let is_open = (self.shard.is_writable() || is_new) && self.is_fit_for_writes(turn);
         let leader = self.leader.as_mut().filter(|it| self.raft.leading() == Some(it.term))?;
-        let is_open = is_open && leader.is_assigned(turn);
+        let is_upgrading = is_open && logs_a_disaster_first(turn.catalog, &self.shard);
+        let is_open = is_open && leader.is_assigned(turn, &self.shard);
         // A cluster that was restored from has the only copy of its unsealed records, and they must be readable.
         let is_ending = turn.view.own.fitness.is_cluster_restored;
         let takes = match (is_open, is_ending) {
             (true, _) => Takes::All,
             (false, true) if self.shard.unsealed_bytes() > 0 => Takes::AbortsAndMarkers,
             (false, true) => Takes::Aborts,
+            (false, false) if is_upgrading => Takes::Aborts,
             (false, false) => Takes::Nothing,
         };
         Some(leader.transactions.propose(turn, takes, &self.shard, &mut self.raft))
