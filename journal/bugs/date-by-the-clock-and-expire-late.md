@@ -45,3 +45,30 @@ A transaction's marker cannot wait, so without an agreed time it gets the time r
 
 **Cost.** Expiry is late by the largest step, for good, and no command resets it. S3 bounds that by 30 minutes, but a bucket that shares the clock does not.
 A stop of the whole cluster hides as much of a step as it is long, from any broker.
+
+## The bucket's clock shows what a stop hides
+
+A stop of S with a step back of B shows as a stop of S − B. Nothing is early while the clocks stay wrong. Once they are set right, what they dated is early by the smaller of B and S.
+
+| option | verdict |
+|---|---|
+| **Compare the agreed time with the `Date` of the bucket's answers** | Chosen. To be behind it is noted as a step back, by the same command, so no format changes. It also catches clocks that were behind from the start, or that drift together. |
+| `Last-Modified` | It is the same clock, and says only when an old object was written. |
+| Note a later step forward | It misses a correction in a second stop. And a suspended machine looks the same to its monotonic clock, so retention would be late for good by the longest suspension. Not built. |
+| Never believe a stop | Retention would be late by the sum of all stops. |
+| Always expire 15 minutes late | It needs no witness but S3's refusals. But a retention of a minute would last sixteen in every sound cluster. |
+
+The `Date` is rounded down and arrives late, so a right clock never seems behind, however slow the bucket. For the same reason, up to two seconds and the answer's delay go unnoticed.
+A bucket whose clock is ahead delays retention, by 15 minutes at most, and expires nothing. The leader's roll call already asks every 4 s, so there is no new request.
+
+`test_clocks_that_were_set_back_by_less_than_their_stop_make_nothing_expire_early` holds it on real processes. The simulator's bucket dates no answer, so its seeds do not exercise the rule.
+
+**What is left.** The bucket shares the wrong clock, or is down until that is set right. Take two histories with a second stop, in which the clocks are corrected:
+
+| history | first stop | clocks after it | second stop | a record from between them is |
+|---|---|---|---|---|
+| sound | S − B | right | T + B | T + B old |
+| wrong | S | B behind | T | T old |
+
+Every clock, file and answer is the same in both, and B can be as long as the first stop. So a rule that is never early in the second must be late in the first, by the length of every stop.
+`a_step_back_that_a_stop_hides_makes_nothing_expire_early_if_the_bucket_shares_it` is expected to fail. It corrects the clock while the broker runs, which only the rejected rule about steps forward would cure.

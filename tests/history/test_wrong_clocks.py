@@ -189,6 +189,34 @@ def test_clocks_that_were_wrongly_set_back_in_a_stop_make_nothing_expire_early(c
     assert_nothing_is_lost(cluster, stamped)
 
 
+@pytest.mark.parametrize("brokers", [1, 3])
+def test_clocks_that_were_set_back_by_less_than_their_stop_make_nothing_expire_early(clocks, start_cluster, tmp_path, brokers):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=QUICK)
+    stamped = Topic(cluster, config={"retention.ms": "300000", "message.timestamp.type": "LogAppendTime"})
+    witness = Topic(cluster, "witness", 1, config={"retention.ms": "300000"})
+    wait_until(lambda: sum(it.stat().st_size > 0 for it in cluster.dir.rglob("time")) == brokers, "the time to be noted")
+
+    # By the bucket's clock the stop takes a day, and by the brokers' ten minutes less.
+    clocks.restart_shifted(cluster.brokers, DAY - 600)
+    (tmp_path / "of-the-bucket").mkdir()
+    Clocks(tmp_path / "of-the-bucket").restart_shifted([cluster.bucket], DAY)
+    stamped.write(100)
+    cluster.wait_sealed()
+    wait_until(lambda: cluster.status()["clock_step_back_ms"] > 590_000, "the clocks to be found behind")
+
+    # Without that file, the brokers believe their corrected clocks at once, and not after an hour.
+    for broker in cluster.brokers:
+        broker.kill()
+    for file in list(cluster.dir.rglob("time")):
+        file.unlink()
+    clocks.shift_restarted(DAY)
+    for broker in cluster.brokers:
+        broker.restart()
+    assert not send_batch(witness, [int((time.time() + DAY - 1200) * 1000)])
+    wait_until(lambda: witness.bounds(0) == (1, 1), "retention to take an old record")
+    assert_nothing_is_lost(cluster, stamped)
+
+
 def leads_of_dates(topic, producer=None):
     """Writes a record to each partition. Returns how many seconds ahead of the true time each was dated."""
     producer, reports = producer or topic.producer(), []

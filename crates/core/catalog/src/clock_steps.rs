@@ -11,7 +11,7 @@ use crate::Catalog;
 use crate::command::Accepted;
 
 impl Catalog {
-    /// The furthest that most clocks have been behind the highest time that they had reached.
+    /// The furthest that most clocks have been behind the highest time that they had reached, or behind the bucket's.
     pub fn clock_step_back(&self) -> Duration {
         self.clock_step_back
     }

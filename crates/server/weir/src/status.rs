@@ -155,7 +155,7 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     if status.clock_step_back_ms > 0 {
         let step = status.clock_step_back_ms.div_ceil(1000);
         println!(
-            "The clocks were once set back by {step} s, so records and deleted topics are kept that much longer."
+            "The clocks were once set back, or behind the bucket's, by {step} s, so records and deleted topics are kept that much longer."
         );
     }
     for change in &status.changes {

@@ -46,7 +46,7 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
             };
             let both = timeout(within, async { tokio::try_join!(biased; read, write).map(drop) });
             let late = |_| Err(BucketError::Unavailable("no answer in time".into()));
-            Checked::RollCall(both.await.unwrap_or_else(late))
+            Checked::RollCall(both.await.unwrap_or_else(late).map(|()| bucket.time()))
         }
         CheckJob::Heartbeat { cluster, generation, me, may_delete } => {
             let heartbeat = BucketHeartbeat { cluster, generation, broker: me, at: wall };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Claim, Founding};
 use weir_index::BucketError;
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, Generation};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, Generation, Timestamp};
 
 pub enum CheckJob {
     /// Looks for the archive's end, and then writes the marker if there is one to write.
@@ -48,7 +48,8 @@ pub enum Checked {
     Claim(ArchiveSegmentNumber, Result<Option<Claim>, ArchiveError>),
     /// With whether it was found.
     Segment(SegmentEnd, bool),
-    RollCall(Result<(), BucketError>),
+    /// With a time that the bucket's clock has passed, if it has shown one.
+    RollCall(Result<Option<Timestamp>, BucketError>),
     Heartbeat {
         is_written: bool,
     },

@@ -298,7 +298,7 @@ impl BucketCheck {
                 self.claims.looked(now, of, found);
             }
             Checked::Segment(end, is_found) => self.looked_for_segment(now, end, is_found),
-            Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
+            Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome.map(drop)),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }
     }

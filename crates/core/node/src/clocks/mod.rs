@@ -10,6 +10,8 @@
 //! - They expire by the highest time *reached*, less the catalog's largest step back from it. That follows
 //!   a step forward only after an hour, since a bad time server moves every clock at once. The monotonic
 //!   clock does not outlive the process, so a stop counts as such a step.
+//!
+//! A stop hides a step back, unless the bucket has a clock of its own. So to be behind that counts as a step too.
 
 mod own;
 #[cfg(test)]
@@ -32,6 +34,8 @@ use crate::ClusterTime;
 const DOUBT_A_STEP_FOR: Duration = Duration::from_secs(3600);
 /// After a pause, the first heartbeats that are read are old ones.
 const HEARTBEATS_ARE_FRESH_AFTER: Duration = Duration::from_secs(5);
+/// S3 accepts no clock that is further from its own. It bounds what a bucket's wrong clock can cost.
+const FURTHEST_BEHIND_THE_BUCKET: Duration = Duration::from_secs(15 * 60);
 
 /// What the catalog says.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +60,8 @@ pub(crate) struct Clocks {
     doubted: Option<(Moment, RunningTime)>,
     /// Since when its own has been far from the others, and how far from the middle one of those.
     apart: Option<(Moment, i64)>,
+    /// How far the time by which it dates records was behind the bucket's last answer.
+    behind_the_bucket: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +94,13 @@ impl Clocks {
         let running = |time| RunningTime::new(now, time);
         let [vote, agreed, reached] = [vote, agreed, reached].map(|it| it.map(running));
         self.peers.insert(from, Heard { at: now, wall: running(wall), vote, agreed, reached });
+    }
+
+    /// The bucket's clock has `passed` that time. So a late answer never makes a right clock seem behind.
+    pub fn hear_the_bucket(&mut self, now: Moment, passed: Timestamp) {
+        let (time, bucket) = (self.time(), RunningTime::new(now, passed));
+        let behind = time.clock.filter(|_| !time.is_unknown).map(|it| bucket.ahead_of(it));
+        self.behind_the_bucket = behind.unwrap_or_default().min(FURTHEST_BEHIND_THE_BUCKET);
     }
 
     /// For the peers.
@@ -198,6 +211,7 @@ impl Clocks {
             it.reached.zip(it.vote).map_or(Duration::ZERO, |(reached, vote)| reached.ahead_of(vote))
         });
         let (step, _) = middle(steps).filter(|_| self.hears_enough())?;
+        let step = step.max(self.behind_the_bucket);
         (step >= self.terms.step_back? + LEAST_STEP).then_some(step)
     }
 

@@ -291,3 +291,48 @@ fn nothing_expires_by_a_later_time_than_the_agreed_one_by_which_wrong_clocks_dat
     it.read(0, 0, Accepts);
     assert_eq!(it.expiry(), Some(-2));
 }
+
+/// It is stopped for a day, and comes back `behind` by so much. Its clock is set right a minute later.
+/// Returns the age of what it dated first, two hours after that: the true one, and the one that retention goes by.
+fn ages_after_a_stop(behind: i64, bucket_behind: i64) -> (i64, i64) {
+    let mut it = Broker::resumed();
+    it.read(0, DAY - behind, Accepts);
+    let date = it.date().unwrap();
+    it.clocks.hear_the_bucket(at(0), time(DAY - bucket_behind));
+    it.read(1, DAY - behind + 1, Accepts);
+    for now in [60, 3660, 7260] {
+        it.read(now, DAY + now, Accepts);
+        it.clocks.hear_the_bucket(at(now), time(DAY + now));
+    }
+    (it.now, it.expiry().unwrap() - date)
+}
+
+#[test]
+fn a_step_back_that_a_stop_hides_makes_nothing_expire_early_if_the_bucket_has_its_own_clock() {
+    for behind in [0, 2, 600, 900] {
+        let (age, for_retention) = ages_after_a_stop(behind, 0);
+        assert_eq!(for_retention, age, "{behind} s behind");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it expires early")] // A known issue.
+fn a_step_back_that_a_stop_hides_makes_nothing_expire_early_if_the_bucket_shares_it() {
+    let (age, for_retention) = ages_after_a_stop(600, 600);
+    assert!(for_retention <= age, "it expires early");
+}
+
+#[test]
+fn a_buckets_wrong_clock_expires_nothing_and_delays_retention_by_a_quarter_of_an_hour_at_most() {
+    for (bucket_behind, late_by) in [(DAY, 0), (-60, 60), (-DAY, 900)] {
+        let (age, for_retention) = ages_after_a_stop(0, bucket_behind);
+        assert_eq!(age - for_retention, late_by);
+    }
+}
+
+#[test]
+fn one_clock_of_three_that_is_behind_the_buckets_delays_nothing() {
+    let mut it = Broker::showing(&[-600, 0, 0]);
+    it.clocks.hear_the_bucket(at(0), time(0));
+    assert_eq!(it.clocks.step_back_to_note(), None);
+}

@@ -1,6 +1,6 @@
 //! Routes the result of each job to the part that started it.
 
-use weir_machine::interface::job::{Finished, ForRevival};
+use weir_machine::interface::job::{Checked, Finished, ForRevival};
 use weir_types::{LogId, Moment};
 
 use super::Node;
@@ -18,6 +18,9 @@ impl Node {
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
             Finished::Checked(checked) => {
+                if let Checked::RollCall(Ok(Some(passed))) = checked {
+                    self.clocks.hear_the_bucket(now, passed);
+                }
                 self.bucket_check.finished(now, checked, &self.copy.catalog, &self.peer_table);
             }
             Finished::ArchiveEnd(newest) => {

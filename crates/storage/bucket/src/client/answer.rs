@@ -12,6 +12,7 @@ use reqwest::StatusCode;
 use reqwest::header::HeaderMap;
 use serde::Deserialize;
 use weir_index::BucketError;
+use weir_types::Timestamp;
 
 use super::Listed;
 
@@ -101,6 +102,12 @@ impl Answer {
         let headers = lines.map(header).collect::<Option<_>>()?;
         let body = Bytes::copy_from_slice(&text[end_of_head + 2..]);
         Some(Self { status, headers, body, bucket: String::new() })
+    }
+
+    /// When it was sent, by the bucket's clock, rounded down to a second.
+    pub fn date(&self) -> Option<Timestamp> {
+        let date = self.headers.get("date")?.to_str().ok()?;
+        Some(Timestamp(chrono::DateTime::parse_from_rfc2822(date).ok()?.timestamp_millis()))
     }
 
     /// The answer to a create-only PUT of a body with this checksum.

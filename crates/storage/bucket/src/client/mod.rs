@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use weir_index::BucketError;
+use weir_types::Timestamp;
 
 pub use answer::{Answer, ListingPage, ODD_ANSWERS, Receipt};
 pub use backoff::{Backoff, retry};
@@ -50,6 +51,11 @@ pub trait Bucket: Send + Sync {
 
     /// A key that is absent counts as deleted. After an error, any of them may be left.
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError>;
+
+    /// A time that the bucket's own clock has passed, if its last answer was dated.
+    fn time(&self) -> Option<Timestamp> {
+        None
+    }
 }
 
 pub const LISTING_PAGE: usize = 1000;

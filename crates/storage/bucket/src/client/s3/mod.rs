@@ -21,7 +21,7 @@ use reqwest::Body;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use weir_index::Pace;
-use weir_types::Histogram;
+use weir_types::{Histogram, Timestamp};
 
 pub use self::config::BucketConfig;
 use self::hedge::Hedges;
@@ -40,6 +40,8 @@ pub struct S3Bucket {
     hedges: Hedges,
     counts: Mutex<BucketCounts>,
     latencies: Mutex<BucketLatencies>,
+    /// The date of the last answer that was believed.
+    date: Mutex<Option<Timestamp>>,
 }
 
 /// Of the requests that have ended, well or not. A PUT that Weir paces is timed from its last byte.
@@ -57,8 +59,8 @@ type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
-        let (hedges, counts, latencies) = Default::default();
-        Ok(Self { http: Http::new(config)?, hedges, counts, latencies })
+        let (hedges, counts, latencies, date) = Default::default();
+        Ok(Self { http: Http::new(config)?, hedges, counts, latencies, date })
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -69,7 +71,7 @@ impl S3Bucket {
         self.latencies.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    fn time(&self, operation: Operation, since: Instant) {
+    fn note_latency(&self, operation: Operation, since: Instant) {
         let mut latencies = self.latencies.lock().unwrap_or_else(PoisonError::into_inner);
         operation(&mut latencies).record(since.elapsed(), 1);
     }
@@ -112,7 +114,7 @@ impl S3Bucket {
         let hedge = || send(Connection::New, None, SentAt::now());
         let first = first.map(|it| it.unwrap_or_else(|| Err(self.failed(no_answer()))));
         let outcome = self.hedges.race(first, &sent_at, hedge).await;
-        self.time(|it| &mut it.put, if is_paced { sent_at.get() } else { began });
+        self.note_latency(|it| &mut it.put, if is_paced { sent_at.get() } else { began });
         outcome.inspect(|()| self.count().put_bytes += size)
     }
 
@@ -126,8 +128,15 @@ impl S3Bucket {
         let (began, sent) =
             (Instant::now(), self.http.send(Connection::Any, &request, body.into()));
         let head = timeout(SHORTEST_SILENCE, sent).await.unwrap_or_else(|_| Err(no_answer()));
-        self.time(operation, began);
-        let judged = async { judge(self.http.receive(&request, head?).await?) };
+        self.note_latency(operation, began);
+        let judged = async {
+            let answer = self.http.receive(&request, head?).await?;
+            let (date, outcome) = (answer.date(), judge(answer));
+            if outcome.as_ref().err().is_none_or(BucketError::is_an_answer) {
+                *self.date.lock().unwrap_or_else(PoisonError::into_inner) = date;
+            }
+            outcome
+        };
         judged.await.map_err(|error| self.failed(error))
     }
 
@@ -195,5 +204,9 @@ impl Bucket for S3Bucket {
             self.ask(|it| &mut it.delete, request, |it| it.to_delete(&keys)).await?;
         }
         Ok(())
+    }
+
+    fn time(&self) -> Option<Timestamp> {
+        *self.date.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
