@@ -147,6 +147,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Measuring latency and lag without slowing the broker](observability.md).
 - [Metrics for each API, topic and connection](metrics-for-apis-and-topics.md). In memory that each thread keeps to itself.
 - [Holding exactly-once applications after a disaster](holding-transactions-after-a-disaster.md). Only the operator knows that they have stopped.
+- [A group's first commit](a-groups-first-commit.md). The catalog lists it until it is sealed, so a disaster leaves a start.
 - [Changes that a disaster would undo](changes-that-a-disaster-would-undo.md). Hold expiry, repeat uncertain entries, and confirm nothing that the bucket lacks.
 - [The status page](the-status-page.md). Searching one shared survey, saying a trouble once, and what looking at it found.
 - [A lease on users and ACLs](a-lease-on-access-rules.md). Why a broker that is cut off reads the archive, and closes its port in place of denying.

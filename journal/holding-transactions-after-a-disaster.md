@@ -56,8 +56,7 @@ A listing that is not archived can be lost in the catalog's revival, and version
 ## What the independent tester of disasters found
 
 - A bucket of version 6 was restored, upgraded and then resumed. Neither version's guard applied, and a copier that used `assign` skipped a record. The upgrade now begins the hold in that case.
-- A copier whose first commit is lost is held, but then has no offset, and `auto.offset.reset=latest` skips its input. This is open.
-  The catalog's listing does not say which group it was. A cure would make a group's first commit in each partition wait for a seal.
+- A copier whose first commit is lost is held, but then has no offset, and `auto.offset.reset=latest` skips its input. [That has its own cure](a-groups-first-commit.md).
 
 ## A disaster at version 6, and then the upgrade
 

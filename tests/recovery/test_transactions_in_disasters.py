@@ -518,14 +518,7 @@ def test_no_trim_takes_the_input_of_a_group_of_which_a_restore_has_lost_every_tr
     weir(*trim)
 
 
-BEGINS_AT_THE_END = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="input was skipped"),
-    reason="the restored group has no offset, and nothing shows that it ever had one",
-)
-
-
-@pytest.mark.parametrize("reset", ["earliest", pytest.param("latest", marks=BEGINS_AT_THE_END)])
+@pytest.mark.parametrize("reset", ["earliest", "latest"])
 def test_a_copier_whose_first_commit_a_restore_has_lost_reads_that_input_again(start_cluster, reset):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
     for topic in "orders", "payments", "filler":
@@ -545,6 +538,93 @@ def test_a_copier_whose_first_commit_a_restore_has_lost_reads_that_input_again(s
         copier.assign([TopicPartition("orders", 0)])
         (record_or_end,) = wait_until(lambda: copier.consume(1, 0.1), "a record, or the end")
     assert read(cluster) or record_or_end.value() == b"first", "input was skipped"
+
+
+@pytest.mark.parametrize("disaster", ["a restore", "a revival"])
+@pytest.mark.parametrize("after_a_plain_commit", [False, True])
+def test_a_group_gets_a_start_just_where_a_disaster_has_taken_all_its_commits(start_cluster, disaster, after_a_plain_commit):
+    """Neither the group's shard, nor any survivor, has a trace of them."""
+    cluster = start_cluster(brokers=6, shards=2, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    settle(cluster)
+    status = cluster.status()
+    lost, live = sorted(status["shards"], key=lambda it: len(set(it["replicas"]) & set(status["catalog"]["replicas"])))
+    asked, group = cluster.brokers[live["replicas"][0]], group_led_by(cluster, set(lost["replicas"]))
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic, 2)
+    source = shards_of(cluster, "orders").index(live["id"])
+    weir("produce", "orders", f"--partition={source}", f"--bootstrap={cluster.bootstrap}", input="first")
+    copier = begin(cluster, "copier", "output", "output")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as member:
+        if after_a_plain_commit:
+            member.commit(offsets=[TopicPartition("orders", source, 0)], asynchronous=False)
+        copier.send_offsets_to_transaction([TopicPartition("orders", source, 1)], member.consumer_group_metadata(), 120)
+    copier.commit_transaction(120)
+    wait_until(lambda: committed(asked.kafka, group, "orders", source) == 1, "the group's marker")
+
+    if disaster == "a restore":
+        pause_all(cluster.brokers)
+        lose_every_disk_and_restore(cluster)
+    else:
+        stricken = [cluster.brokers[id] for id in lost["replicas"]]
+        pause_all(stricken)
+        replace_disks(*stricken)
+        cluster.wait_for_trouble(f"revive --shard {lost['id']}")
+        revive(asked, f"--shard={lost['id']}")
+    assert [committed(asked.kafka, group, "orders", it) for it in (source, 1 - source)] == [0, -1]
+
+
+def test_only_a_first_commit_waits_for_the_bucket_and_its_group_keeps_a_start_if_it_times_out(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    for topic in "orders", "refunds", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+        weir("produce", topic, f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    commit_in_a_transaction(cluster, "orders", 1)
+    cluster.bucket.set_faults(down=True)
+    commit_in_a_transaction(cluster, "orders", 2)
+
+    copier = begin(cluster, "copier", "output")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as outsider, pytest.raises(KafkaException):
+        copier.send_offsets_to_transaction([TopicPartition("refunds", 0, 1)], outsider.consumer_group_metadata(), 10)
+    assert committed(cluster.brokers[0].kafka, "copiers", "refunds", 0) == 0
+    cluster.bucket.set_faults()
+    commit_in_a_transaction(cluster, "refunds", 1)
+
+
+def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_nothing(start_cluster):
+    """With the timeout of Kafka Streams, and an archive that is always busy with seals."""
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+
+    def copy(group):
+        copier = begin(cluster, "copier", "output", **{"transaction.timeout.ms": 10_000})
+        with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})) as outsider, suppress(KafkaException):
+            copier.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], outsider.consumer_group_metadata(), 120)
+            copier.commit_transaction(120)
+            return True
+
+    for group in "first", "second", "third":
+        if not copy(group):
+            begin(cluster, "copier")
+            assert committed(cluster.brokers[0].kafka, group, "orders", 0) in (0, 1), "input would be skipped"
+            assert copy(group)
+
+
+def test_a_restore_gives_no_start_to_a_deleted_group_whose_first_commit_was_sealed(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    commit_in_a_transaction(cluster, "orders", 1)
+    for _ in range(5):  # Nothing shows when the catalog has forgotten it, which takes a seal and a segment of the archive.
+        weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="more")
+        cluster.wait_sealed()
+    assert ask(cluster.brokers[0].kafka, "DeleteGroups", 1, GroupsNames=["copiers"])["Results"][0]["ErrorCode"] == 0
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    assert committed(cluster.brokers[0].kafka, "copiers", "orders", 0) == -1
 
 
 @pytest.mark.parametrize("commits_at_version", [6, 7])

@@ -192,6 +192,9 @@ impl Catalog {
             Command::ListTransactionalInputs { shard, topics, completes } => {
                 Ok(self.list_transactional_inputs(shard, topics, completes, version))
             }
+            Command::ChangeFirstCommits { shard, listed, forgotten } => {
+                Ok(self.change_first_commits(shard, listed, forgotten, version))
+            }
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
             }

@@ -12,8 +12,8 @@ use weir_types::{
 
 use crate::backlog::{Reveals, Urgency};
 use crate::{
-    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, QuotaEntity, QuotaKind, Retention,
-    TopicDeletion, TopicOutline,
+    ArchiveSegmentNumber, BrokerInfo, FirstCommit, FirstCommitId, HandOver, MoveId, QuotaEntity,
+    QuotaKind, Retention, TopicDeletion, TopicOutline,
 };
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
@@ -84,6 +84,12 @@ pub enum Command {
         topics: BTreeSet<TopicId>,
         /// With these, it has listed all from before that version.
         completes: Option<CatalogVersion>,
+    },
+    /// Lists first commits that the shard is about to take, and forgets some that it has sealed.
+    ChangeFirstCommits {
+        shard: ShardId,
+        listed: Vec<FirstCommit>,
+        forgotten: Vec<FirstCommitId>,
     },
     /// Gives up on a shard's log, and starts a new one from what was sealed, past a hole in each of
     /// its partitions.

@@ -1,8 +1,9 @@
-//! What the catalog stores for `hold_commands` and `transactional_inputs`.
+//! What the catalog stores for `hold_commands`, `transactional_inputs` and `first_commits`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use weir_types::{CatalogVersion, ShardId, TopicId};
+use weir_types::{CatalogVersion, PartitionId, ShardId, Term, TopicId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Holds {
@@ -20,4 +21,27 @@ pub(crate) struct TransactionalInputs {
     pub by_shard: BTreeMap<ShardId, BTreeSet<TopicId>>,
     /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
     pub incomplete: BTreeMap<ShardId, CatalogVersion>,
+    pub first_commits: BTreeMap<ShardId, Arc<FirstCommits>>,
+}
+
+/// The term of the shard's leader that listed it, and a serial number in that term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FirstCommitId(pub Term, pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirstCommit {
+    pub id: FirstCommitId,
+    pub group: String,
+    /// Whose share it takes.
+    pub user: String,
+    pub partitions: BTreeSet<PartitionId>,
+}
+
+/// One shard's, each with the command that listed it.
+pub(crate) type FirstCommits = BTreeMap<FirstCommitId, (Arc<FirstCommit>, CatalogVersion)>;
+
+impl FirstCommit {
+    pub fn weight(&self) -> usize {
+        64 + self.group.len() + self.user.len() + size_of::<PartitionId>() * self.partitions.len()
+    }
 }

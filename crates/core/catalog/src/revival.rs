@@ -408,6 +408,7 @@ fn is_repeated(command: &Command) -> bool {
         | NoteEnds { .. }
         | SearchedForOrphans { .. }
         | ListTransactionalInputs { .. }
+        | ChangeFirstCommits { .. }
         | SplitGroups { .. } => false,
         Requested { .. } => false,
     }

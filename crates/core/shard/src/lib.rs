@@ -30,6 +30,7 @@ mod compressing;
 mod delta;
 mod disaster;
 mod fair_queue;
+mod first_offsets;
 mod format;
 mod gaps;
 mod kept_checkpoints;

@@ -21,6 +21,7 @@ use weir_types::{
 };
 
 use crate::command::{self, Decoded};
+use crate::first_offsets::FirstOffsets;
 use crate::kept_checkpoints::KeptCheckpoints;
 use crate::ledger::partition::{Span, Spans};
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
@@ -41,6 +42,7 @@ pub struct Shard {
     /// No later abort marker of the partition is in a range that has been cut since this was restored.
     pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
     pub(crate) last_transactional_write: LogIndex,
+    first_offsets: FirstOffsets,
 }
 
 /// The entries after `from`, up to and including the cut at `to`.
@@ -154,6 +156,7 @@ impl Shard {
             entry_bytes: 0,
             last_aborts: FxHashMap::default(),
             last_transactional_write: at,
+            first_offsets: FirstOffsets::default(),
         })
     }
 
@@ -231,6 +234,7 @@ impl Shard {
                 if change.changes_offsets() {
                     self.open.commit_bytes += entry.data.len() as u64;
                 }
+                self.first_offsets.note(&change, &self.ledger.groups, self.open.from);
                 Applied::Group(self.ledger.change_groups(&change))
             }
             Decoded::Command(ShardCommand::Freeze) => {
@@ -348,6 +352,7 @@ impl Shard {
             spans,
             aborted,
         });
+        self.first_offsets.forget_before(self.sealed_through());
         Applied::Cut(to.index)
     }
 
@@ -554,6 +559,12 @@ impl Shard {
     /// How far the log must be sealed, for the bucket to have all that is applied now.
     pub fn seal_of_the_present(&self) -> LogIndex {
         LogIndex(self.last_cut().0 + u64::from(self.is_dirty()))
+    }
+
+    /// Whether a disaster could leave the group with no offset there. An offset that a transaction has
+    /// committed is safe, since the catalog lists it until it is sealed.
+    pub fn may_lose_place(&self, group: &str, partition: PartitionId) -> bool {
+        self.first_offsets.may_lose_place(self.groups(), self.sealed_through(), (group, partition))
     }
 
     pub fn unsealed(&self) -> &VecDeque<Range> {

@@ -185,6 +185,13 @@ impl Format for Command {
                     completes_version: completes.to_proto(),
                 })
             }
+            Self::ChangeFirstCommits { shard, listed, forgotten } => {
+                Kind::ChangeFirstCommits(ChangeFirstCommits {
+                    shard: shard.to_proto(),
+                    listed: listed.to_proto(),
+                    forgotten: forgotten.to_proto(),
+                })
+            }
             Self::Revive { shard, incarnation, among, salvage } => {
                 let FinalSeals { committed, uncertain, closed_at } = &**salvage;
                 Kind::ReviveShard(ReviveShard {
@@ -359,6 +366,11 @@ impl Format for Command {
                 shard: live(it.shard)?,
                 topics: live(it.topics)?,
                 completes: live(it.completes_version)?,
+            },
+            Kind::ChangeFirstCommits(it) => Self::ChangeFirstCommits {
+                shard: live(it.shard)?,
+                listed: live(it.listed)?,
+                forgotten: live(it.forgotten)?,
             },
             Kind::ReviveShard(it) => Self::Revive {
                 shard: live(it.shard)?,

@@ -358,10 +358,15 @@ fn what_waits_for_the_operator_keeps_its_encoding() {
         transactions_resumed_at: resumed,
         expiry: true,
     };
+    let id = crate::FirstCommitId(weir_types::Term(3), 1);
+    let (group, user) = ("copiers".into(), "ann".into());
+    let commit = crate::FirstCommit { id, group, user, partitions: [PARTITION].into() };
+    let first_commits = [(id, (Arc::new(commit.clone()), CatalogVersion(41)))].into();
     let transactional_inputs = Arc::new(crate::holds::TransactionalInputs {
         first_listed_at: first,
         by_shard: [(SHARD, [TOPIC].into())].into(),
         incomplete: [(ShardId(0), CatalogVersion(40))].into(),
+        first_commits: [(SHARD, Arc::new(first_commits))].into(),
     });
     let catalog = Catalog { holds, transactional_inputs, ..Catalog::found(FOUNDING) };
     check_sample("catalog/holds", &catalog);
@@ -373,6 +378,9 @@ fn what_waits_for_the_operator_keeps_its_encoding() {
     let list =
         Command::ListTransactionalInputs { shard: SHARD, topics: [TOPIC].into(), completes: first };
     check_sample("catalog/commands/list-transactional-inputs", &list);
+    let forgotten = vec![crate::FirstCommitId(weir_types::Term(2), 7)];
+    let change = Command::ChangeFirstCommits { shard: SHARD, listed: vec![commit], forgotten };
+    check_sample("catalog/commands/change-first-commits", &change);
 }
 
 #[test]

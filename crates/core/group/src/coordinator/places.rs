@@ -15,8 +15,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::partitions_of;
 use crate::{
-    Committed, GroupChange, GroupRefusal, GroupRequest, Groups, KnownTopics, LowerCommits,
-    MemberEpoch, PartitionSet, limits,
+    Committed, GroupChange, GroupEffect, GroupRefusal, GroupRequest, Groups, KnownTopics,
+    LowerCommits, MemberEpoch, PartitionSet, limits,
 };
 
 impl Coordinator {
@@ -93,6 +93,18 @@ impl Coordinator {
             })
         });
         self.store_starts(topics, (group, user), &Vec::from_iter(outdated.map(|(id, _)| *id)));
+    }
+
+    /// For a group that may have lost its first offsets there. Its caller sees in `groups` what came of it.
+    pub fn give_starts(
+        &mut self,
+        topics: &dyn KnownTopics,
+        (group, user): (&str, &str),
+        lacking: &[PartitionId],
+        out: &mut Vec<GroupEffect>,
+    ) {
+        self.store_starts(topics, (group, user), lacking);
+        out.append(&mut self.outbox.effects);
     }
 
     fn store_starts(

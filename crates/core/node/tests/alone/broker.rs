@@ -458,6 +458,21 @@ impl Broker {
         self.replies.remove(&Ticket(0)).expect("every request is answered")
     }
 
+    /// Runs only until it is answered, and a few turns more.
+    pub async fn ask_briefly(&mut self, request: Request) -> Reply {
+        self.node.ask(self.now, request, Ticket(0));
+        for _ in 0..500 {
+            let reply = self.replies.remove(&Ticket(0));
+            for _ in 0..if reply.is_some() { 30 } else { 1 } {
+                self.turn().await;
+            }
+            if let Some(reply) = reply {
+                return reply;
+            }
+        }
+        panic!("every request is answered")
+    }
+
     pub async fn create(&mut self, name: &str, partitions: u32) {
         assert!(matches!(self.ask(creation(name, partitions)).await, Reply::Catalog(Ok(Ok(_)))));
     }

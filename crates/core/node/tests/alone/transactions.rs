@@ -165,11 +165,17 @@ async fn commit_offset(
 ) -> GroupReply {
     let offsets = vec![(SCANS, Committed { offset: Offset(offset), ..Committed::default() })];
     let commit = Commit { group: GROUP.into(), transactor, offsets, ..Commit::default() };
-    let reply = ask_group(broker, GroupRequest::Commit(commit.clone())).await;
+    let first =
+        Request::Group(shard_of(broker, GROUP), GroupRequest::Commit(commit.clone()).into());
+    let Reply::Group(Ok(reply)) = broker.ask_briefly(first).await else { panic!("no leader") };
     if reply != GroupReply::Refused(GroupRefusal::Busy) {
+        broker.run().await;
         return reply;
     }
-    // The cluster's first one waits for the archive.
+    // A first one waits for the archive. If that took seconds, the group would be given a start.
+    let catalog = &broker.view.as_ref().unwrap().catalog;
+    let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+    broker.ask_briefly(Request::Catalog(Command::Archived { segment, through })).await;
     broker.archive().await;
     ask_group(broker, GroupRequest::Commit(commit)).await
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
-    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
+    ChangeId, Commit, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
     GroupReply, GroupRequest,
 };
 use weir_log::footprint;
@@ -18,6 +18,7 @@ use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
+use super::first_commits::FirstCommits;
 use super::lowerings::Lowerings;
 use super::transactional_commits::TransactionalCommits;
 use crate::turn::Turn;
@@ -40,6 +41,7 @@ pub(crate) struct Coordination {
     deletions: BTreeSet<Ticket>,
     lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
+    first_commits: FirstCommits,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
@@ -66,6 +68,7 @@ impl Coordination {
             deletions: BTreeSet::new(),
             lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
+            first_commits: FirstCommits::new(turn, (id, incarnation), term),
             keep_house_at: turn.now,
             paced_until: turn.now,
             slowed_until: turn.now,
@@ -92,7 +95,7 @@ impl Coordination {
             return self.reply(ticket, state.still_needed(shard.groups(), ends, starts));
         }
         if let GroupRequest::Commit(commit) = &call.request
-            && let Err(why) = self.transactional_commits.admit(turn.catalog, shard, ticket, commit)
+            && let Err(why) = self.admit(turn, shard, ticket, commit)
         {
             return self.reply(ticket, GroupReply::Refused(why));
         }
@@ -114,6 +117,32 @@ impl Coordination {
             call,
             &mut self.effects,
         );
+    }
+
+    /// A transaction's commit asks for both of its listings at once, so that they are archived together.
+    fn admit(
+        &mut self,
+        turn: &Turn,
+        shard: &Shard,
+        ticket: Ticket,
+        commit: &Commit,
+    ) -> Result<(), GroupRefusal> {
+        let verdict = self.transactional_commits.admit(turn.catalog, shard, ticket, commit);
+        let must_wait = commit.transactor.is_some()
+            && matches!(verdict, Ok(()) | Err(GroupRefusal::Busy))
+            && !self.first_commits.admits(turn, shard, ticket, commit);
+        if must_wait { Err(GroupRefusal::Busy) } else { verdict }
+    }
+
+    /// Whether it would be told "no offset" where a disaster may have taken one.
+    pub fn owes_starts(&self, request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+        use GroupRequest::{FetchOffsets, FetchOffsetsAfter};
+        matches!(request, FetchOffsets { group, .. } | FetchOffsetsAfter { group, .. }
+            if self.first_commits.owes_starts(catalog, shard, group))
+    }
+
+    pub fn take_wish_for_a_seal(&mut self) -> bool {
+        std::mem::take(&mut self.first_commits.wants_a_seal)
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: GroupReply) {
@@ -146,6 +175,10 @@ impl Coordination {
         shard: &Shard,
     ) {
         self.transactional_commits.tell_the_catalog(turn, shard);
+        for it in self.first_commits.poll(turn, shard) {
+            let (of, lacking) = ((&*it.group, &*it.user), Vec::from_iter(it.partitions));
+            self.coordinator.give_starts(turn.catalog, of, &lacking, &mut self.effects);
+        }
         if turn.now < self.keep_house_at {
             return;
         }
@@ -199,6 +232,7 @@ impl Coordination {
                 GroupEffect::Reply(ticket, reply) => {
                     self.deletions.remove(&ticket);
                     self.transactional_commits.answered(ticket);
+                    self.first_commits.answered(ticket);
                     let reply = self.lowerings.answer(turn.catalog, shard, ticket, reply);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }

@@ -18,6 +18,7 @@
 mod assignment_proposer;
 mod coordination;
 mod deleted_topics;
+mod first_commits;
 mod lowerings;
 mod mover;
 pub(crate) mod producers;
@@ -191,6 +192,9 @@ impl ShardLeader {
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
+            if self.coordination.take_wish_for_a_seal() {
+                self.sealing.sealer.seal_for_a_client(shard);
+            }
             if self.sealer_resumes_at == Moment::NEVER
                 && self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader)
             {
@@ -315,6 +319,7 @@ impl ShardLeader {
                 }
                 Reader::Group(ticket, call)
                     if !can_read(&call.request, turn.catalog, shard)
+                        || self.coordination.owes_starts(&call.request, turn.catalog, shard)
                         || self.transactions.holds_back(&call.request, shard) =>
                 {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));

@@ -24,6 +24,7 @@ use crate::{Backend, Closed, codes};
 
 /// After that, the client is told to try again.
 const LISTED_WITHIN: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     // Before it is decoded, when it takes ten times as much memory.
@@ -73,27 +74,18 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
         ..Commit::default()
     };
     let topics = Vec::from_iter(request.topics.iter().map(as_in_a_commit));
-    let was_admitted = is_admitted(call, request);
+    let (until, mut pause) = (Instant::now() + LISTED_WITHIN, LOOK_AGAIN_AFTER);
     let mut codes = commit_topics(call, &head, &topics).await;
-    if !was_admitted && codes.contains(&codes::group(&GroupRefusal::Busy).code()) {
-        let until = Instant::now() + LISTED_WITHIN;
-        while !is_admitted(call, request) && Instant::now() < until {
-            sleep(LOOK_AGAIN_AFTER).await;
-        }
+    // A shard puts a first commit off until the catalog has listed it.
+    while codes.contains(&codes::group(&GroupRefusal::Busy).code()) && Instant::now() < until {
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
         codes = commit_topics(call, &head, &topics).await;
     }
     if codes.iter().any(|&it| it != 0) {
         last_heard.note_refused(write);
     }
     codes
-}
-
-/// A shard refuses its first commit in a topic, and has the catalog list that topic.
-fn is_admitted<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRequest) -> bool {
-    let catalog = &call.view().catalog;
-    let topics = request.topics.iter().filter_map(|it| Some(catalog.topic(&it.name)?.id));
-    let shard = catalog.shard_of_group(&request.group_id);
-    shard.is_none_or(|shard| catalog.admits_transactional_inputs(topics, shard))
 }
 
 fn as_in_a_commit(topic: &TxnOffsetCommitRequestTopic) -> OffsetCommitRequestTopic {

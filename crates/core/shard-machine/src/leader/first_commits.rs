@@ -1,0 +1,216 @@
+//! Has the catalog list a group's first transactional commit in a partition, until a seal holds it.
+//!
+//! | a listing is | if | and then |
+//! |---|---|---|
+//! | open | this leader made it, and may still need it | It lets commits through, once it is archived. |
+//! | lost | a log that is given up made it | Its group gets a start wherever it has no offset. |
+//! | closed | it is neither, or has those starts | It is forgotten after the next seal. |
+//!
+//! Invariant: only an open listing lets a commit through, and none opens again. So a late command to
+//! forget one does no harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command, FirstCommit, FirstCommitId};
+use weir_group::{Commit, KnownTopics, Shares};
+use weir_machine::interface::shard_event::Purpose;
+use weir_shard::Shard;
+use weir_types::{Incarnation, LogIndex, Moment, PartitionId, ShardId, Term, Ticket};
+
+use crate::turn::Turn;
+
+/// What one shard's listings may weigh. A user's share of that holds about 49,000 partitions.
+const MOST_WEIGHT: usize = 512 << 10;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const CLOSE_IF_UNUSED_FOR: Duration = Duration::from_secs(30);
+/// Half of Kafka Streams' transaction timeout. An application whose transaction Weir has made to time
+/// out asks where its group is, and must not start at the end either.
+const GIVE_STARTS_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) struct FirstCommits {
+    shard: ShardId,
+    incarnation: Incarnation,
+    next_id: FirstCommitId,
+    /// By group.
+    open: BTreeMap<String, Vec<Open>>,
+    /// Of the open listings, and of the others that the catalog had at the last look.
+    weights: Shares,
+    /// The commits that were let through, and may not be in the ledger yet, with their groups.
+    unanswered: BTreeMap<Ticket, String>,
+    /// The lost listings that have their starts. Offsets that are deleted after that stay deleted.
+    started: BTreeSet<FirstCommitId>,
+    /// Closed listings, and how far the log must be sealed before they are forgotten.
+    closed: Option<(Vec<FirstCommitId>, LogIndex)>,
+    unproposed: Vec<FirstCommit>,
+    look_at: Moment,
+    /// A commit has found no room, which only a seal gives back.
+    pub wants_a_seal: bool,
+}
+
+struct Open {
+    listing: FirstCommit,
+    used_at: Moment,
+    /// `NEVER` once they have been given.
+    give_starts_at: Moment,
+}
+
+impl FirstCommits {
+    pub fn new(turn: &Turn, (shard, incarnation): (ShardId, Incarnation), term: Term) -> Self {
+        let (open, unanswered, started, unproposed) = Default::default();
+        Self {
+            shard,
+            incarnation,
+            next_id: FirstCommitId(term, 0),
+            open,
+            weights: weigh(turn.catalog.first_commits(shard)),
+            unanswered,
+            started,
+            closed: None,
+            unproposed,
+            look_at: turn.now,
+            wants_a_seal: false,
+        }
+    }
+
+    /// If not, the client must repeat its commit. Call [`Self::answered`] in either case.
+    pub fn admits(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, commit: &Commit) -> bool {
+        let (Commit { group, user, offsets, .. }, catalog) = (commit, turn.catalog);
+        let partitions = offsets.iter().map(|(id, _)| *id);
+        let mut unlisted = BTreeSet::from_iter(
+            partitions.filter(|&id| shard.may_lose_place(group, id) && exists(catalog, id)),
+        );
+        if unlisted.is_empty() || !catalog.cluster_version().holds_after_disasters() {
+            return true;
+        }
+        let mut is_archived = true;
+        for Open { listing, used_at, .. } in self.open.get_mut(group).into_iter().flatten() {
+            if unlisted.extract_if(.., |it| listing.partitions.contains(it)).count() > 0 {
+                *used_at = turn.now;
+                is_archived &=
+                    catalog.is_first_commit_archived(self.shard, listing.id) == Some(true);
+            }
+        }
+        if !unlisted.is_empty() {
+            let (id, group, user) = (self.next_id, group.clone(), user.clone());
+            self.open_if_it_fits(turn.now, FirstCommit { id, group, user, partitions: unlisted });
+            return false;
+        }
+        if is_archived {
+            self.unanswered.insert(ticket, group.clone());
+        }
+        is_archived
+    }
+
+    pub fn answered(&mut self, ticket: Ticket) {
+        self.unanswered.remove(&ticket);
+    }
+
+    /// Whether the group must not be asked for its offsets yet.
+    pub fn owes_starts(&self, catalog: &Catalog, shard: &Shard, group: &str) -> bool {
+        let mut own = self.lost(catalog).filter(|it| it.group == group);
+        own.any(|it| lacking(it, catalog, shard).is_some())
+    }
+
+    /// Returns the partitions in which groups are to be given starts.
+    pub fn poll(&mut self, turn: &mut Turn, shard: &Shard) -> Vec<FirstCommit> {
+        let (mut starts, mut forgotten) = (Vec::new(), Vec::new());
+        if turn.now >= self.look_at {
+            self.look_at = turn.now + LOOK_EVERY;
+            self.look_at_the_open(turn, shard, &mut starts);
+            for listing in Vec::from_iter(self.lost(turn.catalog)) {
+                match lacking(listing, turn.catalog, shard) {
+                    Some(lacking) => starts.push(lacking),
+                    None => _ = self.started.insert(listing.id),
+                }
+            }
+            forgotten = self.look_at_the_closed(turn.catalog, shard);
+        }
+        let listed = std::mem::take(&mut self.unproposed);
+        if !listed.is_empty() || !forgotten.is_empty() {
+            let change = Command::ChangeFirstCommits { shard: self.shard, listed, forgotten };
+            turn.out.propose(change, Purpose::Unwatched);
+        }
+        starts
+    }
+
+    fn open_if_it_fits(&mut self, now: Moment, listing: FirstCommit) {
+        let user = Arc::from(&*listing.user);
+        let share = self.weights.sparing_share(&user, MOST_WEIGHT);
+        if self.weights.held(&user) + listing.weight() > share {
+            self.wants_a_seal = true;
+            return;
+        }
+        self.next_id.1 += 1;
+        self.weights.replace(&user, 0, listing.weight());
+        self.unproposed.push(listing.clone());
+        let open = Open { listing, used_at: now, give_starts_at: now + GIVE_STARTS_AFTER };
+        self.open.entry(open.listing.group.clone()).or_default().push(open);
+    }
+
+    /// Those that may yet need starts.
+    fn lost<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = &'a FirstCommit> {
+        let all = catalog.first_commits(self.shard);
+        let lost = all.take_while(|it| it.id.0 < self.incarnation.first_term());
+        lost.filter(|it| !self.started.contains(&it.id))
+    }
+
+    fn look_at_the_open(&mut self, turn: &Turn, shard: &Shard, starts: &mut Vec<FirstCommit>) {
+        let in_flight = BTreeSet::from_iter(self.unanswered.values());
+        self.open.retain(|group, all| {
+            all.retain(|Open { listing, used_at, .. }| {
+                in_flight.contains(group)
+                    || turn.now - *used_at < CLOSE_IF_UNUSED_FOR
+                        && listing.partitions.iter().any(|&id| shard.may_lose_place(group, id))
+            });
+            !all.is_empty()
+        });
+        self.unproposed.clear();
+        for Open { listing, give_starts_at, .. } in self.open.values_mut().flatten() {
+            let is_archived = turn.catalog.is_first_commit_archived(self.shard, listing.id);
+            self.unproposed.extend(is_archived.is_none().then(|| listing.clone()));
+            if is_archived != Some(true) && turn.now >= *give_starts_at {
+                *give_starts_at = Moment::NEVER;
+                starts.extend(lacking(listing, turn.catalog, shard));
+            }
+        }
+    }
+
+    /// Returns those that the catalog may forget.
+    fn look_at_the_closed(&mut self, catalog: &Catalog, shard: &Shard) -> Vec<FirstCommitId> {
+        let open = self.open.values().flatten().map(|it| &it.listing);
+        let open = BTreeMap::from_iter(open.map(|it| (it.id, it)));
+        let others = || catalog.first_commits(self.shard).filter(|it| !open.contains_key(&it.id));
+        self.weights = weigh(others().chain(open.values().copied()));
+        if self.closed.is_none() {
+            let lost = BTreeSet::from_iter(self.lost(catalog).map(|it| it.id));
+            // A deposed leader must leave its successor's alone.
+            let ids =
+                others().map(|it| it.id).filter(|it| *it < self.next_id && !lost.contains(it));
+            let ids = Vec::from_iter(ids);
+            self.closed = (!ids.is_empty()).then(|| (ids, shard.seal_of_the_present()));
+        }
+        let sealed = catalog.sealed_through(self.shard, self.incarnation);
+        let due = self.closed.take_if(|(_, through)| sealed >= Some(*through));
+        due.map_or_else(Vec::new, |(ids, _)| ids)
+    }
+}
+
+fn weigh<'a>(listings: impl Iterator<Item = &'a FirstCommit>) -> Shares {
+    let mut weights = Shares::default();
+    listings.for_each(|it| weights.replace(&Arc::from(&*it.user), 0, it.weight()));
+    weights
+}
+
+fn exists(catalog: &Catalog, partition: PartitionId) -> bool {
+    !catalog.is_purged(partition.topic)
+}
+
+/// The listing, with only those partitions in which its group has no offset. `None` if there are none.
+fn lacking(listing: &FirstCommit, catalog: &Catalog, shard: &Shard) -> Option<FirstCommit> {
+    let (mut lacking, groups) = (listing.clone(), shard.groups());
+    let lacks = |id| groups.position(&listing.group, id).is_none() && exists(catalog, id);
+    lacking.partitions.retain(|&id| lacks(id));
+    (!lacking.partitions.is_empty() && groups.split().holds(&listing.group)).then_some(lacking)
+}

@@ -1,0 +1,53 @@
+# A group's first commit
+
+**The problem.** A disaster takes a group back to its shard's last seal. If that had no offset for some partition, the group was told "no offset".
+An exactly-once application at `auto.offset.reset=latest` then skipped the input whose output was lost. Fallbacks could not help, since they are in the log that is lost.
+
+## What outlasts the log
+
+The archive of a cluster that took the commit must differ from that of one which did not. Otherwise a restore cannot tell this group from a new one that wants the end.
+So every cure makes the first commit wait for the bucket. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Give the log start to every group without an offset in a topic that transactions read | Nothing waits, but plain groups and new ones would replay history for ever after. |
+| Store a start in the shard, and wait for a seal | A seal takes four more of the bucket's answers than the archive alone. A stored start also outlives a first transaction that aborts, where Kafka has no offset. |
+| The catalog lists each pair of group and topic for good | A running application never waits. But after any restore it would replay each partition in which it had never committed, and a deleted group's name would keep its start. |
+| **The catalog lists group and partitions until a seal holds the commit** | Chosen. It names just the partitions at risk, has no effect without a disaster or a long wait, and empties itself. |
+
+A *first* commit is one for which the group has no offset, or has only one that may be unsealed. A plain commit just before the transaction must not hide it, so replicas note which groups have had a plain first offset since the last seal.
+
+**The start is the log start,** as for fallbacks. A commit names the end of what was read, and a consumer may have sought anywhere. So an application that began at the end of a long topic reads that topic's history.
+Output that another shard has kept is written again, as whenever a group's shard loses commits.
+
+**Forgetting.** A late command to forget could remove a listing on which a newer commit rests. So a leader admits commits only by listings that it has made itself, and never opens one again that it has closed.
+
+**Bounds.** A shard's listings weigh 512 KiB at most, and each user has a share. A commit that finds no room is told to retry, and asks for a seal.
+
+## A slow bucket, and one that is down
+
+I guessed that the wait would be one PUT. A segment takes a PUT and a look, one with seals takes a look more, and a command may first wait for the segment before.
+
+| at a steady 2 s, with one broker | the wait of a first commit |
+|---|---|
+| an idle archive, 2 runs | 4.1 s |
+| a seal every 300 ms, 4 commits | 9.2 to 10.3 s |
+
+So over such a bucket a first transaction of Kafka Streams can reach its 10 s timeout. The listing stays open for 30 s, so the next attempt passes at once.
+But the application first asks where its group is, and at `latest` the cure itself would make it skip. So a listing that is not archived within 5 s stores the starts at once.
+
+In an outage, first commits wait until the bucket is back. That also stops a running application which gets the first record of a partition just then.
+To let them through would keep the loss for just the case in which a restore loses most.
+
+## What it meets
+
+| feature | what happens |
+|---|---|
+| a restore, a shard's revival | A listing's term is below the new log's first. The group's offsets are not served until it has its starts. |
+| a second disaster | The listing stays until the starts are sealed. |
+| a restore from a copy | The copy may lack the listing, as it may lack anything recent. The manual says to use `earliest` there. |
+| the catalog's revival | Only an archived listing has let a commit through. The leader proposes the others again. |
+| an election | The new leader lists again what it needs, and has the older listings forgotten after a seal. |
+| a deleted topic | Its starts are set aside like other offsets. |
+| a deleted group | If a disaster comes before its listing is forgotten, its name gets the starts. A commit that races with the deletion of its own offset is not listed. |
+| the upgrade | Version 6 lists nothing. The upgrade is sealed at once. |
