@@ -207,8 +207,15 @@ impl Coordinator {
             ));
         }
         let stored = groups.fullest_owner(self.rules(), self.outbox.limit).map(|fullest| {
-            let advice =
-                "delete those that are unused, set groups.retention, or raise log.capacity";
+            let advice = match groups.reserved_for_deleted_topics(fullest.0) {
+                (0, 0) => {
+                    "delete those that are unused, set groups.retention, or raise log.capacity"
+                }
+                _ => {
+                    "delete those that are unused, purge the deleted topics in which they have \
+                     offsets, set groups.retention, or raise log.capacity"
+                }
+            };
             (fullest, "new groups are", advice)
         });
         let live = self.live.fullest_owner().map(|fullest| {

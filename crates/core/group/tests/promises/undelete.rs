@@ -161,6 +161,19 @@ fn at_version_6_offsets_that_no_longer_fit_when_their_topic_is_back_wait_until_t
 }
 
 #[test]
+fn the_status_says_so_if_deleted_topics_take_the_room_of_new_groups() {
+    let mut stage = stage();
+    stage.groups.reserve_room_for_deleted_topics();
+    assert!(commits_widely(&mut stage, "", GROUP, 2500));
+    stage.groups.set_topics_aside(|_| true);
+    assert!(!commits_widely(&mut stage, "", "new", 1));
+    let trouble = stage.coordinator.trouble(&stage.groups).unwrap();
+    assert!(trouble.contains("purge the deleted topics"), "{trouble}");
+    stage.groups.purge_topic(SCANS.topic);
+    assert!(commits_widely(&mut stage, "", "new", 1));
+}
+
+#[test]
 fn a_deleted_group_stays_on_its_shard_when_shards_are_added() {
     let mut stage = stage();
     stage.ask(commit(None, &[(SCANS, 70)]));
