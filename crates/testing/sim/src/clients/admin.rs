@@ -16,6 +16,8 @@ use crate::world::{Cluster, Process, World};
 const FIRST_TOPIC: &str = "kept";
 /// Only `kafka::transactions` writes and reads it, and it has an oracle of its own.
 pub const TRANSACTIONAL_TOPIC: &str = "payments";
+/// Topics whose names begin so are created and deleted all the time.
+pub const PASSING_TOPIC: &str = "passing";
 const MOST_TOPICS: usize = 4;
 
 /// The other topics come and go.
@@ -205,7 +207,7 @@ impl Passing {
     }
 
     fn name(&self) -> String {
-        format!("passing-{}", self.number)
+        format!("{PASSING_TOPIC}-{}", self.number)
     }
 }
 

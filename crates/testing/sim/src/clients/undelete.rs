@@ -5,11 +5,12 @@
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use weir_catalog::{Catalog, Command, Topic};
 use weir_group::{Commit, Committed, DeletionId, GroupReply, GroupRequest};
 use weir_types::{Offset, PartitionId};
 
-use super::admin::{create, dated_command};
+use super::admin::{PASSING_TOPIC, create, dated_command};
 use super::member::{ask, coordinator, send};
 use super::producer::{write_by_old_name, write_one};
 use super::{any_broker, next_turn, patiently};
@@ -52,6 +53,24 @@ pub async fn bring_topics_back(world: &Rc<World>) -> Option<()> {
     None
 }
 
+/// Nothing expires in such a run, so deleted topics and this client's groups can fill the groups' room.
+/// It does what the status then advises. `Some` once no topic is left to purge.
+pub async fn free_room_for_groups(world: &Rc<World>) -> Option<()> {
+    join_all(world.groups_of_blunders.take().iter().map(|it| delete_group(world, it))).await;
+    let catalog = world.cluster().catalog()?;
+    let unwanted = catalog.stored_topics().filter(|it| it.name.starts_with(PASSING_TOPIC));
+    let deletions = Vec::from_iter(unwanted.filter_map(|it| it.deletion()));
+    for deletion in &deletions {
+        world.oracle.borrow_mut().topics.may_be_purged(deletion.topic);
+    }
+    join_all(deletions.iter().map(|&it| change(world, Command::PurgeTopic(it)))).await;
+    deletions.is_empty().then_some(())
+}
+
+async fn delete_group(world: &Rc<World>, group: &str) -> Option<()> {
+    is_done(ask(world, group, GroupRequest::Delete { group: group.into(), once: None }).await?)
+}
+
 fn own(catalog: &Catalog) -> impl Iterator<Item = &Topic> {
     catalog.stored_topics().filter(|it| it.name.starts_with(TOPIC))
 }
@@ -62,15 +81,14 @@ async fn blunder(world: &Rc<World>, topic: &Topic) -> Option<()> {
     let offset = world.oracle.borrow().records.reached(id);
     // A deletion whose fate is unknown may come later, so no group is used twice.
     let group = format!("{GROUP}-{}", world.wall().0);
+    world.groups_of_blunders.borrow_mut().push(group.clone());
     commit(world, &group, id, offset).await?;
 
     let loses_the_topic = world.dice.chance(0.6);
     if loses_the_topic {
         change(world, Command::DeleteTopic { name: topic.name.clone() }).await?;
     } else {
-        is_done(
-            ask(world, &group, GroupRequest::Delete { group: group.clone(), once: None }).await?,
-        )?;
+        delete_group(world, &group).await?;
     }
     world.rest(0..=world.dice.pick(&[0, 300, 3000])).await;
     let found = loop {

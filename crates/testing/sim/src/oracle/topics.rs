@@ -40,6 +40,10 @@ impl Topics {
         self.kept.insert(id, (asked_at, by));
     }
 
+    pub fn may_be_purged(&mut self, id: TopicId) {
+        self.kept.remove(&id);
+    }
+
     /// Only those that were deleted before `expired` may be purged.
     pub(super) fn check_purges(&mut self, catalog: &Catalog, expired: Timestamp) {
         self.kept.retain(|_, (asked_at, by)| *asked_at > expired && *by == catalog.incarnation());
