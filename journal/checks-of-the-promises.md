@@ -196,6 +196,14 @@ Each showed in one seed, and a change of timing hid three of them again. They we
 | `--backed-up 20` at dcf86e30 | A backup lacked a checkpoint. | A restore from a copy replaces the newest checkpoint by another at the same index, and the search for orphans kept only earlier ones. | Fixed. The seed passes there with the fix. |
 | `148` at dcf86e30 | A topic was purged early, by under a second. | With two wrong clocks there was no majority. A slow agreed time dated the deletion, and the true median expired it. | Fixed likewise. |
 | `304` at 87adacd4 | A false alarm that an object was missing. | The leader of a catalog that had been revived elsewhere looked for a seal's objects, which the revived one seems to have deleted. It now looks for a claim before it blames the bucket. | Fixed. That seed is in the tests. |
-| `--backed-up 26` at dcf86e30 | A false alarm that the voters' disks were old copies. | A broker on its founding disk heard nobody, and so knew of no other voter. By reading, the oracle asks too much. | Not changed. |
+| `--backed-up 26` at dcf86e30 | A false alarm that the voters' disks were old copies. | A broker was back on its founding disk, and its peers then took a second process for it. So it heard nobody, and knew of no other voter. It cannot tell that from the loss of all the others. | The oracle excuses just that case. A new scripted run raised the same alarm without the excuse, and shows that the broker rejoins by itself. |
 
-Seeds 76, 84, 119 and 212 of `--reshaping --wild transactions,undelete,revivals` got stuck there with the groups over their limit, and `--reshaping --survivors --wild transactions 7100236` never sealed its backlog. Those were not traced.
+Five more seeds got stuck. Neither cause loses a record or gives a wrong answer.
+
+**Seeds 76, 84, 119 and 212 of `--reshaping --wild transactions,undelete,revivals`** could commit no transaction at the end, since its group was new and there was no room for it.
+The first guess was a leak of the room that transactions reserve. But a listing at the refusal, in three of them, showed 10 to 16 sets of offsets in deleted topics, which keep their room, and which that plan never purges. A log of 1 MiB leaves the groups about 7 KB.
+So the refusal was right, but the status advised everything except a purge. It now names that too, and the audit's operator follows the advice. All four then passed with the same draws.
+
+**`--reshaping --survivors --wild transactions 7100236` at dcf86e30** never got a log below half full. Sealing had not stopped: the oldest record was 1.9 s old, and the shard took 150 KB/s at 71% full.
+One of the catalog's voters had a full disk and another had no free space, and the catalog's commits came in bursts, with gaps of 150 to 300 ms. The shard records one seal at a time, and got about 10 through in a second.
+The plan cuts ranges at 4 KiB, where the settings allow no less than 64 KiB. Neither the broker nor the oracle was changed, so such a seed can fail again.

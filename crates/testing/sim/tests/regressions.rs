@@ -81,6 +81,12 @@ fn a_founder_rolled_back_to_when_it_was_alone_starts_no_second_catalog() {
     passes(60, |seed| Plan { brokers: 3, fault_gap_ms: 3, ..quiet(seed, &[RollBack], &acts) });
 }
 
+/// While it hears nobody it calls the voters' disks old, which is all that it can know.
+#[test]
+fn a_founder_rolled_back_to_when_it_was_alone_and_cut_off_rejoins_by_itself() {
+    passes(24, |seed| Plan { brokers: 3, ..quiet(seed, &[], &[Act::RollBackToTheFounding]) });
+}
+
 #[test]
 fn a_removed_voter_finds_out_from_a_leader_that_it_never_knew() {
     let faults = [MoveReplicas, MoveReplicas, Kill];

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_bucket::Faults;
 use weir_node::Event;
+use weir_types::LogId;
 use weir_wal::DiskImage;
 
 use super::{recovery, storm};
@@ -32,6 +33,17 @@ pub async fn grow_and_roll_back(world: &Rc<World>) {
     }
     storm(world, world.dice.millis(0..=6000)).await;
     roll_back(world, &machine, &image, is_fenced).await;
+}
+
+/// Every catalog begins with one voter, whose disk later goes back to that time.
+pub async fn roll_back_to_the_founding(world: &Rc<World>) {
+    let cluster = world.cluster();
+    let founder = &cluster.machines[0];
+    let leads = || cluster.report(LogId::Catalog).is_some();
+    while !leads() {
+        world.rest(1..=1).await;
+    }
+    roll_back(world, founder, &founder.disk.image(), false).await;
 }
 
 /// After the loss of the catalog: the disk that it was revived on goes back to when it was the only one.

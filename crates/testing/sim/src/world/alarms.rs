@@ -4,7 +4,8 @@
 //! An operator acts on these, and may put back a disk or revive a log. So unlike news that a leader
 //! or a peer is missing, they must not be said even in passing.
 
-use weir_node::View;
+use weir_node::{BrokerReport, View};
+use weir_types::LogId;
 
 use super::{Machine, World};
 use crate::plan::Act;
@@ -20,13 +21,14 @@ const OF_A_CLOCK: [&str; 1] = ["its time of day"];
 const OF_A_RECORD: [&str; 1] = ["hours ahead"];
 
 pub fn check(world: &World, machine: &Machine, view: &View) {
-    for trouble in view.brokers.get(&machine.id).iter().flat_map(|own| &own.troubles) {
-        let is_false = !may_be_true(world, machine, trouble);
+    let Some(own) = view.brokers.get(&machine.id) else { return };
+    for trouble in &own.troubles {
+        let is_false = !may_be_true(world, machine, own, trouble);
         assert!(!is_false, "a false alarm on broker {}: {trouble}", machine.id);
     }
 }
 
-fn may_be_true(world: &World, machine: &Machine, trouble: &str) -> bool {
+fn may_be_true(world: &World, machine: &Machine, own: &BrokerReport, trouble: &str) -> bool {
     let says = |phrases: &[&str]| phrases.iter().any(|it| trouble.contains(it));
     let (plan, counts, oracle) = (&world.plan, world.counts.borrow(), world.oracle.borrow());
     let has_wrong_bucket = machine.wrong_bucket.borrow().is_some();
@@ -44,7 +46,11 @@ fn may_be_true(world: &World, machine: &Machine, trouble: &str) -> bool {
     } else if says(&OF_ITS_DISK) || says(&OF_DAMAGE) {
         may_all_be_harmed || victims.contains(&machine.id)
     } else if says(&OF_OLD_VOTERS) {
-        may_all_be_harmed || (began_small && !victims.is_empty())
+        may_all_be_harmed
+            || (began_small && !victims.is_empty())
+            || (victims.contains(&machine.id)
+                && trouble.starts_with("catalog")
+                && knows_no_other_voter(machine, own))
     } else if says(&OF_A_MAJORITY) {
         // A disk from a log's first moments knows of no voter but its own broker.
         may_all_be_harmed
@@ -56,4 +62,10 @@ fn may_be_true(world: &World, machine: &Machine, trouble: &str) -> bool {
     } else {
         !says(&OF_A_RECORD) || oracle.records.skews.may_be_believed_when_behind()
     }
+}
+
+/// Its disk is from the catalog's first moments, and it hears nobody. It cannot tell that from the loss of all the others.
+fn knows_no_other_voter(machine: &Machine, own: &BrokerReport) -> bool {
+    let voters = own.holdings.get(&LogId::Catalog).map(|it| &it.remains.voters);
+    voters.is_some_and(|it| it.iter().chain(&own.hears).all(|&broker| broker == machine.id))
 }
