@@ -191,6 +191,29 @@ def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluste
     assert_are_stored(cluster, acknowledged)
 
 
+def test_the_status_names_a_replay_that_cold_memory_starves(start_cluster):
+    cluster = start_cluster(brokers=1, settings={"cold.memory": "16MiB", "seal.interval": "200ms"})
+    address, partitions = cluster.brokers[0].kafka, [("wide", index) for index in range(500)]
+    wire.create_topic(address, "wide", len(partitions))
+    write(wire.Connection(address), partitions, 20_000)
+    cluster.wait_sealed()
+    cluster.brokers[0].kill()
+    cluster.brokers[0].restart()
+    cluster.wait_in_sync()
+    cluster.brokers[0].let_its_port_open()
+    cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
+
+    def replay(stop):
+        connection = wire.Connection(address)
+        while not stop.wait(0.1):
+            connection.send_fetch([(*partition, 0, 1 << 20) for partition in partitions], wait=500)
+            connection.receive_fetch()
+
+    with running(*[replay] * 8):
+        cluster.wait_for_trouble("replays are starved.*raise cold.memory")
+    wait_until(lambda: "starved" not in str(cluster.status()), "the status to clear")
+
+
 STARVATION_WATCHED_FOR = 30
 BUSY, LAGGING, CONTROL = range(3)
 

@@ -1,4 +1,4 @@
-//! Tells the node when a consumer is stuck on an object that is lost or damaged.
+//! Tells the node when a consumer is stuck on an object that is lost or damaged, or is starved of memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,8 @@ use weir_index::ReadFailure;
 use crate::maintenance::ThisBroker;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const STARVED: &str = "replays are starved: reads from the bucket keep being refused or kept waiting for want of \
+    memory; raise cold.memory, and memory with it, or replay fewer partitions at once";
 
 pub(crate) async fn run(broker: ThisBroker, bucket: Arc<dyn Bucket>, cold: ColdReader) {
     let raise = |why: Option<String>| {
@@ -41,6 +43,7 @@ pub(crate) async fn run(broker: ThisBroker, bucket: Arc<dyn Bucket>, cold: ColdR
             }
         }
         raise(trouble);
+        broker.alarm("cold.memory", cold.is_starved().then(|| STARVED.to_owned()));
         sleep(LOOK_EVERY).await;
     }
 }

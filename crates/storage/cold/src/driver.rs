@@ -39,6 +39,9 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         let now = Instant::now();
         if next_tidy <= now {
             next_tidy = now + TIDY_INTERVAL;
+            if shared.schedule().starves_a_reader() {
+                shared.metrics.note_shortage(now);
+            }
             let cursors = shared.schedule().close_abandoned(now);
             shared.metrics.cursors.set(cursors as u64);
             shared.schedule().searches.forget_the_gone();

@@ -99,6 +99,11 @@ impl ColdReader {
         self.shared.metrics.failures(now(&self.runtime))
     }
 
+    /// Whether reads keep being refused, or kept waiting, for want of memory.
+    pub fn is_starved(&self) -> bool {
+        self.shared.metrics.is_starved(now(&self.runtime))
+    }
+
     async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
         loop {
             let Some(served) = self.try_read(read) else {
@@ -135,8 +140,12 @@ impl ColdReader {
 
     fn note_failure(&self, error: &ColdError) {
         self.shared.metrics.failed_reads.add(1);
-        if let ColdError::Read(failure) = error {
-            self.shared.metrics.note_failure(now(&self.runtime), failure);
+        match error {
+            ColdError::Read(failure) => {
+                self.shared.metrics.note_failure(now(&self.runtime), failure);
+            }
+            ColdError::Crowded => self.shared.metrics.note_shortage(now(&self.runtime)),
+            ColdError::NotSealed(..) | ColdError::Stopped => {}
         }
     }
 }

@@ -13,6 +13,8 @@ use weir_index::ReadFailure;
 const ALARM_LASTS: Duration = Duration::from_secs(60);
 /// Several, so that reads which deletion has overtaken do not hide an object that is lost.
 const FAILURES_KEPT: usize = 64;
+/// A replay is starved once it has lacked memory for this long, and no longer once it has had it for twice that.
+pub(crate) const STARVED_AFTER: Duration = Duration::from_secs(5);
 
 /// Totals since the start, except where a field says "now".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,6 +63,8 @@ pub(crate) struct ColdMetrics {
     pub cursor_bytes: Counter,
     /// The newest first.
     damage: Mutex<VecDeque<(Instant, ReadFailure)>>,
+    /// When reads first lacked memory, and when they last did.
+    shortage: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl ColdMetrics {
@@ -77,6 +81,22 @@ impl ColdMetrics {
             }
             ReadFailure::Bucket(..) | ReadFailure::Released(..) => {}
         }
+    }
+
+    /// A read was refused for want of memory, or has long been waiting for it.
+    pub fn note_shortage(&self, now: Instant) {
+        // Whoever holds the lock, a shortage that matters will be noted again.
+        if let Ok(mut shortage) = self.shortage.try_lock() {
+            let lasting = shortage.filter(|&(_, last)| now - last < 2 * STARVED_AFTER);
+            *shortage = Some((lasting.map_or(now, |(since, _)| since), now));
+        }
+    }
+
+    pub fn is_starved(&self, now: Instant) -> bool {
+        let shortage = *self.shortage.lock().unwrap_or_else(PoisonError::into_inner);
+        shortage.is_some_and(|(since, last)| {
+            last - since >= STARVED_AFTER && now - last < 2 * STARVED_AFTER
+        })
     }
 
     pub fn failures(&self, now: Instant) -> Vec<ReadFailure> {

@@ -26,6 +26,7 @@ pub(crate) use serving::{Read, Served};
 
 use crate::cache::Cache;
 use crate::consumer::{Consumer, CursorKey};
+use crate::stats::STARVED_AFTER;
 use crate::{ColdConfig, ConsumerId, UserId};
 use line::{Line, Place};
 use planning::Lookups;
@@ -102,6 +103,17 @@ impl Schedule {
             self.with_consumer(id, |this, consumer| consumer.close(key, &mut this.cache));
         }
         left
+    }
+
+    /// Whether memory has run short since the last `close_abandoned`, and a consumer that still asks has
+    /// long waited for its GET to begin.
+    pub fn starves_a_reader(&self) -> bool {
+        let mut cursors = self.consumers.values().flat_map(Consumer::cursors).map(|(_, it)| it);
+        self.cache.has_run_short
+            && cursors.any(|it| {
+                let is_passed_over = it.is_awaited && it.has_plan() && it.holds_nothing();
+                is_passed_over && it.last_asked - it.awaited_since >= STARVED_AFTER
+            })
     }
 
     /// Roughly the memory of everything but the blocks.

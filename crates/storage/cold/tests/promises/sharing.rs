@@ -237,3 +237,28 @@ async fn a_users_replay_does_not_wait_for_the_index_behind_another_users_thousan
     let (_, took) = join(join_all(crowd), lone).await;
     assert!(took < Duration::from_secs(1), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_are_said_to_be_starved_only_while_memory_keeps_them_waiting() {
+    for (bytes, is_starved) in [(4 * MIB, true), (1024 * MIB, false)] {
+        let sizes = topics(40, 1, 500_000);
+        let stage = Stage::new(1, &sizes, memory(bytes)).await;
+        let latency = Duration::from_secs(8);
+        let faults = Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() };
+        stage.bucket.set_faults(faults);
+        let replays = sizes.iter().zip(0..).map(|(&(id, _), n)| stage.replay(n, id, MIB));
+        let mut was_starved = false;
+        tokio::select! {
+            _ = join_all(replays) => {}
+            () = async {
+                loop {
+                    was_starved |= stage.cold.is_starved();
+                    sleep(Duration::from_secs(1)).await;
+                }
+            } => {}
+        }
+        assert_eq!(was_starved, is_starved);
+        sleep(Duration::from_secs(11)).await;
+        assert!(!stage.cold.is_starved());
+    }
+}
