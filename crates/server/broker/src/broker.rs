@@ -287,7 +287,8 @@ impl<'a> Broker<'a> {
             bucket_jobs: Default::default(),
             background: self.pools.background.handle().clone(),
         });
-        let log = LogThread::spawn(log, first, self.node.clone(), hand_back)?;
+        let within = self.settings.log.overwrite_within;
+        let log = LogThread::spawn(log, within, first, self.node.clone(), hand_back)?;
         let driver = Driver::new(Box::new(node), self.node.inbox().clone(), outlets.clone(), log);
         outlets.threads.spawn_on_the_first(driver.run());
         self.pools.background.spawn(outlets.threads.clone().balance());

@@ -93,6 +93,7 @@ impl LogThread {
     /// Starts the log's thread and the `first` shard thread.
     pub fn spawn(
         log: Log,
+        overwrite_within: Duration,
         first: MachineThread,
         node: NodeHandle,
         hand_back: oneshot::Sender<Log>,
@@ -113,7 +114,7 @@ impl LogThread {
         let (own, lender) = (this.clone(), this.clone());
         std::thread::Builder::new().name("log".into()).spawn(move || {
             weir_process::ask_for_short_turns();
-            drop(hand_back.send(or_exit(own.run())));
+            drop(hand_back.send(or_exit(own.run(overwrite_within))));
         })?;
         this.first.spawn(move || {
             loop {
@@ -124,8 +125,9 @@ impl LogThread {
         Ok(Flushes(Arc::new(Open(this))))
     }
 
-    fn run(&self) -> Result<Log, LogError> {
+    fn run(&self, overwrite_within: Duration) -> Result<Log, LogError> {
         let (mut patience, mut look_at) = (Duration::ZERO, Instant::now());
+        let opened = look_at;
         loop {
             let (mut log, flushes, is_closed) = self.wait_for_the_log(patience);
             self.write(&mut log, flushes)?;
@@ -142,7 +144,8 @@ impl LogThread {
                 log.repeat_manifest()?;
             }
             // Tidying goes a step at a time, so that a flush never waits long behind it.
-            let has_more_to_tidy = log.tidy()?;
+            let has_more_to_tidy =
+                log.tidy()? || log.overwrite_dropped(now - opened, overwrite_within)?;
             if log.space() != told {
                 self.node.tell(Event::Space(log.space()));
             }
@@ -325,7 +328,8 @@ mod tests {
         let (log, _) = Log::open(Arc::new(disk), config).unwrap();
         let (first, node) = (MachineThread::new(0).unwrap(), node_handle());
         let (hand_back, idle_log) = oneshot::channel();
-        let flushes = LogThread::spawn(log, first.clone(), node.clone(), hand_back).unwrap();
+        let flushes =
+            LogThread::spawn(log, Duration::MAX, first.clone(), node.clone(), hand_back).unwrap();
 
         let flush_in_a_task = |id| {
             let (flushes, (ran, has_run)) = (flushes.clone(), mpsc::channel());

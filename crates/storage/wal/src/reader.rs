@@ -60,6 +60,18 @@ impl LogReader {
     pub fn digest(
         &self,
         log: LogId,
+        digest: LogDigest,
+        after: LogIndex,
+        through: LogIndex,
+    ) -> Option<LogDigest> {
+        let read = || self.read_digest(log, digest, after, through);
+        // The entries before the checkpoint, at which the read began, may have been dropped under it.
+        read().or_else(read)
+    }
+
+    fn read_digest(
+        &self,
+        log: LogId,
         mut digest: LogDigest,
         mut after: LogIndex,
         through: LogIndex,

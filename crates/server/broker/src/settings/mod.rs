@@ -106,6 +106,10 @@ pub struct LogSettings {
     pub scrub_rate: ByteSize,
     /// A leader compresses the records that it writes and replicates. The bucket's are compressed regardless.
     pub compress: bool,
+    /// A record that has left the log is written over on the disk within this time. An idle broker that has
+    /// dropped any writes two or three segments of filler in each half of it.
+    #[serde(with = "duration")]
+    pub overwrite_within: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
@@ -281,6 +285,7 @@ impl Default for LogSettings {
             mark_dir: None,
             scrub_rate: ByteSize::mib(1),
             compress: true,
+            overwrite_within: Duration::from_secs(3600),
         }
     }
 }
@@ -364,6 +369,10 @@ impl Settings {
         ensure!(
             self.tuning.max_producers.is_none_or(|it| it >= 100),
             "set tuning.max_producers to 100 or more"
+        );
+        ensure!(
+            self.log.overwrite_within.as_secs() >= 10,
+            "set log.overwrite_within to 10s or more"
         );
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
         ensure!(

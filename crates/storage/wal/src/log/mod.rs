@@ -4,6 +4,7 @@
 //! `Append`. Only a `Commit` or a `Truncate` may be lost from before that point.
 
 mod merging;
+mod overwriting;
 mod relocation;
 mod repair;
 mod sizing;
@@ -35,6 +36,7 @@ const CHECKPOINT_PER_STEP: usize = 256 << 10;
 pub struct Log {
     writer: SegmentWriter,
     relocation: Relocation,
+    overwriting: overwriting::Overwriting,
     /// Those of the `Truncate`s that have yet to take effect: at most one for each replica.
     checkpoints: Vec<PendingCheckpoint>,
     /// What has come ahead of each replica's next checkpoint.
@@ -110,6 +112,7 @@ impl Log {
         let mut log = Self {
             writer: SegmentWriter::new(disk, volume, segment_limit, resume)?,
             relocation: Relocation::default(),
+            overwriting: Default::default(),
             checkpoints: Vec::new(),
             parts: BTreeMap::new(),
             growing: BTreeMap::new(),

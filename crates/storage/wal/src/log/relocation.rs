@@ -76,6 +76,13 @@ impl Relocation {
         Ok(true)
     }
 
+    /// Has the next steps empty this segment. False if they are busy with another.
+    pub fn begin_to_empty(&mut self, writer: &SegmentWriter, id: SegmentId) -> bool {
+        let is_free = self.under_way.is_none();
+        self.under_way = self.under_way.take().or_else(|| Evacuation::of(writer, id));
+        is_free
+    }
+
     /// A little of what keeps `make_room` from having work. False if there was nothing to do.
     pub fn step(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());

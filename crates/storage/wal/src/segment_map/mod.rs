@@ -51,6 +51,10 @@ pub struct Segment {
     pub reuses: u64,
     /// How many of its bytes are live.
     pub live: u64,
+    /// Some that were live since it was last reused no longer are.
+    pub has_dropped_bytes: bool,
+    /// How many of its last bytes were left as they were, when the writer last moved on from it.
+    pub unwritten_end: usize,
     /// For each stream, a range that covers all that was written here.
     pub contents: BTreeMap<StreamId, Range<u64>>,
 }
@@ -155,7 +159,12 @@ impl SegmentMap {
         let segment = &mut self.segments[id.place()];
         assert_eq!(segment.live, 0, "live bytes are not written over");
         segment.reuses += 1;
+        segment.has_dropped_bytes = false;
         segment.contents.clear();
+    }
+
+    pub fn leave(&mut self, id: SegmentId, unwritten_end: usize) {
+        self.segments[id.place()].unwritten_end = unwritten_end;
     }
 
     pub fn add_stream(&mut self, id: StreamId, live: Range<u64>) {
@@ -237,6 +246,7 @@ impl SegmentMap {
             }
             let segment = &mut self.segments[fragment.segment.place()];
             segment.live -= u64::from(lost.len);
+            segment.has_dropped_bytes = true;
             if segment.live == 0 && self.unreadable.lets_go_of(fragment.segment) {
                 self.empty.insert(fragment.segment);
             }

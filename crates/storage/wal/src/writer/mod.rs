@@ -70,6 +70,8 @@ pub struct SegmentWriter {
     segment_limit: usize,
     /// The segments from this one on are being given up.
     pub segments_kept: usize,
+    /// A free segment that is to be written over before the others.
+    pub next_spare: Option<SegmentId>,
     /// It uses several times the segments that it needs, as a few live bytes pin each.
     pub has_spread: bool,
     /// The place of the last segment that was checked for having been deleted.
@@ -119,6 +121,7 @@ impl SegmentWriter {
             streams_made: 0,
             segment_limit,
             segments_kept: usize::MAX,
+            next_spare: None,
             has_spread: false,
             last_looked_at: 0,
             is_disk_full: false,

@@ -15,6 +15,10 @@ impl SegmentWriter {
         self.active
     }
 
+    pub fn left_of_active(&self) -> usize {
+        self.volume.segment_size() - self.at
+    }
+
     pub(super) fn segment_count(&self) -> usize {
         self.volume.segment_map().segment_count()
     }
@@ -90,6 +94,7 @@ impl SegmentWriter {
         }
         let next = self.manifest.spare.take().ok_or_else(|| self.out_of_space())?;
         assert_ne!(Some(next), self.active, "the newest manifest is not written over");
+        self.active.inspect(|&left| self.volume.segment_map().leave(left, self.left_of_active()));
         self.volume.segment_map().reuse(next);
         self.active = Some(next);
         self.at = 0;
@@ -98,6 +103,7 @@ impl SegmentWriter {
 
     /// Brings up to date what the manifest says of the segments.
     pub(super) fn describe_segments(&mut self, active: SegmentId) {
+        self.manifest.spare = self.next_spare.take().or(self.manifest.spare);
         self.manifest.spare.take_if(|spare| spare.place() >= self.segments_kept);
         self.choose_spare();
         let segment_map = self.volume.segment_map();

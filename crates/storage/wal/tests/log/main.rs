@@ -7,6 +7,7 @@ mod deleted_files;
 mod files;
 mod formats;
 mod model;
+mod overwriting;
 mod reading;
 mod replica;
 mod space;

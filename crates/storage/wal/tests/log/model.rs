@@ -4,6 +4,7 @@
 
 use std::io::ErrorKind;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -28,6 +29,11 @@ fn a_spoiled_log_is_not_trusted_for_having_died_while_it_was_opened() {
 #[test]
 fn a_damaged_log_can_be_cut_short_instead_of_repaired() {
     for_each_seed(|seed| Run { discards_damage: true, unrest: 0.1, ..Run::new(seed) });
+}
+
+#[test]
+fn writing_over_what_was_dropped_harms_nothing_through_every_fault() {
+    for_each_seed(|seed| Run { overwrites: true, ..Run::new(seed) });
 }
 
 fn for_each_seed(plan: fn(u64) -> Run) {
@@ -125,6 +131,9 @@ struct Run {
     dies_when_spoiled: bool,
     /// Half the time it drops damaged entries and all after them, as when no majority had them.
     discards_damage: bool,
+    overwrites: bool,
+    /// Since the log was opened. A step takes a second.
+    uptime: Duration,
 }
 
 impl Run {
@@ -143,6 +152,8 @@ impl Run {
             term: 1,
             dies_when_spoiled: false,
             discards_damage: false,
+            overwrites: false,
+            uptime: Duration::ZERO,
         }
     }
 
@@ -163,6 +174,7 @@ impl Run {
                 Err(error) => panic!("{error}, with {:?}", log.space()),
             };
             log = self.start(fault);
+            self.uptime = Duration::ZERO;
         }
     }
 
@@ -181,6 +193,12 @@ impl Run {
         log.write(&changes)?;
         self.passed = vec![self.model.clone()];
         while self.rng.random_bool(self.tidiness) && log.tidy()? {}
+        self.uptime += Duration::from_secs(1);
+        while self.overwrites
+            && self.rng.random_bool(0.95)
+            && (log.tidy()? || log.overwrite_dropped(self.uptime, Duration::from_secs(20))?)
+        {
+        }
         assert!(self.disk.used_bytes() <= CAPACITY);
 
         let id = LOGS[self.rng.random_range(0..LOGS.len())];
