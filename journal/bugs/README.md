@@ -154,6 +154,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Another user could fence a producer whose id was older than version 4](an-old-id-for-each-user.md).
 - [The lost cluster's deletions took a restored cluster's checkpoint](deletions-that-reach-a-restored-copy.md).
 - [Erasing records from an object that they share](erasure-by-revisions.md).
+- [Erased records stayed just below a start, and on the brokers' disks](the-last-places-of-erased-records.md).
 - [Half a commit after a disaster](half-a-commit-after-a-disaster.md).
 - [Markers that a restore made up](markers-that-a-restore-made-up.md).
 - [Partly open: a broker that heard no other obeyed users who had been deleted](old-rules-at-a-broker-that-is-alone.md).

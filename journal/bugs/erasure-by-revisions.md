@@ -44,8 +44,7 @@ The layout still keeps topics that expire apart. Clusters at version 5 need that
 
 ## What is left
 
-Erasure copies whole extents. So up to about 1 MiB of records just below a partition's start stay until the rest of their extent is released, which may be never.
-`test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept` is expected to fail. A step could cut that extent, which has not been tried.
+Erasure copied whole extents, so up to about 1 MiB just below a partition's start stayed. [Version 7 cures that](the-last-places-of-erased-records.md).
 
 If the lost cluster and its replication both go on after a restore from a copy, its deletions reach the restored cluster's bucket. Those now include replaced objects, whose live records nobody has released.
 So a restored cluster that sees the lost one's revision keeps it, and makes its own: `the_lost_clusters_erasure_takes_no_live_record_from_a_copy_that_replication_still_reaches`.

@@ -81,11 +81,6 @@ def test_a_consumer_misses_nothing_though_erasure_replaces_the_objects_that_it_i
     assert cluster.verify()["records"] == len(expected)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the record to leave the bucket"),
-    reason="erasure copies whole extents",
-)
 def test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"backup.window": "0s"})
     topic, trimmed = Topic(cluster, partitions=1), os.urandom(1000)
@@ -101,6 +96,47 @@ def test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept(start_cl
             return not any(trimmed in file.read_bytes() for file in cluster.bucket.files())
 
     wait_until(is_erased, "the record to leave the bucket", 20)
+
+
+@pytest.mark.parametrize("codec", ["none", "gzip", "snappy", "lz4", "zstd"])
+def test_a_batch_that_is_trimmed_in_the_bucket_keeps_its_other_records_as_they_were(start_cluster, codec):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"backup.window": "0s"})
+    topic, now = Topic(cluster, partitions=1), int(time.time() * 1000)
+    sent = [(n, b"key %d" % n, b"value %d " % n * 20, [("n", b"%d" % n)], now - n * 7 % 10) for n in range(30)]
+    producer = topic.producer(**{"linger.ms": 1000, "batch.num.messages": 10, "compression.type": codec})
+    for _, key, value, headers, timestamp in sent:
+        producer.produce(topic.name, value, key, headers=headers, timestamp=timestamp)
+    assert producer.flush(120) == 0
+    wait_until(lambda: cluster.verify()["records"] == 30, "the seal")
+    weir("topic", "trim", topic.name, "--before=13", f"--bootstrap={cluster.bootstrap}")
+    wait_until(lambda: cluster.verify()["records"] == 17, "the extent to be trimmed")
+    # So that nothing comes from memory.
+    cluster.brokers[0].kill()
+    cluster.brokers[0].restart()
+    with topic.consumer(**{"check.crcs": True}) as consumer:
+        consumer.assign([TopicPartition(topic.name, 0, 13)])
+        read = [consumer.poll(120) for _ in sent[13:]]
+    assert [(it.offset(), it.key(), it.value(), it.headers(), it.timestamp()[1]) for it in read] == sent[13:]
+
+
+def test_a_sealed_record_leaves_the_disks_of_an_idle_cluster(start_cluster):
+    cluster = start_cluster(settings=QUICK | {"log.overwrite_within": "10s"})
+    topic, secret = Topic(cluster, partitions=1), os.urandom(100)
+
+    def files_with_it():
+        files = [file for broker in cluster.brokers for file in broker.data_dir.rglob("segment-*")]
+        return [file for file in files if secret in file.read_bytes()]
+
+    cluster.bucket.pause()
+    producer = topic.producer()
+    producer.produce(topic.name, secret)
+    assert producer.flush(120) == 0
+    wait_until(lambda: len(files_with_it()) >= 3, "every replica to have the record")
+    cluster.bucket.resume()
+    wait_until(lambda: not files_with_it(), "the record to leave the disks")
+    with topic.consumer() as consumer:
+        consumer.assign([TopicPartition(topic.name, 0, 0)])
+        assert consumer.poll(120).value() == secret
 
 
 def test_retention_by_size_keeps_the_newest_records_and_no_more(start_cluster):

@@ -42,6 +42,15 @@ impl Catalog {
         if to.continues_offsets_of_names() && !self.cluster_version.continues_offsets_of_names() {
             self.note_names_of_deleted_topics();
         }
+        if to.trims_extents() && !self.cluster_version.trims_extents() {
+            let history = std::sync::Arc::make_mut(&mut self.history);
+            for shard in Vec::from_iter(history.shards()) {
+                // Its earlier sweeps did not say in which extents they ended.
+                if history.holdings_in(shard).any(|it| 0 < it.swept.0 && it.swept < it.end) {
+                    history.plan_erasure_everywhere(shard);
+                }
+            }
+        }
         self.cluster_version = to;
         // The shards will go on from that disaster at this version, whose groups rely on the hold.
         let is_unannounced = self.log_ends().len() < self.log_ends.len();

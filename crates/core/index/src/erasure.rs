@@ -4,15 +4,17 @@
 //! object above it. One [`ErasureStep`] then puts the new root in place of the old.
 //!
 //! Invariants:
-//! - A revision has every extent that was not swept when it was made, with the very same bytes.
+//! - A revision has every record that was not swept when it was made. An extent that `trim` has not
+//!   shortened has the very same bytes.
 //! - A shard's steps are recorded in the order of their numbers, each once. So a revision whose step has
 //!   been passed is either named, or never will be.
 //! - An object that holds a swept extent beside a live one lies in the spans of this pass or the next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::{ClusterVersion, Generation, LogIndex, Medium, ShardId};
+use weir_types::{ClusterVersion, Generation, LogIndex, Medium, Offset, PartitionId, ShardId};
 
 use crate::fold::write_index;
 use crate::{
@@ -49,6 +51,13 @@ impl History {
         shard.erasure.plan(&Spans(all.into_iter().collect()));
     }
 
+    /// How far the extent's partition has been swept, if that lies inside the extent.
+    pub fn swept_within(&self, extent: &Extent) -> Option<Offset> {
+        let mut holdings = self.holdings_of(extent.partition).iter();
+        let holding = holdings.find(|it| it.shard == extent.object.range.shard)?;
+        extent.straddles(holding.swept).then_some(holding.swept)
+    }
+
     /// Records a step, whose generation the caller has found current.
     pub fn erase(&mut self, step: ErasureStep) -> Result<(), HistoryRejection> {
         let is_next = self.erasure(step.shard).steps.checked_add(1) == Some(step.number);
@@ -70,25 +79,53 @@ impl History {
     }
 }
 
+/// A data object that has been downloaded, and in some of whose extents a start lies.
+pub struct ObjectTrim {
+    pub key: ObjectKey,
+    pub bytes: Bytes,
+    pub live: Vec<Extent>,
+    pub starts: BTreeMap<PartitionId, Offset>,
+    pub revision: Revision,
+}
+
+/// A revision of a data object, and where its extents now lie.
+pub type Revised = Result<(Closed, Vec<Extent>), ReadFailure>;
+
+impl ObjectTrim {
+    /// This may inflate a batch for each start, of up to 64 MiB.
+    pub fn run(self) -> Revised {
+        revise_trimming(self.key, &self.bytes, &self.live, self.revision, &self.starts)
+    }
+}
+
 /// A revision of a data object with only the `live` extents, out of all its bytes, and where they now lie.
-pub fn revise_data(
+pub fn revise_data(key: ObjectKey, bytes: &Bytes, live: &[Extent], revision: Revision) -> Revised {
+    revise_trimming(key, bytes, live, revision, &BTreeMap::new())
+}
+
+/// Likewise, and an extent in which one of the `starts` lies keeps only the records from there on.
+fn revise_trimming(
     key: ObjectKey,
     bytes: &Bytes,
     live: &[Extent],
     revision: Revision,
-) -> Result<(Closed, Vec<Extent>), ReadFailure> {
+    starts: &BTreeMap<PartitionId, Offset>,
+) -> Revised {
     let mut draft = draft_of(key, revision);
     let object = draft.key;
-    let mut copy = |place: Place| {
+    let copy = |draft: &mut Draft, place: Place| {
         let copied = draft.push([place.slice(bytes, 0)]);
         let is_sound = Place { position: place.position, ..copied } == place;
         is_sound.then_some(copied).ok_or(ReadFailure::Corrupt(key))
     };
     let mut extents = Vec::new();
     for extent in live {
-        let place = copy(extent.place)?;
-        let aborts = extent.aborts.map(|it| copy(it.place).map(|place| Aborts { place, ..it }));
-        extents.push(Extent { object, place, aborts: aborts.transpose()?, ..*extent });
+        let moved = match starts.get(&extent.partition).filter(|&&it| extent.straddles(it)) {
+            Some(&start) => extent.append_from(start, bytes, &mut draft)?,
+            None => Extent { object, place: copy(&mut draft, extent.place)?, ..*extent },
+        };
+        let copy_list = |it: Aborts| copy(&mut draft, it.place).map(|place| Aborts { place, ..it });
+        extents.push(Extent { aborts: extent.aborts.map(copy_list).transpose()?, ..moved });
     }
     Ok((draft.close(Parts::Data(extents.clone())), extents))
 }

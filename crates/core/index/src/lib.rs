@@ -32,8 +32,9 @@ mod place;
 mod seal;
 mod spans;
 mod table;
+mod trim;
 
-pub use erasure::{ErasureStep, revise_data, revise_index};
+pub use erasure::{ErasureStep, ObjectTrim, Revised, revise_data, revise_index};
 pub use error::{BucketError, ReadFailure};
 pub use extent::{Aborts, Extent};
 pub use fold::{FANOUT, fold_roots, next_fold, unfold};

@@ -124,6 +124,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether erasure takes the records before a partition's start out of the extent that it lies in.
+    pub fn trims_extents(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether an ACL may name a user of over 255 bytes, as a certificate's subject can have.
     pub fn has_long_user_names(self) -> bool {
         self >= Self::SEVENTH

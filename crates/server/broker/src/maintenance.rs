@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
 use weir_bucket::{Bucket, DownloadedFront, Front};
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
+use weir_index::{ObjectTrim, Revised};
 use weir_node::job::SegmentEnd;
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
@@ -81,6 +82,11 @@ impl LocalBroker for ThisBroker {
     async fn open(&self, front: DownloadedFront) -> Front {
         let inflating = self.inflating.lock().await;
         inflating.spawn_blocking(|| front.open()).await.expect("no batch makes a decoder panic")
+    }
+
+    async fn trim(&self, trim: ObjectTrim) -> Revised {
+        let inflating = self.inflating.lock().await;
+        inflating.spawn_blocking(|| trim.run()).await.expect("no batch makes a decoder panic")
     }
 
     async fn seconded(&self, number: ArchiveSegmentNumber, through: CatalogVersion) {

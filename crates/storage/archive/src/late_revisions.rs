@@ -109,8 +109,13 @@ impl Search<'_> {
         }
         let open = |other, parts, _: &Bytes| {
             let Parts::Data(has) = parts else { return None };
-            let has = BTreeMap::from_iter(has.into_iter().map(|it| ((it.partition, it.base), it)));
-            let found = wanted.iter().map(|it| has.get(&(it.partition, it.base)).copied());
+            // Revisions may have trimmed an extent's front differently.
+            let has = BTreeMap::from_iter(has.into_iter().map(|it| ((it.partition, it.end), it)));
+            let found = wanted.iter().map(|it| {
+                has.get(&(it.partition, it.end))
+                    .copied()
+                    .filter(|same| self.begins_in_time(same, it))
+            });
             Some((other, found.collect::<Option<_>>()?))
         };
         if let Some(other) = self.other_revision(object.key, open).await? {
@@ -136,12 +141,12 @@ impl Search<'_> {
             Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => failure,
             Err(failure) => return Err(archive_error(failure)),
         };
-        // Revisions differ only in how many of each partition's first extents they leave out.
+        // Revisions differ only in how many of each partition's first records they leave out.
         let open = |other: ObjectRef, parts, bytes: &Bytes| {
             let below = open_index(other.key, parts, bytes).ok()?;
             let has_all = wanted.iter().all(|it| {
-                let from = it.base.max(self.catalog.start(it.partition).unwrap_or_default());
-                below.extents_of(it.partition).next().is_some_and(|first| first.base <= from)
+                let first = below.extents_of(it.partition).next();
+                first.is_some_and(|first| self.begins_in_time(&first, it))
             });
             has_all.then(|| (unfold(&below), Doubt::Under(other.key.revision)))
         };
@@ -151,6 +156,11 @@ impl Search<'_> {
             None if !self.recent.is_older(root.name) => Err(archive_error(failure)),
             None => Ok(None),
         }
+    }
+
+    /// Whether `other` begins at the first record of `wanted` that has not been released, or earlier.
+    fn begins_in_time(&self, other: &Extent, wanted: &Extent) -> bool {
+        other.base <= wanted.base.max(self.catalog.start(wanted.partition).unwrap_or_default())
     }
 
     fn wanted(&self, extents: impl Iterator<Item = Extent>) -> Vec<Extent> {

@@ -1,25 +1,25 @@
 //! Makes one step of a shard's erasure: finds the objects that hold swept extents beside live ones, and
-//! uploads revisions without them.
+//! uploads revisions without them. An extent that is swept in part is trimmed.
 //!
 //! A fold leaves swept extents out of the index. So such an object is known by its size, which is more than
 //! its live extents account for.
 //!
 //! Invariant: a step deletes nothing. What it replaces is an orphan once the catalog has recorded it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::sleep;
 use weir_index::{
-    Attempt, Closed, ErasureStep, Extent, History, ObjectKey, ObjectRef, ReadFailure, Revision,
-    Root, RootName, Spans, Table, revise_data, revise_index,
+    Attempt, Closed, ErasureStep, Extent, History, ObjectKey, ObjectRef, ObjectTrim, ReadFailure,
+    Revised, Revision, Root, RootName, Spans, Table, revise_data, revise_index,
 };
-use weir_types::{Generation, LogIndex, ShardId};
+use weir_types::{Generation, LogIndex, Offset, PartitionId, ShardId};
 
 use crate::read::read_patiently;
 use crate::store::store;
@@ -82,15 +82,18 @@ pub struct Erased {
     pub damage: Option<ReadFailure>,
 }
 
+/// Runs a trim where it holds up no other task. `None` before cluster version 7, which trims nothing.
+pub type Trimmer<'a> = Option<&'a (dyn Fn(ObjectTrim) -> BoxFuture<'a, Revised> + Sync)>;
+
 /// The shard's next step, which replaces at most one root. `random` tells it from a rival's.
-pub async fn erase(
-    bucket: &dyn Bucket,
-    shared: &SharedErasure,
-    history: &History,
+pub async fn erase<'a>(
+    bucket: &'a dyn Bucket,
+    shared: &'a SharedErasure,
+    history: &'a History,
     shard: ShardId,
-    starts: Starts<'_>,
-    generation: Generation,
-    random: u64,
+    starts: Starts<'a>,
+    trimmer: Trimmer<'a>,
+    (generation, random): (Generation, u64),
 ) -> Erased {
     let erasure = history.erasure(shard);
     let number = erasure.steps.saturating_add(1);
@@ -101,6 +104,7 @@ pub async fn erase(
         shared,
         history,
         starts,
+        trimmer,
         pass: &erasure.pass,
         revision: Revision { generation, step: number, nonce: random as u32 },
         spent_mib: 0,
@@ -127,6 +131,7 @@ struct Walk<'a> {
     shared: &'a SharedErasure,
     history: &'a History,
     starts: Starts<'a>,
+    trimmer: Trimmer<'a>,
     pass: &'a Spans,
     revision: Revision,
     spent_mib: u32,
@@ -188,8 +193,14 @@ impl Walk<'_> {
         // A sweep will delete it sooner than a revision could take its place.
         let goes_anyway = live.iter().all(|extent| is_released(self.starts, extent));
         self.pass.overlaps(object.key.range)
-            && (may_hold_more || self.shared.is_demanded(object))
+            && (may_hold_more || self.shared.is_demanded(object) || !self.to_trim(live).is_empty())
             && !goes_anyway
+    }
+
+    /// Where to trim these extents of a data object. One that has been released since will go whole.
+    fn to_trim(&self, live: &[Extent]) -> BTreeMap<PartitionId, Offset> {
+        let stay = live.iter().filter(|it| self.trimmer.is_some() && !is_released(self.starts, it));
+        stay.filter_map(|it| Some((it.partition, self.history.swept_within(it)?))).collect()
     }
 
     fn spend_on(&mut self, object: &ObjectRef) -> ControlFlow<()> {
@@ -224,8 +235,13 @@ impl Walk<'_> {
     async fn revise_data(&self, (object, live): &Entry) -> Result<Entry, ReadFailure> {
         let _memory = self.shared.memory.acquire_many(mib(object).min(MIB_AT_ONCE)).await;
         self.shared.wait_for(mib(object)).await;
-        let revise = |bytes: Bytes| revise_data(object.key, &bytes, live, self.revision);
-        self.upload(read_patiently(self.bucket, object.key, None, revise).await?).await
+        let (key, revision, starts) = (object.key, self.revision, self.to_trim(live));
+        let revise = |bytes: Bytes| Ok((revise_data(key, &bytes, live, revision)?, bytes));
+        let (mut revised, bytes) = read_patiently(self.bucket, key, None, revise).await?;
+        if let Some(trim) = self.trimmer.filter(|_| !starts.is_empty()) {
+            revised = trim(ObjectTrim { key, bytes, live: live.clone(), starts, revision }).await?;
+        }
+        self.upload(revised).await
     }
 
     async fn upload(&self, (closed, extents): (Closed, Vec<Extent>)) -> Result<Entry, ReadFailure> {

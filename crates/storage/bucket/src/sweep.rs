@@ -62,6 +62,8 @@ pub struct Sweep {
     pub doomed: Vec<Vec<ObjectKey>>,
     /// To be recorded once they are all gone.
     pub swept: Swept,
+    /// The extents that it ends in, which have both released and live records.
+    pub straddled: Vec<Extent>,
     /// Whether the budget ran out before the work did.
     pub more: bool,
     /// Why some partitions were left out.
@@ -129,6 +131,7 @@ async fn try_sweep(
         reached: BTreeMap::new(),
         doomed: BTreeMap::from([(0, checkpoints)]),
         left: Spans::default(),
+        straddled: Vec::new(),
     };
     let mut roots = Vec::new();
     let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
@@ -140,7 +143,13 @@ async fn try_sweep(
     let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
     let swept =
         Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(walk.left) };
-    Ok((!is_idle).then_some(Sweep { doomed, swept, more, obstacle: None }))
+    Ok((!is_idle).then_some(Sweep {
+        doomed,
+        swept,
+        straddled: walk.straddled,
+        more,
+        obstacle: None,
+    }))
 }
 
 fn lowest_level_first(doomed: BTreeMap<u8, Vec<ObjectKey>>) -> Vec<Vec<ObjectKey>> {
@@ -181,6 +190,7 @@ struct Walk<'a> {
     doomed: BTreeMap<u8, Vec<ObjectKey>>,
     /// For erasure.
     left: Spans,
+    straddled: Vec<Extent>,
 }
 
 #[derive(PartialEq)]
@@ -243,6 +253,10 @@ impl Walk<'_> {
                 }
             }
             self.reached.extend(reaches);
+            let ends_within = |it: &&Extent| self.reach(it).is_some_and(|(_, end)| end < it.end);
+            let straddled =
+                Vec::from_iter(extents.iter().filter(|_| level == 0).filter(ends_within));
+            self.straddled.extend(straddled);
             let is_left = |it: &Extent| self.reach(it).is_some() && is_released(self.starts, it);
             if released {
                 self.doom(object.key);

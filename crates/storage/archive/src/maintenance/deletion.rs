@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 use weir_bucket::{KEYS_PER_DELETE, retry, sweep};
 use weir_catalog::{Catalog, Command};
-use weir_index::ObjectKey;
+use weir_index::{Extent, ObjectKey};
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble, horizon};
@@ -120,12 +120,20 @@ async fn step(
     let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
     let finished = if scope == Scope::All { Step::Finished } else { Step::More(Scope::All) };
-    let found = match found.await {
+    let mut found = match found.await {
         Ok(Some(found)) => found,
         // A step with every topic comes last, and meets whatever one without did.
         Err(failure) if scope == Scope::All => return Err(failure.into()),
         Ok(None) | Err(_) => return Ok(finished),
     };
+    // While records keep expiring, the start has left such an extent by now, and a later sweep takes it whole.
+    let stays = |it: &&Extent| archived.start(it.partition).is_some_and(|start| start < it.end);
+    if let Some(left) = &mut found.swept.left
+        && archived.cluster_version().trims_extents()
+    {
+        let ranges = found.straddled.iter().filter(stays).map(|it| it.object.range);
+        ranges.for_each(|range| left.add(range.from, range.to));
+    }
     maintenance.delete(archived, &found.doomed, pace).await?;
     Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
         Some(Ok(_)) if !found.more => match found.obstacle {

@@ -67,7 +67,10 @@ impl Eraser<'_> {
         self.maintenance.check_standing().await?;
         let starts = |partition| archived.start(partition);
         let random = self.random.lock().expect("no holder panics").next_u64();
-        let erased = erase(*bucket, erasure, history, shard, &starts, generation, random).await;
+        let trim = |trim| broker.trim(trim);
+        let trimmer = archived.cluster_version().trims_extents().then_some(&trim as _);
+        let erased =
+            erase(*bucket, erasure, history, shard, &starts, trimmer, (generation, random)).await;
         if !self.maintenance.find(erased.uploaded).await? {
             return Ok(false);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use weir_bucket::{DownloadedFront, Front};
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
+use weir_index::{ObjectTrim, Revised};
 use weir_types::{CatalogVersion, Timestamp};
 
 #[async_trait]
@@ -25,6 +26,11 @@ pub trait LocalBroker: Send + Sync {
     /// A broker does this on another thread, since archiving runs on the same async task.
     async fn open(&self, front: DownloadedFront) -> Front {
         front.open()
+    }
+
+    /// Likewise.
+    async fn trim(&self, trim: ObjectTrim) -> Revised {
+        trim.run()
     }
 
     /// A time of day that most brokers' clocks have reached. `None` while too few are heard.

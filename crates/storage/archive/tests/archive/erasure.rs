@@ -15,7 +15,7 @@ use weir_archive::{
 use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Era, Outcome, Rejection};
 use weir_index::{BucketError, Extent, ObjectKey, ObjectRef, Parts};
-use weir_types::{BootId, CatalogVersion, Offset, PartitionId, Timestamp};
+use weir_types::{BootId, CatalogVersion, ClusterVersion, Offset, PartitionId, Timestamp};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 
@@ -42,7 +42,7 @@ async fn read(cluster: &Cluster, partitions: &[PartitionId]) -> Records {
     futures::future::join_all(partitions.iter().map(|&it| cluster.read(it))).await
 }
 
-/// The released extents that are in the bucket, by the objects' own contents.
+/// The extents in the bucket that have a released record, by the objects' own contents.
 fn leaked(cluster: &Cluster) -> Vec<Extent> {
     let extents = |name: String| {
         let (key, bytes) = (ObjectKey::parse(&name).unwrap(), cluster.bucket.peek(&name).unwrap());
@@ -52,7 +52,7 @@ fn leaked(cluster: &Cluster) -> Vec<Extent> {
         extents
     };
     let catalog = cluster.now();
-    let is_released = |it: &Extent| catalog.start(it.partition).is_none_or(|start| it.end <= start);
+    let is_released = |it: &Extent| catalog.start(it.partition).is_none_or(|start| it.base < start);
     cluster.keys(".data-").into_iter().flat_map(extents).filter(is_released).collect()
 }
 
@@ -363,6 +363,77 @@ async fn a_second_restore_loses_nothing_though_the_first_eras_revisions_have_not
     let first = restore(&old, "nothing").await;
     assert_eq!(first.keys(".data-0.g").len(), 14);
     assert!(restore(&first, ".data-0.g").await.read(kept).await == before);
+}
+
+/// Has sealed 14 ranges, each an object with an extent of four batches for each of two partitions.
+async fn with_long_extents(version: ClusterVersion) -> (Cluster, [PartitionId; 2]) {
+    let catalog = Catalog::found(weir_catalog::Founding { version, ..founding(1, 3, 1) });
+    let mut cluster = Cluster::start(MemoryBucket::new(1), catalog, 1);
+    (cluster.batches_per_run, cluster.config.backup_window) = (4, WINDOW);
+    let (topic, _maintenance) = (cluster.topic("scans", 2, &[FOR_EVER]), cluster.maintenance());
+    cluster.seal(SHARD, 14).await;
+    settle().await;
+    (cluster, [0, 1].map(|index| PartitionId::new(topic, index)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_records_just_below_a_start_leave_at_every_level_from_version_7_on() {
+    let (cluster, [kept, trimmed]) = with_long_extents(ClusterVersion::SIXTH).await;
+    let (mut before, _maintenance) =
+        (read(&cluster, &[kept, trimmed]).await, cluster.maintenance());
+    cluster.apply(Command::RaiseStart(vec![(trimmed, Offset(1))])).unwrap();
+    sleep(3 * WINDOW).await;
+    assert_eq!((leaked(&cluster).len(), cluster.keys(REVISED).len()), (1, 0));
+
+    for broker in (0..3).map(weir_types::BrokerId) {
+        let info = weir_catalog::BrokerInfo { knows: ClusterVersion::NEWEST, ..Default::default() };
+        cluster.apply(Command::Register { broker, info }).unwrap();
+    }
+    cluster.apply(Command::Upgrade { to: ClusterVersion::SEVENTH }).unwrap();
+    for start in [1, 3, 38, 55].map(Offset) {
+        cluster.apply(Command::RaiseStart(vec![(trimmed, start)])).unwrap();
+        sleep(3 * WINDOW).await;
+        assert_tidy(&cluster).await;
+        before[1] = before[1].split_off(&start);
+        assert!(read(&cluster, &[kept, trimmed]).await == before);
+    }
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+    let version = cluster.now().version();
+    sleep(3 * WINDOW).await;
+    assert_eq!(cluster.now().version(), version, "erasure never ends");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_that_keeps_moving_has_nothing_copied() {
+    let (cluster, partitions) = with_long_extents(ClusterVersion::NEWEST).await;
+    let _maintenance = cluster.maintenance();
+    for start in (1..=56).map(Offset) {
+        cluster.apply(Command::RaiseStart(partitions.map(|it| (it, start)).into())).unwrap();
+        sleep(WINDOW / 5).await;
+    }
+    sleep(2 * WINDOW).await;
+    assert_eq!((cluster.now().history().erasure(SHARD).steps, cluster.keys(".data-")), (0, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_the_untrimmed_extent_if_the_trimmed_one_has_not_arrived() {
+    let (old, [kept, trimmed]) = with_long_extents(ClusterVersion::NEWEST).await;
+    let (mut before, maintenance) = (read(&old, &[kept, trimmed]).await, old.maintenance());
+    old.apply(Command::RaiseStart(vec![(trimmed, Offset(2))])).unwrap();
+    sleep(WINDOW * 3 / 2).await;
+    drop(maintenance);
+    assert_eq!(old.keys(".data-0.g").len(), 1);
+    before[1] = before[1].split_off(&Offset(2));
+    for late in [".data-0.g", REVISED] {
+        let is_there = |key: &String| !key.contains(".checkpoint") && !key.contains(late);
+        let copy = copy(&old, old.bucket.keys().into_iter().filter(is_there));
+        let new = crate::incomplete::restored(&copy).await;
+        let _maintenance = new.maintenance();
+        new.apply(Command::Resume).unwrap();
+        settle().await;
+        assert_tidy(&new).await;
+        assert!(read(&new, &[kept, trimmed]).await == before);
+    }
 }
 
 #[tokio::test(start_paused = true)]
