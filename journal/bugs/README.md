@@ -218,6 +218,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One full disk made ranges so small that sealing fell behind](tiny-ranges-beside-a-full-disk.md).
 - [A hand-over was given back without most of its producers](a-hand-over-given-back-in-part.md).
 - [A shard between two moves could never be revived](a-shard-between-two-moves.md).
+- [Chained moves paused their partitions for 25 s over a slow bucket](chained-moves-over-a-slow-bucket.md).
 - [A seek that KafkaJS overwrote](a-seek-that-kafkajs-overwrote.md).
 - [A waiting fetch skipped sealed records](a-waiting-fetch-skipped-records.md).
 - [A follower that was given up helped to acknowledge](a-given-up-follower.md).

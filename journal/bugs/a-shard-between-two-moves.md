@@ -14,6 +14,6 @@ A move that is handed over does not count, even if that is not yet archived. A s
 **Cost.** The later move pauses its partition for longer, and for as long as the bucket is down if that fails just after the hand-over. Only an operator can order such a pair: the planner begins no move while any is under way, and no shard is on both sides of one plan.
 
 **Tests.** `a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog` failed before with `AwaitsShards`. It orders the moves both ways.
-`the_second_of_two_chained_moves_ends_while_the_bucket_is_down` shows the cost, and is expected to fail.
+From cluster version 7 [the later move is queued instead](chained-moves-over-a-slow-bucket.md), which ends that cost.
 
 The same tester saw that the simulator's oracle excused too much. When a target was lost, it forgave even the records that the living source had committed. It now demands those.

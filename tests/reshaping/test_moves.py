@@ -108,6 +108,31 @@ def test_a_move_over_a_slow_bucket_pauses_its_partition_for_two_seconds_at_most(
         time.sleep(0.05)
 
 
+@pytest.mark.timed
+def test_chained_moves_over_a_slow_bucket_pause_no_partition_for_longer(start_cluster):
+    cluster = start_cluster(shards=3, settings={"log.capacity": "256MiB"})
+    Topic(cluster, TOPIC, partitions=3).write(100)
+    cluster.wait_in_sync()
+    wanted = [(shard + 1) % 3 for shard in shards_of(cluster)]
+    cluster.bucket.set_faults(latency_ms={"p50": 500, "p99": 500})
+    for partition, to in enumerate(wanted):
+        move(cluster, partition, to, "--no-wait")
+    assert "waits for another move" in operate(cluster, "status")
+    probe, began = raw_kafka.batch(raw_kafka.record(b"a probe")), time.monotonic()
+    taken_at, longest = [began] * 3, 0.0
+    while cluster.status()["moves"]:
+        for partition in range(3):
+            is_taken = any(raw_kafka.produce(it, TOPIC, partition, probe) == 0 for it in cluster.brokers)
+            longest = max(longest, time.monotonic() - taken_at[partition])
+            if is_taken:
+                taken_at[partition] = time.monotonic()
+        assert time.monotonic() - began < 240, "they never moved"
+        time.sleep(0.05)
+    assert shards_of(cluster) == wanted
+    # The half second is for the probes themselves.
+    assert longest < 2.5, f"one paused for {longest:.1f} s"
+
+
 def test_partitions_move_by_themselves_until_the_load_is_even_and_then_stay(start_cluster):
     settings = {"balance.after": "3s", "balance.above": "10kB"}
     # One broker leads two of the four shards, and so starts with 1.5 times the mean.

@@ -13,7 +13,12 @@ use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency
 use crate::catalog::Writes;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::limits::MAX_UNANSWERED;
-use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection, TopicOutline};
+use crate::{ArchiveSegmentNumber, Catalog, Command, Move, Outcome, Rejection, TopicOutline};
+
+/// Whether it joins the backlog, and so is replayed.
+fn is_kept(command: &Command) -> bool {
+    !matches!(command, Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. })
+}
 
 impl Catalog {
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
@@ -27,10 +32,7 @@ impl Catalog {
             return Err(Rejection::Superseded);
         }
         let encoded = format::encode(&command);
-        let is_kept = !matches!(
-            command,
-            Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. }
-        );
+        let is_kept = is_kept(&command);
         let user = command.limited_user().map(str::to_owned);
         if is_kept && !self.backlog.has_room(&encoded, self.urgency(&command), user.as_deref()) {
             return Err(Rejection::BacklogFull);
@@ -114,7 +116,12 @@ impl Catalog {
         command: Command,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        self.execute_avoiding(command, &[], false, version)
+        let is_kept = is_kept(&command);
+        let accepted = self.execute_avoiding(command, &[], false, version)?;
+        if is_kept && matches!(accepted, Accepted::Changed(..)) {
+            self.begin_queued_moves(version);
+        }
+        Ok(accepted)
     }
 
     pub(crate) fn execute_avoiding(
@@ -276,6 +283,11 @@ impl Catalog {
             return Err(Rejection::WrongSegment { next: self.archive.next_segment });
         }
         self.archive.next_segment = segment.next();
+        // Any command may have begun a move that was queued.
+        let is_news = |it: &Move| self.archive.through < it.id.0 && it.id.0 <= through;
+        if self.cluster_version.queues_chained_moves() && self.moves.values().any(is_news) {
+            self.reveal_moves(version);
+        }
         self.archive.through = through;
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {

@@ -10,7 +10,9 @@ use weir_types::{
     CatalogVersion, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Catalog, Move, MoveId, PlacementEpoch, Topic, UnarchivedArrivals, UnarchivedTopics};
+use crate::{
+    Catalog, Move, MoveId, Opening, PlacementEpoch, Topic, UnarchivedArrivals, UnarchivedTopics,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -180,13 +182,13 @@ impl Catalog {
     /// The source hears of a move once it is archived.
     fn move_roles(&self, shard: ShardId) -> BTreeMap<PartitionId, MoveRole> {
         let mut move_roles = BTreeMap::new();
-        for (&partition, Move { id, from, to, producers, .. }) in self.moves.iter() {
-            let is_archived = id.0 <= self.archive.through;
+        for (&partition, Move { id, from, to, producers, opening, .. }) in self.moves.iter() {
+            let is_told = id.0 <= self.archive.through && *opening != Opening::Queued;
             let role = match producers
                 .as_ref()
                 .filter(|_| self.untold_hand_over(partition, shard).is_none())
             {
-                None if *from == shard && is_archived => MoveRole::Leaving(*id),
+                None if *from == shard && is_told => MoveRole::Leaving(*id),
                 Some(producers) if *to == shard => MoveRole::Arriving(producers.clone()),
                 _ => continue,
             };

@@ -81,10 +81,14 @@ impl Catalog {
     /// A move that is handed over does not count, since that is archived before this one's source is told.
     pub(crate) fn opening_between(&self, from: ShardId, to: ShardId) -> Opening {
         let is_chained = self.moves.values().any(|it| {
-            let may_be_doubted = it.producers.is_none() && it.opening != Opening::OnceArchived;
+            let may_be_doubted = it.is_leaving(it.from) && it.opening != Opening::OnceArchived;
             may_be_doubted && (it.to == from || it.from == to)
         });
-        if is_chained { Opening::OnceArchived } else { Opening::AtOnce }
+        match is_chained {
+            false => Opening::AtOnce,
+            true if self.cluster_version.queues_chained_moves() => Opening::Queued,
+            true => Opening::OnceArchived,
+        }
     }
 
     /// For the catalog's revival, which cancels the moves whose targets cannot have opened.
@@ -92,7 +96,7 @@ impl Catalog {
         Arc::make_mut(&mut self.moves).retain(|_, moving| {
             match moving.opening {
                 _ if moving.producers.is_some() => {}
-                Opening::OnceArchived => return false,
+                Opening::OnceArchived | Opening::Queued => return false,
                 Opening::AtOnce | Opening::InDoubt(_) => moving.opening = Opening::InDoubt(version),
                 Opening::PastAHole(_) => ask_the_source(moving, version),
             }
@@ -152,8 +156,7 @@ impl Catalog {
 
     /// Whether partitions are leaving the shard, and none of them need wait for the archive.
     fn hands_over_at_once(&self, shard: ShardId) -> bool {
-        let leaving =
-            || self.moves.values().filter(|it| it.from == shard && it.producers.is_none());
+        let leaving = || self.moves.values().filter(|it| it.is_leaving(shard));
         leaving().next().is_some() && leaving().all(|it| it.opening == Opening::AtOnce)
     }
 

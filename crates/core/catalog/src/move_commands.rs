@@ -13,7 +13,7 @@
 //!
 //! A revival of the catalog may lose a hand-over that the target has acted on. See `doubted_moves`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -79,6 +79,19 @@ impl Catalog {
         Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
     }
 
+    /// Begins the moves that no longer form a chain, oldest first, as if they were ordered at `version`.
+    pub(crate) fn begin_queued_moves(&mut self, version: CatalogVersion) {
+        let queued = self.moves.iter().filter(|(_, it)| it.opening == Opening::Queued);
+        let queued = BTreeSet::from_iter(queued.map(|(&partition, it)| (it.id, partition)));
+        for (_, partition) in queued {
+            let Move { from, to, .. } = self.moves[&partition];
+            if self.opening_between(from, to) == Opening::AtOnce {
+                let moving = Arc::make_mut(&mut self.moves).entry(partition);
+                moving.and_modify(|it| (it.id, it.opening) = (MoveId(version), Opening::AtOnce));
+            }
+        }
+    }
+
     pub(crate) fn cancel_move(
         &mut self,
         partition: PartitionId,
@@ -116,7 +129,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let &Move { to, opening, ref chunks, .. } = self.leaving(partition, id)?;
         let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
-        if end != self.sealed_end_past_holes(partition) {
+        if opening == Opening::Queued || end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
         }
 

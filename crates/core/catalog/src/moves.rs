@@ -32,6 +32,8 @@ pub enum Opening {
     OnceArchived,
     /// As soon as the hand-over is committed. Since cluster version 6.
     AtOnce,
+    /// The move would form a chain with another, so it has yet to begin. Since cluster version 7.
+    Queued,
     /// Perhaps it has already, by a hand-over that was lost in the catalog's revival of this version.
     InDoubt(CatalogVersion),
     /// Likewise, but its log is lost too. The source has been asked since this version.
@@ -39,11 +41,16 @@ pub enum Opening {
 }
 
 impl Move {
+    /// Whether it has begun to take its partition from that shard, and has not handed it over.
+    pub fn is_leaving(&self, shard: ShardId) -> bool {
+        self.from == shard && self.producers.is_none() && self.opening != Opening::Queued
+    }
+
     /// A shard's word on the move counts only once it has logged an assignment of this version.
     pub fn doubted_since(&self) -> Option<CatalogVersion> {
         match self.opening {
             Opening::InDoubt(since) | Opening::PastAHole(since) => Some(since),
-            Opening::OnceArchived | Opening::AtOnce => None,
+            Opening::OnceArchived | Opening::AtOnce | Opening::Queued => None,
         }
     }
 

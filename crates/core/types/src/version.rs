@@ -89,6 +89,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a move that would form a chain with another waits for that one, with no pause.
+    pub fn queues_chained_moves(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a topic begins above every offset that its name has had.
     pub fn continues_offsets_of_names(self) -> bool {
         self >= Self::SEVENTH

@@ -432,6 +432,14 @@ fn unanswered_deletions_keep_their_encoding() {
 }
 
 #[test]
+fn a_queued_move_keeps_its_encoding() {
+    let (from, to, chunks, opening) = (ShardId(0), SHARD, Arc::default(), crate::Opening::Queued);
+    let queued = Move { id: MOVE, from, to, chunks, producers: None, left: None, opening };
+    let (topics, moves) = (Arc::new(topics()), Arc::new([(PARTITION, queued)].into()));
+    check_sample("catalog/queued-move", &Catalog { topics, moves, ..Catalog::found(FOUNDING) });
+}
+
+#[test]
 fn moves_that_do_not_wait_for_the_archive_keep_their_encoding() {
     use crate::Opening::{AtOnce, InDoubt, PastAHole};
     let openings = [AtOnce, InDoubt(CatalogVersion(60)), PastAHole(CatalogVersion(61))];

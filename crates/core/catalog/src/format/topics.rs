@@ -269,6 +269,7 @@ pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Mo
         chunks: chunks.to_vec(),
         opening: match opening {
             Opening::OnceArchived => None,
+            Opening::Queued => Some(r#move::Opening::Queued(Unit {})),
             Opening::AtOnce => Some(r#move::Opening::AtOnce(Unit {})),
             Opening::InDoubt(since) => Some(r#move::Opening::InDoubtSinceVersion(since.0)),
             Opening::PastAHole(since) => Some(r#move::Opening::PastAHoleSinceVersion(since.0)),
@@ -283,6 +284,7 @@ pub(super) fn unpack_move(proto: proto::Move) -> Decoded<(PartitionId, Move)> {
     };
     let opening = match proto.opening {
         None => Opening::OnceArchived,
+        Some(r#move::Opening::Queued(Unit {})) => Opening::Queued,
         Some(r#move::Opening::AtOnce(Unit {})) => Opening::AtOnce,
         Some(r#move::Opening::InDoubtSinceVersion(since)) => Opening::InDoubt(live(since)?),
         Some(r#move::Opening::PastAHoleSinceVersion(since)) => Opening::PastAHole(live(since)?),

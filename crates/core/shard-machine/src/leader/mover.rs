@@ -154,9 +154,7 @@ impl Mover {
     }
 
     fn watch_targets(&mut self, turn: &Turn) {
-        let is_leaving = |it: &&Move| {
-            it.from == self.here && it.producers.is_none() && it.doubted_since().is_none()
-        };
+        let is_leaving = |it: &&Move| it.is_leaving(self.here) && it.doubted_since().is_none();
         let targets = turn.catalog.moves().values().filter(is_leaving).map(|it| it.to);
         self.unfit_since = targets
             .filter(|&to| !turn.view.takes_writes(to))
@@ -188,7 +186,9 @@ impl Mover {
                     .map(|cut| Stage::Clearing { cut })
             }
             Stage::Cleared if may_go => {
-                let is_slow = |it: &Move| it.from == self.here && it.opening != Opening::AtOnce;
+                let is_slow = |it: &Move| {
+                    it.from == self.here && !matches!(it.opening, Opening::AtOnce | Opening::Queued)
+                };
                 let most = match turn.catalog.moves().values().any(is_slow) {
                     _ if self.thaws < SHORT_FREEZES => LONGEST_FREEZE,
                     false => LONGEST_LAST_RESORT,

@@ -18,16 +18,20 @@ pub struct MoveStatus {
     /// The catalog was revived, and the shards have yet to say how far the move had come.
     #[serde(default)]
     pub in_doubt: bool,
+    /// It begins once another move, with which it would form a chain, is handed over.
+    #[serde(default)]
+    pub queued: bool,
 }
 
 impl fmt::Display for MoveStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { topic, partition, from, to, handed_over, in_doubt } = self;
+        let Self { topic, partition, from, to, handed_over, in_doubt, queued } = self;
         let stage = match (handed_over, in_doubt) {
             (true, _) => "handed over",
             (false, true) => {
                 "in doubt since the catalog's revival, until both shards have a leader"
             }
+            (false, false) if *queued => "waits for another move",
             (false, false) => "being sealed",
         };
         write!(f, "partition {topic}/{partition} moves from shard {from} to {to}: {stage}")
@@ -48,6 +52,7 @@ pub(super) fn moves(view: &View) -> Vec<MoveStatus> {
             to: under_way.to,
             handed_over: under_way.producers.is_some(),
             in_doubt,
+            queued: under_way.opening == weir_catalog::Opening::Queued,
         })
     });
     moves.collect()

@@ -1,13 +1,15 @@
-use weir_archive::{revive, verify};
+use weir_archive::{archived_catalog, revive, verify};
+use weir_bucket::MemoryBucket;
 use weir_catalog::{
-    Arrival, Catalog, Command, FinalSeals, HandOver, LoggedArrivals, MoveRole, Opening, Rejection,
+    Arrival, Catalog, Command, FinalSeals, Founding, HandOver, LoggedArrivals, MoveRole, Opening,
+    Rejection,
 };
 use weir_types::{
-    BootId, BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
+    BootId, BrokerId, ClusterVersion, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
-use crate::cluster::{Cluster, SHARD as SOURCE, settle};
+use crate::cluster::{Cluster, SHARD as SOURCE, founding, settle};
 
 const TARGET: ShardId = ShardId(1);
 const TERM: Term = Term(5000);
@@ -194,13 +196,18 @@ async fn a_hand_over_is_given_back_though_its_topic_is_deleted() {
     assert_eq!(cluster.now().stored_shard_of(scans), Some(TARGET));
 }
 
+fn three_shards(version: ClusterVersion) -> Cluster {
+    let founding = Founding { version, ..founding(1, 3, 3) };
+    Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1)
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_move_that_would_close_a_circle_waits_for_the_archive() {
-    let cluster = Cluster::found(2);
+async fn at_version_6_a_move_that_would_close_a_circle_waits_for_the_archive() {
+    let cluster = three_shards(ClusterVersion::SIXTH);
     let topic = cluster.topic("scans", 2, &[]);
     let [there, back] = [0, 1].map(|index| PartitionId::new(topic, index));
-    let to = cluster.now().shard_of(there).unwrap();
-    cluster.apply(Command::Move { partitions: vec![there], to: ShardId(1 - to.0) }).unwrap();
+    let [to, other] = [there, back].map(|it| cluster.now().shard_of(it).unwrap());
+    cluster.apply(Command::Move { partitions: vec![there], to: other }).unwrap();
     cluster.apply(Command::Move { partitions: vec![back], to }).unwrap();
     assert_eq!(cluster.now().moves()[&there].opening, Opening::AtOnce);
     archive(&cluster).await;
@@ -209,8 +216,11 @@ async fn a_move_that_would_close_a_circle_waits_for_the_archive() {
 }
 
 /// One partition is to enter the source from a third shard, and another is to leave it for the target.
-async fn chained(enters_first: bool) -> (Cluster, PartitionId, PartitionId) {
-    let cluster = Cluster::found(3);
+async fn chained(
+    version: ClusterVersion,
+    enters_first: bool,
+) -> (Cluster, PartitionId, PartitionId) {
+    let cluster = three_shards(version);
     let topic = cluster.topic("scans", 3, &[("retention.ms", "-1")]);
     let [entering, leaving] = [ShardId(2), SOURCE].map(|shard| {
         let mut all = (0..3).map(|index| PartitionId::new(topic, index));
@@ -226,9 +236,9 @@ async fn chained(enters_first: bool) -> (Cluster, PartitionId, PartitionId) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog() {
+async fn at_version_6_a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog() {
     for enters_first in [true, false] {
-        let (old, entering, leaving) = chained(enters_first).await;
+        let (old, entering, leaving) = chained(ClusterVersion::SIXTH, enters_first).await;
         let survivor = old.now();
         old.apply(hand_over(&old, entering, 0)).unwrap();
         if old.now().assignment(SOURCE).partition(entering).is_none() {
@@ -250,14 +260,54 @@ async fn a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog() {
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the partition waits for the bucket")]
-async fn the_second_of_two_chained_moves_ends_while_the_bucket_is_down() {
-    let (cluster, _, leaving) = chained(true).await;
-    cluster.apply(hand_over(&cluster, leaving, 0)).unwrap();
-    let told = cluster.now().assignment(TARGET);
-    assert!(told.partition(leaving).is_some(), "the partition waits for the bucket");
+async fn a_shard_in_the_middle_of_two_moves_can_be_revived_after_the_catalog() {
+    for enters_first in [true, false] {
+        let (old, entering, leaving) = chained(ClusterVersion::NEWEST, enters_first).await;
+        let [first, second] = if enters_first { [entering, leaving] } else { [leaving, entering] };
+        let survivor = old.now();
+        old.apply(hand_over(&old, first, 0)).unwrap();
+        let from = old.now().moves()[&second].from;
+        assert!(!old.now().assignment(from).move_roles.contains_key(&second));
+        let logged = logged_by_target(&old);
+
+        let new = revived(&old, &survivor).await;
+        archive(&new).await;
+        assert!(new.now().moves().keys().eq([&first]), "only one is in doubt");
+        while let Some(lost) = new.now().lost_hand_over(TARGET, &logged) {
+            new.apply(lost).unwrap();
+        }
+        new.apply(revival_of(SOURCE)).unwrap();
+        assert_eq!(new.now().shard_of(leaving), Some(if enters_first { SOURCE } else { TARGET }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_second_of_two_chained_moves_begins_after_the_first_and_then_waits_for_no_archive() {
+    for is_cancelled in [false, true] {
+        let (cluster, entering, leaving) = chained(ClusterVersion::NEWEST, true).await;
+        let is_told = || cluster.now().assignment(SOURCE).move_roles.contains_key(&leaving);
+        assert!(!is_told());
+        let early = hand_over(&cluster, leaving, 0);
+        assert_eq!(cluster.apply(early), Err(Rejection::NotLeaving(leaving)));
+
+        let id = cluster.now().moves()[&entering].id;
+        let end = match is_cancelled {
+            true => Command::CancelMove { partition: entering, id },
+            false => hand_over(&cluster, entering, 0),
+        };
+        cluster.apply(end).unwrap();
+        let before = cluster.now().assignment_version(SOURCE);
+        assert!(!is_told(), "a revived catalog might not know that it has begun");
+        archive(&cluster).await;
+        assert!(is_told() && cluster.now().assignment_version(SOURCE) > before);
+        let replayed = archived_catalog(&cluster.bucket).await.unwrap();
+        assert_eq!(replayed.moves()[&leaving], cluster.now().moves()[&leaving]);
+
+        cluster.apply(hand_over(&cluster, leaving, 0)).unwrap();
+        let told = cluster.now().assignment(TARGET);
+        assert!(told.partition(leaving).is_some(), "the partition waits for the bucket");
+    }
 }
 
 /// A chunk of producers has gone ahead of the hand-over, and neither is archived.
