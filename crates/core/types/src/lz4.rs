@@ -47,7 +47,11 @@ pub(crate) fn inflate(frame: &[u8], limit: usize, reading: Reading) -> Result<Ve
         require(flags & BLOCK_CHECKSUMS == 0 || has_checksum(rest, block))?;
 
         let is_plain = length & IS_PLAIN != 0;
-        let most = largest_block.min(block.len() * if is_plain { 1 } else { HIGHEST_RATIO });
+        let most = largest_block.min(match reading {
+            _ if is_plain => block.len(),
+            Reading::Lenient => block.len() * HIGHEST_RATIO,
+            Reading::Strict => size_by_the_rules(block, largest_block).ok_or(Unreadable)?,
+        });
         let end = limit.min(filled + most);
         buffer.resize(end.max(buffer.len()), 0);
         let room = &mut buffer[filled..end];
@@ -64,8 +68,6 @@ pub(crate) fn inflate(frame: &[u8], limit: usize, reading: Reading) -> Result<Ve
         };
         // Some consumers take an empty block for the end.
         require(size > 0)?;
-        let is_unchecked = is_plain || reading == Reading::Lenient;
-        require(is_unchecked || ends_by_the_rules(block, largest_block) == Some(true))?;
         filled += size;
     }
     buffer.truncate(filled);
@@ -74,11 +76,12 @@ pub(crate) fn inflate(frame: &[u8], limit: usize, reading: Reading) -> Result<Ve
     require(rest.is_empty()).map(|()| buffer)
 }
 
-/// LZ4's own decoder, which most clients use, refuses a block that ends otherwise. Ours does not.
+/// What a block inflates to, if it ends by the rules. LZ4's own decoder, which most clients use, refuses
+/// any other. Ours does not.
 ///
 /// The format counts the margin from the block's end, but decoders count it from the end of their
 /// room, and so some encoders get away with less.
-fn ends_by_the_rules(mut block: &[u8], largest_block: usize) -> Option<bool> {
+fn size_by_the_rules(mut block: &[u8], largest_block: usize) -> Option<usize> {
     let (mut size, mut last_match) = (0, None);
     loop {
         let token = *block.split_off_first()?;
@@ -87,7 +90,7 @@ fn ends_by_the_rules(mut block: &[u8], largest_block: usize) -> Option<bool> {
         size += literals;
         if block.is_empty() {
             let fits = |at| literals >= LAST_LITERALS && at + LAST_MATCH_MARGIN <= largest_block;
-            return Some(last_match.is_none_or(fits));
+            return last_match.is_none_or(fits).then_some(size);
         }
         let _distance = block.try_get_u16_le().ok().filter(|&it| it > 0)?;
         last_match = Some(size);
@@ -199,9 +202,9 @@ mod tests {
     fn a_block_ends_with_five_literals_and_has_no_match_near_the_end_of_its_room() {
         // Three literals, a match of four, and then so many literals.
         let block = |last: u8| [b"\x30abc\x01\0", &[last << 4][..], &vec![7; last.into()]].concat();
-        assert_eq!(ends_by_the_rules(&block(5), 15), Some(true));
-        assert_eq!(ends_by_the_rules(&block(5), 14), Some(false));
-        assert_eq!(ends_by_the_rules(&block(4), 64 << 10), Some(false));
-        assert_eq!(ends_by_the_rules(b"\x10a", 64 << 10), Some(true));
+        assert!(size_by_the_rules(&block(5), 15).is_some());
+        assert_eq!(size_by_the_rules(&block(5), 14), None);
+        assert_eq!(size_by_the_rules(&block(4), 64 << 10), None);
+        assert!(size_by_the_rules(b"\x10a", 64 << 10).is_some());
     }
 }
