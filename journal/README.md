@@ -42,6 +42,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [A produce that stays in the processor's cache](a-produce-that-stays-in-the-cache.md). Misses and not instructions; phases, threads and naps that lost.
 - [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
+- [Storing small compressed batches plain](small-compressed-batches.md). What a producer's zstd costs, and how the growth is bounded.
 - [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.
 - [Counting a broker's wake-ups](wake-ups.md). What wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
 - [Making a Raft entry cheap](writing-without-a-hand-off.md). One tick for all shards, a shard thread that writes quick disks itself, one checksum for each byte, and spreading on queueing.

@@ -23,6 +23,8 @@ pub struct BatchRules {
     /// The broker has a time that it may give to records.
     pub knows_time: bool,
     pub needs_keys: bool,
+    /// A compressed batch is stored plain if it then has no more bytes than this.
+    pub plain_within: usize,
     /// Its request has a transactional id.
     pub in_transaction: bool,
     /// How far a producer's timestamp may lie before the broker's clock, and how far after it.
@@ -37,6 +39,7 @@ impl BatchRules {
         append_time: false,
         knows_time: true,
         needs_keys: false,
+        plain_within: 0,
         in_transaction: false,
         most_before: Duration::MAX,
         most_after: Duration::MAX,
@@ -121,31 +124,25 @@ impl Batch {
 
         let max_timestamp = if rules.append_time { wall } else { newest };
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
-        let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
-        if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
-            return Ok(Self {
-                bytes,
-                fingerprint,
-                user,
-                flow: Flow::LIGHT,
-                arrival,
-                is_first_attempt: false,
-            });
+        let mut attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
+        let mut stored = &bytes[at::RECORDS..];
+        if at::RECORDS + records.len() <= rules.plain_within {
+            (attributes, stored) = (attributes & !attribute::COMPRESSION, &records);
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
-        let mut corrected = bytes.to_vec();
-        put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
-        put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
-        renew_checksum(&mut corrected);
-        Ok(Self {
-            bytes: corrected.into(),
-            fingerprint,
-            user,
-            flow: Flow::LIGHT,
-            arrival,
-            is_first_attempt: false,
-        })
+        let bytes = if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
+            bytes
+        } else {
+            let mut corrected = [&bytes[..at::RECORDS], stored].concat();
+            let length = (corrected.len() - at::LEADER_EPOCH) as u32;
+            put(&mut corrected, at::LENGTH, length.to_be_bytes());
+            put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
+            put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
+            renew_checksum(&mut corrected);
+            corrected.into()
+        };
+        Ok(Self { bytes, fingerprint, user, flow: Flow::LIGHT, arrival, is_first_attempt: false })
     }
 }
 
@@ -187,6 +184,19 @@ mod tests {
         put(&mut bytes, at::LENGTH, length.to_be_bytes());
         renew_checksum(&mut bytes);
         Batch::validate(bytes.into(), RULES, WALL)
+    }
+
+    #[test]
+    fn a_compressed_batch_is_stored_plain_if_it_then_fits() {
+        let plain = scans(Compression::None);
+        for sent in Compression::ALL.map(scans) {
+            let stored = |plain_within| {
+                let rules = BatchRules { plain_within, ..RULES };
+                Batch::validate(sent.clone().into(), rules, WALL).unwrap().bytes().to_vec()
+            };
+            assert_eq!(stored(plain.len()), plain);
+            assert_eq!(stored(plain.len() - 1), sent);
+        }
     }
 
     #[test]

@@ -124,6 +124,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a topic with `compression.type=uncompressed` undoes its producers' compression.
+    pub fn stores_batches_plain(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a batch's row in the log says that it is the first attempt on its connection.
     pub fn marks_first_attempts(self) -> bool {
         self >= Self::SEVENTH

@@ -49,9 +49,10 @@ pub(super) const RULES: &[Rule] = &[
         since: ClusterVersion::FIFTH,
         default: "producer",
         kind: SettingKind::String,
-        allowed: "producer, uncompressed, gzip, snappy, lz4 or zstd. With any of them, consumers get \
-            each batch as it was sent, and Weir compresses what it stores by itself",
-        set: |_, value| {
+        allowed: "producer, uncompressed, gzip, snappy, lz4 or zstd. With any but uncompressed, \
+            consumers get each batch as it was sent, and Weir compresses what it stores by itself",
+        set: |settings, value| {
+            settings.is_uncompressed = value == "uncompressed";
             ["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"]
                 .contains(&value)
                 .then_some(())

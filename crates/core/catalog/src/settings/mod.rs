@@ -33,6 +33,7 @@ pub struct TopicSettings {
     pub retention_bytes: Option<u64>,
     pub max_message_bytes: usize,
     pub timestamp_type: TimestampType,
+    is_uncompressed: bool,
     /// How far a record's own timestamp may lie before the broker's clock, and how far after it.
     timestamp_before_max: Duration,
     timestamp_after_max: Duration,
@@ -217,6 +218,7 @@ impl TopicSettings {
             append_time: self.timestamp_type == TimestampType::LogAppendTime,
             knows_time: true,
             needs_keys: self.is_compacted,
+            plain_within: if self.is_uncompressed { self.max_message_bytes } else { 0 },
             in_transaction: false,
             most_before: self.timestamp_before_max,
             most_after: self.timestamp_after_max,
@@ -238,6 +240,7 @@ impl Default for TopicSettings {
             timestamp_before_max: Duration::ZERO,
             timestamp_after_max: Duration::ZERO,
             is_compacted: false,
+            is_uncompressed: false,
             has_retention: true,
             has_compaction_deadline: false,
             replication_factor: None,

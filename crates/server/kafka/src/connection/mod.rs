@@ -406,7 +406,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let standing = account.standing(Direction::Writing);
         if self.throttled.is_none()
             && !checking.awaits_an_answer(self.client)
-            && checking.advance(self.wire, self.client, turn_is_over)
+            && checking.advance(
+                self.wire,
+                self.client,
+                || self.share.account.has_room(),
+                turn_is_over,
+            )
             && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, standing)
         {
             if let Some(producer) = checking.classic_producer() {

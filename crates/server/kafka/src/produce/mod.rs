@@ -15,6 +15,7 @@ mod response;
 mod transactional;
 mod waiting_users;
 
+use std::cell::LazyCell;
 use std::hash::Hash;
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
@@ -59,6 +60,9 @@ const PART_OVERHEAD: usize = 192;
 /// many batches into its default megabyte.
 const MOST_PARTS: usize = 1 << 14;
 
+/// What one request's batches may grow by, where they are stored plain. Any more stay as they were sent.
+const MOST_GROWTH: usize = 8 << 20;
+
 /// In one response. A stock client's batch has no more than 10,000 records by default.
 const MOST_BAD_RECORDS: usize = 1 << 14;
 
@@ -77,8 +81,11 @@ pub struct Checking {
     marks_first_attempts: bool,
     checked: usize,
     valid: Vec<(PartitionId, Batch)>,
-    /// The batch of the part that was last checked, while another thread has it.
-    elsewhere: Option<(PartitionId, Validating)>,
+    /// What those have grown by, where they are stored plain.
+    grown_bytes: usize,
+    /// The batch of the part that was last checked, while another thread has it, and the most that it may
+    /// take once it is plain.
+    elsewhere: Option<(PartitionId, Validating, usize)>,
 }
 
 /// A request that waits for the node.
@@ -186,6 +193,7 @@ impl Checking {
             marks_first_attempts,
             checked: 0,
             valid,
+            grown_bytes: 0,
             elsewhere: None,
         })
     }
@@ -203,7 +211,8 @@ impl Checking {
     }
 
     pub fn bytes(&self) -> usize {
-        self.request.frame.bytes.len() + self.request.lists.parts.len() * PART_OVERHEAD
+        let growth = self.grown_bytes + self.elsewhere.as_ref().map_or(0, |&(.., most)| most);
+        self.request.frame.bytes.len() + self.request.lists.parts.len() * PART_OVERHEAD + growth
     }
 
     /// It must wait, and so gives the thread's buffer back.
@@ -222,8 +231,10 @@ impl Checking {
         &mut self,
         wire: &Wire<impl Backend>,
         client: &Client,
+        user_has_room: impl FnOnce() -> bool,
         turn_is_over: &impl Fn() -> bool,
     ) -> bool {
+        let has_room = LazyCell::new(user_has_room);
         let view = wire.backend.view();
         let (mut last_topic, mut unclocked_bytes) = (None, 0);
         for place in self.checked..self.request.lists.parts.len() {
@@ -233,7 +244,7 @@ impl Checking {
                 }
                 unclocked_bytes = 0;
             }
-            let validity = self.check(place, wire, client, &view, &mut last_topic);
+            let validity = self.check(place, wire, client, &view, || *has_room, &mut last_topic);
             let part = &mut self.request.lists.parts[place];
             part.validity = validity;
             let batch = BatchView::first_of(part.batch.of(&self.request.frame.bytes));
@@ -267,11 +278,11 @@ impl Checking {
 
     /// Ready once it no longer [`waits`](Self::waits), and may advance.
     pub fn poll_ready(&mut self, cx: &mut Context) -> Poll<()> {
-        if let Some((partition, validating)) = &mut self.elsewhere {
+        if let Some((partition, validating, _)) = &mut self.elsewhere {
+            let (place, partition) = (self.checked - 1, *partition);
             match ready!(validating.poll_unpin(cx)) {
-                Ok(batch) => self.valid.push((*partition, batch)),
+                Ok(batch) => self.accept(place, partition, batch),
                 Err(refused) => {
-                    let place = self.checked - 1;
                     self.request.lists.parts[place].validity =
                         Err(self.request.blame(place, refused));
                 }
@@ -289,6 +300,7 @@ impl Checking {
         wire: &Wire<impl Backend>,
         client: &Client,
         view: &'v View,
+        user_has_room: impl FnOnce() -> bool,
         last_topic: &mut Option<(Span, &'v Topic)>,
     ) -> Result<Valid, Unfit> {
         let Produce { frame, acks, transactional, lists, wall, is_wall_in_doubt, .. } =
@@ -322,14 +334,21 @@ impl Checking {
 
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let of_topic = topic.settings.batch_rules();
+        let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
+        let may_grow = of_topic.plain_within > 0
+            && view.catalog.cluster_version().stores_batches_plain()
+            && user_has_room();
+        let room =
+            if may_grow { sent.len() + MOST_GROWTH.saturating_sub(self.grown_bytes) } else { 0 };
+        let plain_within = of_topic.plain_within.min(room);
         let rules = BatchRules {
             in_transaction: transactional.is_some(),
+            plain_within,
             knows_time: !view.time.is_unknown,
             most_before: of_topic.most_before.saturating_add(view.time.held_ahead_by()),
             ..of_topic
         };
         *is_wall_in_doubt |= view.time.is_unknown;
-        let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
         let reuse =
             pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
@@ -341,7 +360,7 @@ impl Checking {
                 let batch = in_name_of(client.owner(), has_an_old_id, batch)
                     .noting(reuse)
                     .sent_by(client.user_key());
-                self.valid.push((partition, batch));
+                self.accept(place, partition, batch);
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
             None => {
@@ -350,12 +369,18 @@ impl Checking {
                 let fairness = wire.config.fairness.clone();
                 let validity =
                     validate_elsewhere(fairness, client, reuse, has_an_old_id, bytes, rules, wall);
-                self.elsewhere = Some((partition, validity));
+                self.elsewhere = Some((partition, validity, plain_within));
             }
         }
         let (timestamp_type, is_from_kafkajs) = (topic.settings.timestamp_type, reuse.is_some());
         self.request.is_from_kafkajs |= is_from_kafkajs;
         Ok(Valid { topic: topic.id, timestamp_type, is_from_kafkajs })
+    }
+
+    fn accept(&mut self, place: usize, partition: PartitionId, batch: Batch) {
+        let sent = self.request.lists.parts[place].batch.range().len();
+        self.grown_bytes += batch.bytes().len().saturating_sub(sent);
+        self.valid.push((partition, batch));
     }
 
     /// Known once its batches have been validated.
