@@ -2,6 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
+
+use weir_types::ClusterVersion;
 
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
@@ -9,8 +12,10 @@ use crate::{
     Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 
-const MAX_USERS: usize = 200_000;
-const MAX_ACLS: usize = 400_000;
+const MAX_USERS: usize = 1_500_000;
+const MAX_ACLS: usize = 3_000_000;
+const MAX_USERS_AT_VERSION_6: usize = 200_000;
+const MAX_ACLS_AT_VERSION_6: usize = 400_000;
 const MAX_ACLS_PER_USER: usize = 4096;
 pub const LONGEST_NAME: usize = 255;
 /// Of one that an ACL names. A certificate's subject is often longer than any other name.
@@ -20,7 +25,8 @@ pub(crate) const LONGEST_USER: usize = 1024;
 pub struct Access {
     pub(crate) version: u64,
     pub(crate) users: ByUser<User>,
-    pub(crate) acls: ByUser<BTreeSet<Acl>>,
+    /// A tree's node has room for eleven, and most users have one or two. So it holds only pointers.
+    pub(crate) acls: ByUser<BTreeSet<Arc<Acl>>>,
     pub(crate) acl_count: usize,
     /// Random bytes from which unknown users' salts are made, so that those outlive a change of the
     /// secret as real ones do. While this is empty, they are made from the secret.
@@ -31,7 +37,7 @@ pub struct Access {
 pub struct User {
     /// Tells this user from an earlier one of the same name.
     pub since: u64,
-    pub credentials: BTreeMap<Mechanism, Credential>,
+    pub credentials: BTreeMap<Mechanism, Arc<Credential>>,
 }
 
 /// A [`crate::Verifier`] whose keys only the cluster's secret opens.
@@ -88,7 +94,8 @@ pub enum BadChange {
     #[error("that user has no such password")]
     NoSuchPassword,
     #[error(
-        "a cluster holds {MAX_USERS} users and {MAX_ACLS} ACLs, {MAX_ACLS_PER_USER} for each user; \
+        "a cluster holds {MAX_USERS} users and {MAX_ACLS} ACLs, {MAX_ACLS_PER_USER} for each user \
+         ({MAX_USERS_AT_VERSION_6} and {MAX_ACLS_AT_VERSION_6} before cluster version 7); \
          delete some, or use prefixes"
     )]
     Full,
@@ -113,7 +120,7 @@ impl Access {
     /// a relock, at which the secret has just changed.
     pub fn seed_decoys(&mut self) {
         if self.decoy_seed.is_empty() {
-            let first = self.users().find_map(|(_, user)| user.credentials.values().next());
+            let first = self.users.first().and_then(|user| user.credentials.values().next());
             self.decoy_seed = first.map(|it| it.nonce().to_vec()).unwrap_or_default();
         }
     }
@@ -131,7 +138,7 @@ impl Access {
         let of_one = filter.user.as_deref().and_then(|user| self.acls.get(user));
         let of_all = filter.user.is_none().then(|| self.acls.iter().map(|(_, acls)| acls));
         let candidates = of_one.into_iter().chain(of_all.into_iter().flatten());
-        candidates.flatten().filter(|acl| filter.selects(acl))
+        candidates.flatten().map(Arc::as_ref).filter(|acl| filter.selects(acl))
     }
 
     /// The users, `*` among them, whose own ACLs allow something that the denial may forbid.
@@ -148,7 +155,8 @@ impl Access {
             Resource::TransactionalId(name) => (ResourceKind::TransactionalId, name),
             Resource::Cluster => {
                 let on_cluster = self.sets(user).flat_map(|acls| {
-                    acls.range(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)
+                    acls.range::<Acl, _>(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)
+                        .map(Arc::as_ref)
                 });
                 return Operations::under(
                     on_cluster
@@ -172,7 +180,7 @@ impl Access {
         })
     }
 
-    fn sets(&self, user: &str) -> impl Iterator<Item = &BTreeSet<Acl>> + use<'_> {
+    fn sets(&self, user: &str) -> impl Iterator<Item = &BTreeSet<Arc<Acl>>> + use<'_> {
         [self.acls.get(user), self.acls.get(EVERY)].into_iter().flatten()
     }
 
@@ -185,7 +193,8 @@ impl Access {
     ) -> impl Iterator<Item = &'a Acl> + use<'a> {
         self.sets(user).flat_map(move |acls| {
             let named = move |pattern, name: &'a str| {
-                let from_there = acls.range(Acl::first(kind, pattern, name)..);
+                let from_there =
+                    acls.range::<Acl, _>(Acl::first(kind, pattern, name)..).map(Arc::as_ref);
                 from_there
                     .take_while(move |it| (it.kind, it.pattern, &*it.name) == (kind, pattern, name))
             };
@@ -196,13 +205,21 @@ impl Access {
     }
 
     /// Returns the ACLs that it removed. An error has changed nothing.
-    pub fn apply(&mut self, change: AccessChange) -> Result<Vec<Acl>, BadChange> {
+    pub fn apply(
+        &mut self,
+        change: AccessChange,
+        version: ClusterVersion,
+    ) -> Result<Vec<Acl>, BadChange> {
+        let (most_users, most_acls) = match version.has_higher_limits() {
+            true => (MAX_USERS, MAX_ACLS),
+            false => (MAX_USERS_AT_VERSION_6, MAX_ACLS_AT_VERSION_6),
+        };
         let mut removed = Vec::new();
         match change {
             AccessChange::Passwords { user, credentials } => {
-                self.set_passwords(&user, credentials)?
+                self.set_passwords(&user, credentials, most_users)?
             }
-            AccessChange::AddAcl(acl) => self.add(acl)?,
+            AccessChange::AddAcl(acl) => self.add(acl, most_acls)?,
             AccessChange::RemoveAcls(filter) => {
                 removed.extend(self.acls(&filter).cloned());
                 removed.iter().for_each(|acl| self.remove(acl));
@@ -221,18 +238,19 @@ impl Access {
         &mut self,
         name: &str,
         credentials: BTreeMap<Mechanism, Option<Credential>>,
+        most_users: usize,
     ) -> Result<(), BadChange> {
         check_name(name)?;
         let mut user = match self.user(name) {
             Some(user) => user.clone(),
             None if [ADMIN, EVERY].contains(&name) => return Err(BadChange::ReservedName),
-            None if self.users.len() >= MAX_USERS => return Err(BadChange::Full),
+            None if self.users.len() >= most_users => return Err(BadChange::Full),
             None => User { since: self.version, ..User::default() },
         };
         for (mechanism, credential) in credentials {
             match credential {
                 Some(credential) => {
-                    user.credentials.insert(mechanism, credential);
+                    user.credentials.insert(mechanism, credential.into());
                 }
                 None => {
                     user.credentials.remove(&mechanism).ok_or(BadChange::NoSuchPassword)?;
@@ -250,17 +268,17 @@ impl Access {
     fn relock(&mut self, Relock { user, mechanism, replaces, credential }: Relock) {
         let stored = self.user(&user).and_then(|user| user.credentials.get(&mechanism));
         if stored.is_some_and(|stored| stored.locked_keys == replaces) {
-            self.users.entry(&user).credentials.insert(mechanism, credential);
+            self.users.entry(&user).credentials.insert(mechanism, credential.into());
         }
     }
 
-    fn add(&mut self, acl: Acl) -> Result<(), BadChange> {
+    fn add(&mut self, acl: Acl, most_acls: usize) -> Result<(), BadChange> {
         check_name(&acl.name)?;
         if !(1..=LONGEST_USER).contains(&acl.user.len()) {
             return Err(BadChange::BadName);
         }
         let of_user = self.acls.get(&acl.user).map_or(0, BTreeSet::len);
-        if self.acl_count >= MAX_ACLS || of_user >= MAX_ACLS_PER_USER {
+        if self.acl_count >= most_acls || of_user >= MAX_ACLS_PER_USER {
             return Err(BadChange::Full);
         }
         self.insert(acl);
@@ -268,7 +286,7 @@ impl Access {
     }
 
     pub(crate) fn insert(&mut self, acl: Acl) {
-        let is_new = self.acls.entry(&acl.user).insert(acl);
+        let is_new = self.acls.entry(&acl.user).insert(acl.into());
         if is_new {
             self.acl_count += 1;
         }
@@ -288,13 +306,14 @@ impl Access {
 /// The prefixes of `name` that may have ACLs, longest first. Any shorter one that has must also be a
 /// prefix of the ACL that sorts just before.
 fn prefixes<'a>(
-    acls: &'a BTreeSet<Acl>,
+    acls: &'a BTreeSet<Arc<Acl>>,
     kind: ResourceKind,
     name: &'a str,
 ) -> impl Iterator<Item = &'a str> {
     let longest = &name[..name.floor_char_boundary(LONGEST_NAME)];
     std::iter::successors(Some(longest), move |prefix| {
-        let before = acls.range(..Acl::first(kind, Pattern::Prefixed, prefix)).next_back()?;
+        let before =
+            acls.range::<Acl, _>(..Acl::first(kind, Pattern::Prefixed, prefix)).next_back()?;
         let common = before.name.bytes().zip(prefix.bytes()).take_while(|(a, b)| a == b).count();
         let is_prefixed = (before.kind, before.pattern) == (kind, Pattern::Prefixed);
         (is_prefixed && common > 0).then(|| &prefix[..prefix.floor_char_boundary(common)])
@@ -343,7 +362,9 @@ mod tests {
 
     fn with(acls: &[Acl]) -> Access {
         let mut access = Access::default();
-        acls.iter().for_each(|acl| drop(access.apply(AccessChange::AddAcl(acl.clone())).unwrap()));
+        acls.iter().for_each(|acl| {
+            drop(access.apply(AccessChange::AddAcl(acl.clone()), ClusterVersion::NEWEST).unwrap())
+        });
         access
     }
 
@@ -425,7 +446,27 @@ mod tests {
         let exact = Filter { name: Some("scans".into()), ..Filter::default() };
         assert_eq!(access.acls(&exact).count(), 1);
         let covering = Filter { naming: Naming::Covering, ..exact };
-        assert_eq!(access.apply(AccessChange::RemoveAcls(covering)).unwrap().len(), 3);
+        assert_eq!(
+            access.apply(AccessChange::RemoveAcls(covering), ClusterVersion::NEWEST).unwrap().len(),
+            3
+        );
         assert!(!may(&access, "van", Write, "scans") && may(&access, "van", Write, "payroll"));
+    }
+
+    #[test]
+    fn a_user_beyond_the_limit_of_cluster_version_6_is_taken_only_after_the_upgrade() {
+        let (salt, locked_keys, old_locked_keys) = Default::default();
+        let credential = Credential { iterations: 4096, salt, locked_keys, old_locked_keys };
+        let mut access = Access::default();
+        let mut add = |number, version| {
+            let credentials = [(Mechanism::Sha256, Some(credential.clone()))].into();
+            access.apply(
+                AccessChange::Passwords { user: format!("van-{number}"), credentials },
+                version,
+            )
+        };
+        (0..200_000).for_each(|number| drop(add(number, ClusterVersion::SIXTH).unwrap()));
+        assert_eq!(add(200_000, ClusterVersion::SIXTH), Err(BadChange::Full));
+        assert_eq!(add(200_000, ClusterVersion::SEVENTH), Ok(Vec::new()));
     }
 }

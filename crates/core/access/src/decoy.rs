@@ -62,6 +62,8 @@ mod tests {
     use crate::Mechanism::{Sha256, Sha512};
     use crate::{AccessChange, Gate};
 
+    const NEWEST: weir_types::ClusterVersion = weir_types::ClusterVersion::NEWEST;
+
     #[test]
     fn a_decoy_looks_like_the_users_that_there_are_and_stays_the_same() {
         let secret = Secret::new(&"a".repeat(32)).unwrap();
@@ -69,7 +71,9 @@ mod tests {
         let mut add = |user: &str, salt: &[u8], iterations| {
             let verifier = Verifier::of_salted(Sha512, &[0; 64], salt, iterations);
             let credentials = [(Sha512, Some(gate.credential(user, verifier, [7; 12])))].into();
-            access.apply(AccessChange::Passwords { user: user.into(), credentials }).unwrap();
+            access
+                .apply(AccessChange::Passwords { user: user.into(), credentials }, NEWEST)
+                .unwrap();
         };
         for number in 0..50 {
             add(&format!("van-{number}"), b"1x8kq0zzmw3n5ty7uv2c4ehj6r", 8192);

@@ -47,6 +47,8 @@ mod tests {
     use super::*;
     use crate::{Access, AccessChange, Gate, Mechanism, Operation, Resource, Secret, Verifier};
 
+    const NEWEST: weir_types::ClusterVersion = weir_types::ClusterVersion::NEWEST;
+
     fn with_super_user(name: &str) -> ExternalUsers {
         ExternalUsers { super_users: [name.into()].into() }
     }
@@ -71,7 +73,7 @@ mod tests {
         for credential in [Some(gate.credential("ops", verifier, [7; 12])), None] {
             let credentials = [(Mechanism::Sha256, credential)].into();
             let change = AccessChange::Passwords { user: "ops".into(), credentials };
-            access.apply(change).unwrap();
+            access.apply(change, NEWEST).unwrap();
             assert!(ops.exists(&access));
             let requester = ops.requester(&access, [10, 0, 0, 9].into());
             assert!(requester.may(&access, Operation::Alter, Resource::Cluster));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_proto::access as proto;
@@ -29,9 +30,9 @@ impl Format for Access {
         let users = users.iter().map(|(name, User { since, credentials })| proto::User {
             name: name.into(),
             created_at_version: *since,
-            credentials: credentials.iter().map(credential_to_proto).collect(),
+            credentials: credentials.iter().map(|(of, it)| credential_to_proto((of, it))).collect(),
         });
-        let acls = acls.iter().flat_map(|(_, acls)| acls).map(Acl::to_proto);
+        let acls = acls.iter().flat_map(|(_, acls)| acls).map(|acl| Acl::to_proto(acl));
         proto::Access {
             version: *version,
             users: users.collect(),
@@ -48,6 +49,7 @@ impl Format for Access {
             if credentials.is_empty() || access.user(&name).is_some() {
                 return Err(Malformed);
             }
+            let credentials = credentials.into_iter().map(|(of, it)| (of, Arc::new(it))).collect();
             *access.users.entry(&name) = User { since, credentials };
         }
         for acl in proto.acls {
@@ -272,6 +274,8 @@ mod tests {
     use super::*;
     use crate::Operation::*;
 
+    const NEWEST: weir_types::ClusterVersion = weir_types::ClusterVersion::NEWEST;
+
     fn gate() -> Gate {
         Gate::new(Secret::new(&"a".repeat(32)).unwrap(), None, &[])
     }
@@ -304,7 +308,7 @@ mod tests {
             .map(AccessChange::AddAcl)
             .chain([AccessChange::Passwords { user: "van".into(), credentials }])
         {
-            access.apply(change).unwrap();
+            access.apply(change, NEWEST).unwrap();
         }
         check_sample("access/access", &access);
         for stored in check_sample_bytes("access/access", &weir_types::format::encode(&access)) {

@@ -168,6 +168,8 @@ mod tests {
     use crate::AccessChange;
     use crate::Mechanism::Sha256;
 
+    const NEWEST: weir_types::ClusterVersion = weir_types::ClusterVersion::NEWEST;
+
     fn gate(secret: &str) -> Gate {
         Gate::new(Secret::new(&secret.repeat(32)).unwrap(), None, &[])
     }
@@ -178,7 +180,7 @@ mod tests {
 
     fn set(access: &mut Access, user: &str, credential: Option<Credential>) {
         let credentials = [(Sha256, credential)].into();
-        access.apply(AccessChange::Passwords { user: user.into(), credentials }).unwrap();
+        access.apply(AccessChange::Passwords { user: user.into(), credentials }, NEWEST).unwrap();
     }
 
     #[test]

@@ -61,6 +61,8 @@ mod tests {
     use crate::Mechanism::Sha256;
     use crate::{AccessChange, Secret, Verifier};
 
+    const NEWEST: weir_types::ClusterVersion = weir_types::ClusterVersion::NEWEST;
+
     /// A broker with these secrets, the newest first.
     fn gate(letters: &str) -> Gate {
         let secrets = letters.chars().map(|it| Secret::new(&it.to_string().repeat(32)).unwrap());
@@ -71,7 +73,7 @@ mod tests {
         let verifier = Verifier::of_password(Sha256, password, b"salt", 4096);
         let credential = gate(secrets).credential("van", verifier, [nonce; 12]);
         let credentials = [(Sha256, Some(credential))].into();
-        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }, NEWEST).unwrap();
     }
 
     fn relock(access: &Access, secrets: &str) -> AccessChange {
@@ -92,13 +94,13 @@ mod tests {
 
         let change = relock(&access, "ba");
         check_sample("access/relock", &change);
-        access.apply(change).unwrap();
+        access.apply(change, NEWEST).unwrap();
         assert_eq!(admitted_by(&access, b"pencil"), ["a", "ba", "b"]);
         for content in ["a", "ba"] {
             assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
         }
 
-        access.apply(relock(&access, "b")).unwrap();
+        access.apply(relock(&access, "b"), NEWEST).unwrap();
         assert_eq!(admitted_by(&access, b"pencil"), ["ba", "b"]);
         for content in ["ba", "b"] {
             assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
@@ -111,13 +113,13 @@ mod tests {
         set(&mut access, "a", b"pencil", 1);
         let late = relock(&access, "ba");
         set(&mut access, "a", b"crayon", 2);
-        access.apply(late.clone()).unwrap();
+        access.apply(late.clone(), NEWEST).unwrap();
         assert_eq!(admitted_by(&access, b"crayon"), ["a", "ba"]);
 
         let credentials = [(Sha256, None)].into();
-        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }, NEWEST).unwrap();
         let before = encode(&access);
-        access.apply(late).unwrap();
+        access.apply(late, NEWEST).unwrap();
         assert_eq!(encode(&access), before);
     }
 }

@@ -43,7 +43,7 @@ impl Catalog {
                 Arc::make_mut(&mut self.access).lock_out(acl);
                 Vec::new()
             }
-            change => Arc::make_mut(&mut self.access).apply(change)?,
+            change => Arc::make_mut(&mut self.access).apply(change, self.cluster_version)?,
         };
         if seeds_decoys {
             Arc::make_mut(&mut self.access).seed_decoys();
