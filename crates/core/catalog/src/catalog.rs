@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use immutable_chunkmap::map::Map;
 use weir_access::Access;
 use weir_group::Split;
 use weir_index::{History, RetentionClass};
@@ -54,7 +55,7 @@ pub struct Catalog {
     pub(crate) log_ends: Arc<Vec<LogEnd>>,
     pub(crate) topics: Arc<Topics>,
     /// Each with the version that deleted it, until every shard has logged that.
-    pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
+    pub(crate) deleted_names: Map<Arc<str>, CatalogVersion, 32>,
     pub(crate) moves: Arc<BTreeMap<PartitionId, Move>>,
     pub(crate) group_splits: Arc<BTreeMap<ShardId, Split>>,
     pub(crate) history: Arc<History>,
@@ -136,7 +137,7 @@ impl Catalog {
             losses: Arc::default(),
             log_ends: Arc::default(),
             topics: Arc::default(),
-            deleted_names: Arc::default(),
+            deleted_names: Map::new(),
             moves: Arc::default(),
             group_splits: Arc::default(),
             history: Arc::default(),

@@ -16,7 +16,8 @@ impl Catalog {
     /// The command that frees some names, if any can be. `adopted` gives the version of an
     /// assignment that the log is known to have committed.
     pub fn names_to_free(&self, adopted: impl Fn(LogId) -> CatalogVersion) -> Option<Command> {
-        let oldest = self.deleted_names.values().copied().chain(self.revived_at()).min()?;
+        let deleted_at = self.deleted_names.into_iter().map(|(_, &at)| at);
+        let oldest = deleted_at.chain(self.revived_at()).min()?;
         // A shard that waits for the bucket has no log yet, and no catalog up to this one lets it take
         // a record. But a revival of the catalog ends only on the word of every shard.
         let has_a_say = |shard| self.revival.is_some() || !self.awaits_bucket(ShardId(shard));
@@ -24,7 +25,7 @@ impl Catalog {
         let logs = logs.map(|(shard, progress)| LogId::Shard(ShardId(shard), progress.incarnation));
         // This copy may not know of every shard that there was at a later deletion.
         let through = logs.map(adopted).fold(self.version, Ord::min);
-        let mut awaited = self.topics.used_names.awaited.iter();
+        let mut awaited = self.topics.used_names.awaited.into_iter();
         let awaited = awaited.find(|(_, shards)| shards.iter().any(|it| has_a_say(it.0)));
         let through =
             awaited.map_or(through, |(it, _)| through.min(CatalogVersion(it.version.0 - 1)));
@@ -36,24 +37,26 @@ impl Catalog {
             let namesakes = self.topics.deleted_like(&name).filter(|it| it.name == name);
             let namesakes = namesakes.map(|it| it.id).collect();
             Arc::make_mut(&mut self.topics).note_namesakes(namesakes);
-            Arc::make_mut(&mut self.deleted_names).insert(name, version);
+            self.deleted_names.insert_cow(name.into(), version);
         }
     }
 
     pub(crate) fn free_names(&mut self, through: CatalogVersion) -> Accepted {
         // A shard logs a revived catalog's assignment only once it has given back what that had lost.
         let ends_revival = self.revival.take_if(|revival| revival.latest <= through).is_some();
-        if !ends_revival && self.deleted_names.values().all(|&deleted| deleted > through) {
+        let free = self.deleted_names.into_iter().filter(|&(_, &deleted)| deleted <= through);
+        let free = Vec::from_iter(free.map(|(name, _)| name.clone()));
+        if !ends_revival && free.is_empty() {
             return Accepted::Unchanged;
         }
         self.assume_ends(|it| it.version <= through);
-        Arc::make_mut(&mut self.deleted_names).retain(|_, deleted| *deleted > through);
+        self.deleted_names = self.deleted_names.remove_many(free);
         Accepted::DONE
     }
 
     /// A deletion is never refused, so it is by refusing creations that the names stay bounded.
     pub(crate) fn check_name_is_free(&self, name: &str) -> Result<(), Rejection> {
-        if self.deleted_names.contains_key(name) {
+        if self.deleted_names.get(name).is_some() {
             return Err(Rejection::NameHeldBack(name.to_owned()));
         }
         if self.deleted_names.len() >= MAX_NAMES_HELD_BACK {

@@ -50,7 +50,7 @@ impl Catalog {
         (self.brokers, self.roles, self.shards) = Default::default();
         self.forget_lost_moves(|_, _| true);
         // No log of this generation will ever take records for a topic that is deleted by now.
-        self.deleted_names = Arc::default();
+        self.deleted_names = Default::default();
         (0..self.progress.len() as u16).for_each(|shard| self.end_log(ShardId(shard)));
         // A partition that the archive never heard of may be added again, on any shard.
         let incarnation = self.highest_incarnation().next();

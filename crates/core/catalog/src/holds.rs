@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use immutable_chunkmap::set::Set;
 use weir_types::{CatalogVersion, PartitionId, ShardId, Term, TopicId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +19,7 @@ pub(crate) struct Holds {
 pub(crate) struct TransactionalInputs {
     /// The command that listed the cluster's first one.
     pub first_listed_at: Option<CatalogVersion>,
-    pub by_shard: BTreeMap<ShardId, BTreeSet<TopicId>>,
+    pub by_shard: BTreeMap<ShardId, Set<TopicId, 128>>,
     /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
     pub incomplete: BTreeMap<ShardId, CatalogVersion>,
     pub first_commits: BTreeMap<ShardId, Arc<FirstCommits>>,

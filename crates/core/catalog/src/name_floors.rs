@@ -21,7 +21,7 @@ const ENDS_AT_ONCE: usize = 1024;
 
 impl Catalog {
     pub fn awaits_ends(&self) -> bool {
-        !self.topics.used_names.awaited.is_empty()
+        self.topics.used_names.awaited.len() > 0
     }
 
     /// A shard's word on where deleted topics end, if any is due. Its log has `adopted` that assignment.
@@ -31,7 +31,8 @@ impl Catalog {
         adopted: CatalogVersion,
         end: impl Fn(PartitionId) -> Option<Offset>,
     ) -> Option<Command> {
-        let logged = self.topics.used_names.awaited.iter().take_while(|it| it.0.version <= adopted);
+        let logged =
+            self.topics.used_names.awaited.into_iter().take_while(|it| it.0.version <= adopted);
         let due = logged.filter(|(_, shards)| shards.contains(&shard)).take(ENDS_AT_ONCE);
         let ends = Vec::from_iter(due.map(|(&deletion, _)| {
             let topic = self.topics.get(deletion.topic).expect("a purge ends the wait");
@@ -56,9 +57,9 @@ impl Catalog {
             let (name, end) = (topic.name.clone(), end.max(self.recorded_end_of(topic)));
             let names = &mut Arc::make_mut(&mut self.topics).used_names;
             names.raise(&name, end);
-            let awaited = Arc::make_mut(&mut names.awaited);
-            if awaited.get_mut(&deletion).is_some_and(|it| it.remove(&shard) && it.is_empty()) {
-                awaited.remove(&deletion);
+            let shards = names.awaited.get_mut_cow(&deletion).map(Arc::make_mut);
+            if shards.is_some_and(|it| it.remove(&shard) && it.is_empty()) {
+                names.awaited.remove_cow(&deletion);
             }
             accepted = Accepted::DONE;
         }
@@ -86,19 +87,19 @@ impl Catalog {
         names.insert(&name, UsedName { floor, holder: Some(id), deleted_at: version });
         names.shrink_to(room);
         if let Some(deletion) = deletion {
-            Arc::make_mut(&mut names.awaited).insert(deletion, shards);
+            names.awaited.insert_cow(deletion, Arc::new(shards));
         }
     }
 
     /// Stops waiting for the ends of these, and takes the highest that they can have.
     pub(crate) fn assume_ends(&mut self, of: impl Fn(TopicDeletion) -> bool) {
-        let awaited = self.topics.used_names.awaited.keys().copied();
+        let awaited = self.topics.used_names.awaited.into_iter().map(|(&it, _)| it);
         for deletion in Vec::from_iter(awaited.filter(|&it| of(it))) {
             let topic = self.topics.get(deletion.topic).expect("a purge ends the wait");
             let (name, end) = (topic.name.clone(), self.recorded_end_of(topic));
             let names = &mut Arc::make_mut(&mut self.topics).used_names;
             names.raise(&name, end + UNSEALED_OFFSET_LIMIT);
-            Arc::make_mut(&mut names.awaited).remove(&deletion);
+            names.awaited.remove_cow(&deletion);
         }
     }
 
@@ -126,7 +127,7 @@ impl Catalog {
     pub(crate) fn check_offsets_stay_unique(&self, command: &Command) -> Result<(), Rejection> {
         let names = &self.topics.used_names;
         let used = |name: &str| {
-            let is_free = self.topic(name).is_none() && !self.deleted_names.contains_key(name);
+            let is_free = self.topic(name).is_none() && self.deleted_names.get(name).is_none();
             names.get(name).filter(|it| is_free && it.floor > Offset(0))
         };
         match command {
@@ -148,7 +149,7 @@ impl Catalog {
                     _ => Ok(()),
                 }
             }
-            Command::PurgeTopic(deletion) if names.awaited.contains_key(deletion) => {
+            Command::PurgeTopic(deletion) if names.awaited.get(deletion).is_some() => {
                 Err(Rejection::NameHeldBack(self.still_deleted(*deletion)?.name.clone()))
             }
             _ => Ok(()),

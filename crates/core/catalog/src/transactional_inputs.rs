@@ -76,8 +76,9 @@ impl Catalog {
         if !topics.is_empty() {
             inputs.first_listed_at.get_or_insert(version);
             let listed = inputs.by_shard.entry(shard).or_default();
-            listed.retain(|&it| !self.is_purged(it));
-            listed.extend(topics);
+            let purged =
+                Vec::from_iter(listed.into_iter().copied().filter(|&it| self.is_purged(it)));
+            *listed = listed.remove_many(purged).insert_many(topics);
         }
         self.transactional_inputs = Arc::new(inputs);
         Accepted::DONE

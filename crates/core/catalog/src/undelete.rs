@@ -48,7 +48,7 @@ impl Catalog {
         let is_expired =
             |it: &Topic| it.lifecycle.deleted_at().is_some_and(|at| Some(at) <= expired);
         let old = self.deleted_topics().filter(|(_, it)| is_expired(it)).map(|(it, _)| it);
-        let old = old.filter(|it| !self.topics.used_names.awaited.contains_key(it));
+        let old = old.filter(|it| self.topics.used_names.awaited.get(it).is_none());
         old.take(PURGES_AT_ONCE).map(Command::PurgeTopic).collect()
     }
 

@@ -6,7 +6,7 @@
 //! Its next topic begins there, behind a hole. So an old position leads to the first record, and to
 //! commit one skips nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use immutable_chunkmap::map::Map;
@@ -25,7 +25,7 @@ pub(crate) struct UsedNames {
     by_age: Map<(CatalogVersion, Arc<str>), (), 32>,
     bytes: usize,
     /// The shards that have yet to say where each of these ends.
-    pub awaited: Arc<BTreeMap<TopicDeletion, BTreeSet<ShardId>>>,
+    pub awaited: Map<TopicDeletion, Arc<BTreeSet<ShardId>>, 32>,
 }
 
 #[derive(Clone, Copy, Debug)]

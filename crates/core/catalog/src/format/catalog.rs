@@ -100,7 +100,10 @@ impl Format for Catalog {
             awaited_ends: pack_awaited_ends(&topics.used_names),
             next_topic_id: topics.next_id.to_proto(),
             last_undeletion_version: topics.last_undeletion.to_proto(),
-            deleted_topic_names: deleted_names.to_proto(),
+            deleted_topic_names: deleted_names
+                .into_iter()
+                .map(|(name, at)| (name.to_string(), at.to_proto()))
+                .collect(),
             moves: moves.iter().map(pack_move).collect(),
             next_producer_id: next_producer.to_proto(),
             old_producer_ids_end: old_producers_end.to_proto(),
@@ -144,7 +147,9 @@ impl Format for Catalog {
             losses: Arc::new(losses),
             log_ends: live(proto.log_ends)?,
             topics: Arc::new(topics),
-            deleted_names: live(proto.deleted_topic_names)?,
+            deleted_names: (proto.deleted_topic_names.into_iter())
+                .map(|(name, at)| Ok((name.into(), live(at)?)))
+                .collect::<Decoded<_>>()?,
             moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),
             group_splits: Arc::new(splits),
             history: required(proto.history)?,

@@ -45,7 +45,9 @@ impl Format for TransactionalInputs {
         proto::TransactionalInputs {
             first_listed_version: self.first_listed_at.to_proto(),
             by_shard: by_shard
-                .map(|(id, it)| (id.to_proto(), Topics { ids: it.to_proto() }))
+                .map(|(id, it)| {
+                    (id.to_proto(), Topics { ids: it.into_iter().map(Format::to_proto).collect() })
+                })
                 .collect(),
             incomplete_since_version: self.incomplete.to_proto(),
             first_commits: first_commits.collect(),
@@ -53,7 +55,10 @@ impl Format for TransactionalInputs {
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let by_shard = proto.by_shard.into_iter().map(|(id, it)| Ok((live(id)?, live(it.ids)?)));
+        let by_shard = proto
+            .by_shard
+            .into_iter()
+            .map(|(id, it)| Ok((live(id)?, it.ids.into_iter().map(live).collect::<Decoded<_>>()?)));
         let mut first_commits = BTreeMap::<_, Arc<FirstCommits>>::new();
         for it in proto.first_commits {
             let commit: Arc<FirstCommit> = required(it.commit)?;

@@ -207,7 +207,7 @@ fn catalog() -> Catalog {
         holds: Default::default(),
         transactional_inputs: Arc::default(),
         topics: Arc::new(topics()),
-        deleted_names: Arc::new([("old".into(), CatalogVersion(45))].into()),
+        deleted_names: [("old".into(), CatalogVersion(45))].into_iter().collect(),
         moves: Arc::new([(PartitionId::new(TOPIC, 0), leaving), (PARTITION, handed_over)].into()),
         group_splits: Arc::new([(SHARD, split())].into()),
         history: Arc::default(),
@@ -364,7 +364,7 @@ fn what_waits_for_the_operator_keeps_its_encoding() {
     let first_commits = [(id, (Arc::new(commit.clone()), CatalogVersion(41)))].into();
     let transactional_inputs = Arc::new(crate::holds::TransactionalInputs {
         first_listed_at: first,
-        by_shard: [(SHARD, [TOPIC].into())].into(),
+        by_shard: [(SHARD, [TOPIC].into_iter().collect())].into(),
         incomplete: [(ShardId(0), CatalogVersion(40))].into(),
         first_commits: [(SHARD, Arc::new(first_commits))].into(),
     });
@@ -486,7 +486,7 @@ fn used_names_keep_their_encoding() {
     let (deletion, floor) = (TopicDeletion { version, topic: TOPIC }, Offset(900));
     let used = crate::used_names::UsedName { floor, holder: Some(TOPIC), deleted_at: version };
     topics.used_names.insert("scans", used);
-    topics.used_names.awaited = Arc::new([(deletion, [SHARD].into())].into());
+    topics.used_names.awaited = [(deletion, Arc::new([SHARD].into()))].into_iter().collect();
     let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };
     check_sample("catalog/used-names", &catalog);
     check_sample("catalog/outline-with-name-floor", &TopicOutline { name_floor, ..outline() });

@@ -227,7 +227,7 @@ pub(super) fn pack_used_names(names: &UsedNames) -> Vec<proto::UsedName> {
 }
 
 pub(super) fn pack_awaited_ends(names: &UsedNames) -> Vec<proto::AwaitedEnd> {
-    let awaited = names.awaited.iter().map(|(deletion, shards)| proto::AwaitedEnd {
+    let awaited = names.awaited.into_iter().map(|(deletion, shards)| proto::AwaitedEnd {
         topic: deletion.topic.to_proto(),
         shards: shards.to_proto(),
     });
@@ -247,7 +247,7 @@ pub(super) fn unpack_used_names(
     }
     for it in awaited {
         let deletion = topics.get(live(it.topic)?).and_then(Topic::deletion).ok_or(Malformed)?;
-        Arc::make_mut(&mut names.awaited).insert(deletion, live(it.shards)?);
+        names.awaited.insert_cow(deletion, live(it.shards)?);
     }
     Ok(names)
 }
