@@ -124,6 +124,9 @@ pub(crate) mod tests {
         let group_metadata = group_metadata();
         let membership =
             ClassicGroup::new("billing".into(), "".into(), &group_metadata, Moment::START);
-        assert!(Arc::ptr_eq(&membership.members["m"].profile, &group_metadata.members["m"]));
+        assert!(Arc::ptr_eq(
+            &membership.members.get("m").unwrap().profile,
+            &group_metadata.members["m"]
+        ));
     }
 }

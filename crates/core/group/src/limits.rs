@@ -41,12 +41,12 @@ pub const LIVE_BYTES: usize = 64 << 20;
 pub const LIVE_GROUP_OVERHEAD: usize = 1024;
 /// The members of one group. A classic one's have to fit in one log entry.
 pub const GROUP_METADATA_BYTES: usize = 4 << 20;
-/// In one group. A join looks at every one of them.
+/// In one group. A rebalance looks at every one of them in a single step.
 pub const MEMBERS: usize = 4096;
 pub const PROTOCOLS: usize = 16;
 /// Of all members of a classic group together. Every replica allocates each when it is saved.
 pub const PROTOCOLS_IN_A_GROUP: usize = 2 * MEMBERS;
-/// By name, in one subscription of a consumer group. A cluster has no more.
+/// By name, in one subscription of a consumer group.
 pub const TOPICS: usize = 10_000;
 pub const PATTERN_BYTES: usize = 4096;
 /// A change of members that outweighs what they have sent by no more than this is saved at once.

@@ -33,8 +33,9 @@ impl ClassicGroup {
 
         let mut profile = Profile::from(join);
         self.received += id.len() + profile.weight();
-        let old = former.as_ref().map(|former| self.members[former].profile.clone());
-        let fence = former.as_ref().map_or(TopicIdFence::NONE, |former| self.members[former].fence);
+        let was = former.as_ref().and_then(|former| self.members.get(former));
+        let old = was.map(|member| member.profile.clone());
+        let fence = was.map_or(TopicIdFence::NONE, |member| member.fence);
         if let Some(old) = &old {
             profile.assignment = old.assignment.clone();
             profile.instance.clone_from(&old.instance);
@@ -108,19 +109,21 @@ impl ClassicGroup {
         let more = join
             .protocols
             .len()
-            .saturating_sub(former.map_or(0, |id| protocols(&self.members[id])));
+            .saturating_sub(former.and_then(|id| self.members.get(id)).map_or(0, protocols));
         let is_full = (former.is_none() && self.members.len() >= limits::MEMBERS)
-            || (more > 0
-                && self.members.values().map(protocols).sum::<usize>() + more
-                    > limits::PROTOCOLS_IN_A_GROUP);
+            || (more > 0 && self.members.protocols() + more > limits::PROTOCOLS_IN_A_GROUP);
         if is_full { Err(GroupRefusal::Full) } else { Ok(()) }
     }
 
     fn check_protocols(&self, join: &Join, former: Option<&str>) -> Result<(), GroupRefusal> {
-        let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != former);
-        let is_shared = |name| others().all(|(_, other)| other.profile.metadata(name).is_some());
+        let own = former.and_then(|id| self.members.get(id));
+        let others = self.members.len() - own.iter().len();
+        let is_shared = |name| {
+            self.members.offering(name)
+                == others + own.and_then(|it| it.profile.metadata(name)).iter().len()
+        };
         let fits = !join.protocol_type.is_empty()
-            && (join.protocol_type == self.agreement.protocol_type || others().next().is_none())
+            && (join.protocol_type == self.agreement.protocol_type || others == 0)
             && join.protocols.iter().any(|protocol| is_shared(&protocol.name));
         if fits { Ok(()) } else { Err(GroupRefusal::InconsistentProtocol) }
     }

@@ -16,7 +16,7 @@ use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 pub(crate) struct Member {
     /// Shared with the group's metadata, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
-    /// The profile's, since every join adds up all members'.
+    /// The profile's.
     pub weight: usize,
     pub fence: TopicIdFence,
     /// It was assigned a topic that did not exist, when this was the next topic id.

@@ -14,6 +14,7 @@
 mod admission;
 mod member;
 pub(crate) mod member_id;
+mod members;
 mod rebalance;
 mod shortage;
 mod unread;
@@ -26,6 +27,7 @@ use weir_types::{CatalogVersion, Moment, PartitionId, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
+use self::members::Members;
 use self::unread::LastLook;
 use crate::delay::Delay;
 use crate::group_metadata::Agreement;
@@ -42,7 +44,7 @@ pub(crate) struct ClassicGroup {
     /// The user whose share its members take.
     pub owner: Arc<str>,
     pub agreement: Agreement,
-    pub members: BTreeMap<String, Member>,
+    pub members: Members,
     /// The static members' ids, by instance id.
     holders: BTreeMap<String, String>,
     phase: Phase,
@@ -106,11 +108,11 @@ impl ClassicGroup {
     ) -> Self {
         let fences =
             group_metadata.fences.iter().copied().chain(std::iter::repeat(TopicIdFence::NONE));
-        let mut members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
-            .map(|((id, profile), fence)| (id.clone(), Member::new(profile.clone(), fence, now)))
-            .collect();
-        for member in members.values_mut() {
+        let mut members = Members::default();
+        for ((id, profile), fence) in group_metadata.members.iter().zip(fences) {
+            let mut member = Member::new(profile.clone(), fence, now);
             (member.is_absent, member.lacks_topic_since) = (true, group_metadata.lacks_topic_since);
+            members.insert(id.clone(), member);
         }
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
         let agreement = group_metadata.agreement.clone();
@@ -146,14 +148,17 @@ impl ClassicGroup {
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.
     pub fn note_answer(&mut self, now: Moment, id: &str) -> bool {
         let (is_awaited, awaits_joins) = (self.awaits(id), self.awaits_joins());
-        let member = self.members.get_mut(id).expect("its heartbeat was heard");
-        if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
-            // Whoever wanted the rebalance that it held up has given up.
-            (member.delay, member.delay_in_assigning) = Default::default();
-        }
-        let must_act = is_awaited && member.held().is_none();
-        let delay = if awaits_joins { &mut member.delay } else { &mut member.delay_in_assigning };
-        must_act && delay.tell(now)
+        let note = |member: &mut Member| {
+            if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
+                // Whoever wanted the rebalance that it held up has given up.
+                (member.delay, member.delay_in_assigning) = Default::default();
+            }
+            let must_act = is_awaited && member.held().is_none();
+            let delay =
+                if awaits_joins { &mut member.delay } else { &mut member.delay_in_assigning };
+            must_act && delay.tell(now)
+        };
+        self.members.change(id, note).expect("its heartbeat was heard")
     }
 
     /// Whether the rebalance needs this member's join, or its assignments.
@@ -167,15 +172,11 @@ impl ClassicGroup {
     }
 
     pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
-        if let Some(member) = self.members.get_mut(id) {
-            member.delay.earlier = earlier;
-        }
+        self.members.change(id, |member| member.delay.earlier = earlier);
     }
 
     pub fn resume_delay_in_assigning(&mut self, id: &str, earlier: Duration) {
-        if let Some(member) = self.members.get_mut(id) {
-            member.delay_in_assigning.earlier = earlier;
-        }
+        self.members.change(id, |member| member.delay_in_assigning.earlier = earlier);
     }
 
     /// Members commit what they have read just before they rejoin, so the old generation counts
@@ -281,7 +282,7 @@ impl ClassicGroup {
     }
 
     pub fn expel_past_lost_output(&mut self, now: Moment, id: &str, out: &mut Outbox) {
-        if self.members.contains_key(id) {
+        if self.members.get(id).is_some() {
             self.full_size = self.full_size.max(self.members.len());
             self.expel(now, id, out);
         }
@@ -321,9 +322,7 @@ impl ClassicGroup {
     }
 
     pub fn end_session_by(&mut self, id: &str, end: Moment) {
-        if let Some(member) = self.members.get_mut(id) {
-            member.session_ends = member.session_ends.min(end);
-        }
+        self.members.change(id, |member| member.session_ends = member.session_ends.min(end));
     }
 
     pub fn state(&self) -> GroupState {
@@ -341,11 +340,10 @@ impl ClassicGroup {
     }
 
     pub fn weight(&self) -> usize {
-        let members = self.members.iter().map(|(id, member)| id.len() + member.weight);
         limits::LIVE_GROUP_OVERHEAD
             + self.name.len()
             + self.agreement.weight()
-            + members.sum::<usize>()
+            + self.members.weight()
     }
 
     /// The requests that wait for an answer.
@@ -364,15 +362,15 @@ impl ClassicGroup {
 
     fn hear(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
         let generation = self.agreement.generation;
-        let member = self.identify(&caller.member, caller.instance.as_deref())?;
+        self.identify(&caller.member, caller.instance.as_deref())?;
         if caller.generation != generation {
             return Err(GroupRefusal::IllegalGeneration);
         }
-        member.hear(now);
+        self.members.change(&caller.member, |member| member.hear(now));
         Ok(())
     }
 
-    fn identify(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, GroupRefusal> {
+    fn identify(&self, id: &str, instance: Option<&str>) -> Result<&Member, GroupRefusal> {
         let owns = |member: &Member| member.profile.instance.as_deref() == instance;
         if instance.is_some() && !self.members.get(id).is_some_and(owns) {
             // Being fenced ends a consumer, so only a later holder fences. An id later than the
@@ -384,7 +382,7 @@ impl ClassicGroup {
                 GroupRefusal::UnknownMember
             });
         }
-        self.members.get_mut(id).ok_or(GroupRefusal::UnknownMember)
+        self.members.get(id).ok_or(GroupRefusal::UnknownMember)
     }
 
     /// The id of the static member that has this instance id.

@@ -7,7 +7,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use weir_types::{Moment, Ticket, TopicId};
@@ -16,6 +15,7 @@ use super::member::Member;
 use super::member_id::birth;
 use super::{ClassicGroup, Phase, Save};
 use crate::delay::Delay;
+use crate::group_metadata::Agreement;
 use crate::outbox::{Awaited, Outbox};
 use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
@@ -25,7 +25,7 @@ use crate::{
 };
 
 impl ClassicGroup {
-    /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
+    /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.
     pub fn sync(
         &mut self,
         now: Moment,
@@ -50,10 +50,15 @@ impl ClassicGroup {
             }
             self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
-            self.identify(&sync.caller.member, None)?.delay_in_assigning = Delay::default();
+            self.members.change(&sync.caller.member, |it| it.delay_in_assigning = Delay::default());
             self.save(now, out);
         }
-        self.identify(&sync.caller.member, None)?.hold(ticket, out);
+        self.members.change(&sync.caller.member, |member| {
+            member.hold(ticket, out);
+            if (self.phase, self.save) == (Phase::Stable, Save::Done) {
+                hand_out_assignment(now, &self.agreement, member, out);
+            }
+        });
         Ok(())
     }
 
@@ -62,7 +67,9 @@ impl ClassicGroup {
         if self.expelled.take_if(|(_, until)| *until <= now).is_some() {
             self.full_size = 0;
         }
-        self.evict(now, |member| member.expiry() <= now, out);
+        if self.members.first_expiry() <= now {
+            self.evict(now, |member| member.expiry() <= now, out);
+        }
         if self.end_of_leaders_delay() <= now {
             self.remove(now, &self.agreement.leader.clone(), GroupRefusal::UnknownMember, out);
             self.rebalance(now, out);
@@ -81,7 +88,7 @@ impl ClassicGroup {
             // A static member keeps its place for as long as its session lasts.
             self.evict(now, |m| m.held().is_none() && m.profile.instance.is_none(), out);
         }
-        let all_joined = self.held().count() == self.members.len();
+        let all_joined = self.members.held() == self.members.len();
         match self.phase {
             Phase::Empty if matches!(self.save, Save::RetryAt(at) if at <= now) => {
                 self.save(now, out)
@@ -97,7 +104,9 @@ impl ClassicGroup {
             Phase::Stable if matches!(self.save, Save::Booked(at) if at <= now) => {
                 self.save(now, out)
             }
-            Phase::Stable if self.save == Save::Done => self.hand_out_assignments(now, out),
+            Phase::Stable if self.save == Save::Done && self.members.held() > 0 => {
+                self.members.change_all(|_, it| hand_out_assignment(now, &self.agreement, it, out))
+            }
             _ => {}
         }
     }
@@ -111,8 +120,8 @@ impl ClassicGroup {
             (Phase::Empty, Save::RetryAt(at)) | (Phase::Stable, Save::Booked(at)) => at,
             (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
         };
-        let expelled = self.expelled.map(|(_, until)| until);
-        self.members.values().map(Member::expiry).chain(expelled).fold(due, Moment::min)
+        let expelled = self.expelled.map_or(Moment::NEVER, |(_, until)| until);
+        due.min(expelled).min(self.members.first_expiry())
     }
 
     /// The log has applied or refused one of this group's metadata writes.
@@ -144,11 +153,9 @@ impl ClassicGroup {
     pub(super) fn rebalance(&mut self, now: Moment, out: &mut Outbox) {
         if matches!(self.phase, Phase::Syncing { .. } | Phase::Stable) {
             self.refuse_held(now, &GroupRefusal::RebalanceInProgress, out);
-            self.phase = Phase::Joining { deadline: now + self.rebalance_timeout() };
-            if let Some(leader) = self.members.get_mut(&self.agreement.leader) {
-                // It is no longer asked to assign.
-                leader.delay_in_assigning.told_at = None;
-            }
+            self.phase = Phase::Joining { deadline: now + self.members.rebalance_timeout() };
+            // It is no longer asked to assign.
+            self.members.change(&self.agreement.leader, |it| it.delay_in_assigning.told_at = None);
         }
     }
 
@@ -207,7 +214,7 @@ impl ClassicGroup {
     fn evict(&mut self, now: Moment, is_gone: impl Fn(&Member) -> bool, out: &mut Outbox) {
         let gone = self.members.iter().filter(|(_, member)| is_gone(member));
         for id in Vec::from_iter(gone.map(|(id, _)| id.clone())) {
-            let Member { fence, profile, .. } = &self.members[&id];
+            let Member { fence, profile, .. } = self.members.get(&id).expect("it was listed");
             out.lapsed
                 .iter_mut()
                 .for_each(|it| it.note(now, &self.name, *fence, &profile.assignment));
@@ -217,8 +224,8 @@ impl ClassicGroup {
     }
 
     fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
-        let deadline = now + self.rebalance_timeout();
-        self.members.values_mut().for_each(|member| member.delay = Delay::default());
+        let deadline = now + self.members.rebalance_timeout();
+        self.members.change_all(|_, member| member.delay = Delay::default());
         let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
         let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
         if joined.is_empty() {
@@ -229,29 +236,29 @@ impl ClassicGroup {
         if !joined.contains(&self.agreement.leader) {
             self.agreement.leader.clone_from(choose_leader(&joined));
         }
-        let followers = self.members.iter_mut().filter(|(id, _)| **id != self.agreement.leader);
-        followers.for_each(|(_, member)| member.delay_in_assigning = Delay::default());
+        self.members.change_all(|id, member| {
+            if *id != self.agreement.leader {
+                member.delay_in_assigning = Delay::default();
+            }
+        });
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
         for id in &joined {
             let reply = GroupReply::Joined(self.joined(id));
-            if let Some(member) = self.members.get_mut(id) {
-                member.answer(now, reply, out);
-            }
+            self.members.change(id, |member| member.answer(now, reply, out));
         }
     }
 
     /// Each member votes for its favourite among the protocols that all offer. The leader's order
     /// breaks a tie.
     fn elect_protocol(&self) -> Option<String> {
-        let profiles = || self.members.values().map(|member| &member.profile);
         let leader = &self.members.get(&self.agreement.leader)?.profile;
-        let is_shared = |name: &&String| profiles().all(|profile| profile.metadata(name).is_some());
+        let is_shared = |name: &&String| self.members.offering(name) == self.members.len();
         let shared: Vec<_> = leader.protocol_names().filter(is_shared).collect();
 
         let mut votes = vec![0_usize; shared.len()];
-        for voter in profiles() {
+        for voter in self.members.values().map(|member| &member.profile) {
             let among_shared = |name| shared.iter().position(|&shared| shared == name);
             if let Some(favourite) = voter.protocol_names().find_map(among_shared) {
                 votes[favourite] += 1;
@@ -264,7 +271,7 @@ impl ClassicGroup {
     /// A deposed coordinator may have begun a generation of the same number, and told its leader of other members.
     /// Kafka lets a leader name a stranger or leave a member out, so only both together count.
     fn is_for_other_members(&self, assignments: &[(String, Bytes)]) -> bool {
-        let known = assignments.iter().filter(|(id, _)| self.members.contains_key(id)).count();
+        let known = assignments.iter().filter(|(id, _)| self.members.get(id).is_some()).count();
         known < assignments.len() && known < self.members.len()
     }
 
@@ -283,7 +290,7 @@ impl ClassicGroup {
             assignments.values().map(|assignment| subscription::weight(assignment)).sum();
         self.check_growth(new.saturating_sub(old.sum()), room)?;
         self.received += new;
-        for (id, member) in &mut self.members {
+        self.members.change_all(|id, member| {
             let assigned = assignments.get(id).copied().unwrap_or_default();
             member.fence = match &*self.agreement.protocol_type {
                 subscription::CONSUMER => {
@@ -293,19 +300,8 @@ impl ClassicGroup {
             };
             member.assign(Bytes::copy_from_slice(assigned));
             member.note_missing_topics(topics);
-        }
+        });
         Ok(())
-    }
-
-    fn hand_out_assignments(&mut self, now: Moment, out: &mut Outbox) {
-        for member in self.members.values_mut().filter(|member| member.held().is_some()) {
-            let synced = Synced {
-                protocol_type: self.agreement.protocol_type.clone(),
-                protocol: self.agreement.protocol.clone(),
-                assignment: member.profile.assignment.clone(),
-            };
-            member.answer(now, GroupReply::Synced(synced), out);
-        }
     }
 
     /// Saved too, or the next coordinator would wait out the sessions of members long gone.
@@ -318,15 +314,18 @@ impl ClassicGroup {
     }
 
     fn refuse_held(&mut self, now: Moment, refusal: &GroupRefusal, out: &mut Outbox) {
-        for member in self.members.values_mut() {
-            member.answer(now, GroupReply::Refused(refusal.clone()), out);
-        }
+        self.members.change_all(|_, it| it.answer(now, GroupReply::Refused(refusal.clone()), out));
     }
 
     /// When all who have yet to join will have had the whole timeout, if they began under earlier coordinators.
     fn end_of_delays(&self) -> Moment {
-        let (timeout, awaited) =
-            (self.rebalance_timeout(), self.members.values().filter(|it| it.held().is_none()));
+        if !self.members.are_all_hurried() {
+            return Moment::NEVER;
+        }
+        let (timeout, awaited) = (
+            self.members.rebalance_timeout(),
+            self.members.values().filter(|it| it.held().is_none()),
+        );
         awaited.map(|member| member.delay.deadline(timeout)).max().unwrap_or(Moment::NEVER)
     }
 
@@ -334,12 +333,21 @@ impl ClassicGroup {
     fn end_of_leaders_delay(&self) -> Moment {
         let leader = self.members.get(&self.agreement.leader);
         let leader = leader.filter(|_| matches!(self.phase, Phase::Syncing { .. }));
-        leader.map_or(Moment::NEVER, |it| it.delay_in_assigning.deadline(self.rebalance_timeout()))
+        leader.map_or(Moment::NEVER, |it| {
+            it.delay_in_assigning.deadline(self.members.rebalance_timeout())
+        })
     }
+}
 
-    fn rebalance_timeout(&self) -> Duration {
-        let timeouts = self.members.values().map(|member| member.profile.rebalance_timeout);
-        timeouts.max().unwrap_or_default()
+/// Answers the member's sync, if that is held.
+fn hand_out_assignment(now: Moment, agreement: &Agreement, member: &mut Member, out: &mut Outbox) {
+    if member.held().is_some() {
+        let synced = Synced {
+            protocol_type: agreement.protocol_type.clone(),
+            protocol: agreement.protocol.clone(),
+            assignment: member.profile.assignment.clone(),
+        };
+        member.answer(now, GroupReply::Synced(synced), out);
     }
 }
 

@@ -30,8 +30,8 @@ impl ClassicGroup {
     /// For a join. The assignment that follows moves the fences past topics that its leader may not have
     /// seen, so they can stand in for the last look only until now.
     pub fn note_known_topics(&mut self, topics: &dyn KnownTopics) {
-        let fences = self.members.values().filter_map(|member| member.fence.0);
-        self.next_topic.get_or_insert_with(|| fences.fold(topics.next_id(), TopicId::min));
+        let fences = || self.members.values().filter_map(|member| member.fence.0);
+        self.next_topic.get_or_insert_with(|| fences().fold(topics.next_id(), TopicId::min));
     }
 
     /// For a static member's restart. It may have been about to ask for a rebalance.
@@ -72,14 +72,14 @@ impl ClassicGroup {
         self.next_topic = Some(topics.next_id());
 
         let mut stranded = Vec::new();
-        for (id, member) in &mut self.members {
+        self.members.change_all(|id, member| {
             if member.was_given_what_is_back(topics) {
                 stranded.push(id.clone());
             } else if last.is_none() || member.lacks_topic_since.is_some() {
                 // The first look cannot tell when a member was given its partitions.
                 member.note_missing_topics(topics);
             }
-        }
+        });
         for id in stranded {
             // A mere rebalance would leave a cooperative member as it is.
             self.remove(now, &id, GroupRefusal::UnknownMember, out);

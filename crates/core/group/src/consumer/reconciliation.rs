@@ -29,7 +29,7 @@ use crate::{
 
 /// A member that waits for something asks this often, and in a large group less often.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(100);
-const HURRIED_INTERVAL_FOR_A_MEMBER: Duration = Duration::from_micros(500);
+const HURRIED_INTERVAL_FOR_A_MEMBER: Duration = Duration::from_micros(200);
 
 impl ConsumerGroup {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.

@@ -56,10 +56,8 @@ impl Coordinator {
                 Some((groups.deleted.get(name, *id).map_or(0, |it| it.offsets.len()), bytes))
             }
             GroupRequest::Delete { .. } => Some(stored()),
-            GroupRequest::Join(_) | GroupRequest::Sync(_) | GroupRequest::Leave(_) => {
-                // A join also looks at each member's protocols, of which a heavy one may have many.
-                Some(((weight / 512).clamp(members, 4 * members) + items, bytes))
-            }
+            GroupRequest::Join(_) | GroupRequest::Sync(_) => Some((items, bytes)),
+            GroupRequest::Leave(_) => Some((members + items, bytes)),
             GroupRequest::Describe { .. } | GroupRequest::DeleteOffsets { .. } => {
                 Some((members + items, weight + bytes))
             }

@@ -205,8 +205,17 @@ impl Coordinator {
             Some(LiveGroup::Classic(group)) => group,
             _ => classic_group(now, groups, name, founder),
         };
+        group.members.take_walked();
         let result = event(&mut group, self);
         self.file(now, LiveGroup::Classic(group));
+        // Few requests walk the group, and that cannot be told beforehand.
+        if let Some(LiveGroup::Classic(group)) = self.live.get(name)
+            && group.members.take_walked()
+        {
+            // A walk also looks at each member's protocols, of which a heavy one may have many.
+            let (members, weight) = self.live.size(name);
+            self.queue.charge_for_reading(now, (weight / 512).clamp(members, 4 * members), 0);
+        }
         Some(result)
     }
 }

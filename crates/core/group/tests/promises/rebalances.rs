@@ -27,6 +27,19 @@ fn a_wave_of_joiners_costs_one_rebalance() {
 }
 
 #[test]
+fn four_thousand_members_are_assigned_within_a_second_of_the_coordinators_time() {
+    let mut stage = Stage::new();
+    let joins = Vec::from_iter((0..4000).map(|_| stage.send(Joining(newcomer()))));
+    stage.wait(Duration::from_millis(700));
+    let joined = Vec::from_iter(joins.into_iter().map(|ticket| stage.joined(ticket)));
+    let syncs = Vec::from_iter(joined.iter().map(|joined| stage.send(sync(joined))));
+    stage.wait(Duration::from_millis(300));
+    for (joined, ticket) in joined.iter().zip(syncs) {
+        assert_eq!(stage.replies.get(&ticket), Some(&assigned(&joined.member)));
+    }
+}
+
+#[test]
 fn a_newer_client_is_no_member_until_it_comes_back_with_its_id() {
     let mut stage = Stage::new();
     let reply = stage.ask(Joining(Join { member_id_required: true, ..newcomer() }));
