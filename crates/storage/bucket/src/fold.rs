@@ -1,7 +1,7 @@
 //! Uploads the index object that a fold makes.
 
 use weir_index::{Attempt, BucketError, Fold, History, next_fold};
-use weir_types::{Generation, ShardId};
+use weir_types::{ClusterVersion, Generation, ShardId};
 
 use crate::store::store;
 use crate::{Bucket, retry};
@@ -12,10 +12,12 @@ pub async fn fold(
     history: &History,
     shard: ShardId,
     fanout: usize,
+    version: ClusterVersion,
     generation: Generation,
     attempt: Attempt,
 ) -> Result<Option<Fold>, BucketError> {
-    let Some((fold, closed)) = next_fold(history, shard, fanout, generation, attempt) else {
+    let Some((fold, closed)) = next_fold(history, shard, fanout, version, generation, attempt)
+    else {
         return Ok(None);
     };
     retry(|| store(bucket, &closed)).await?;

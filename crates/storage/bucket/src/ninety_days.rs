@@ -16,6 +16,7 @@ use weir_types::*;
 use crate::*;
 
 const RANGE_MILLIS: u64 = 8_900;
+const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
 const RANGES: u64 = 90 * 86_400_000 / RANGE_MILLIS;
 const ENTRIES_PER_RANGE: u64 = 50_000;
 const RECORDS_PER_RANGE: u64 = 4_400;
@@ -84,7 +85,9 @@ async fn any_offset_or_time_is_three_index_reads_away() {
         history.record(next_seal(&history, shard, 1, 1), |_, end| Some(end)).unwrap();
         while range.is_multiple_of(FANOUT as u64)
             && let Some(fold) =
-                fold(&bucket, &history, shard, FANOUT, NOW, Attempt(u64::MAX)).await.unwrap()
+                fold(&bucket, &history, shard, FANOUT, NEWEST, NOW, Attempt(u64::MAX))
+                    .await
+                    .unwrap()
         {
             history.fold(fold).unwrap();
         }
@@ -150,7 +153,7 @@ async fn the_catalog_holds_it_in_under_100_mb() {
     timed("record", || history.record(seal, |_, end| Some(end)).unwrap());
 
     let bucket = MemoryBucket::new(0);
-    let fold = fold(&bucket, &history, ShardId(3), FANOUT, NOW, Attempt(u64::MAX)).await;
+    let fold = fold(&bucket, &history, ShardId(3), FANOUT, NEWEST, NOW, Attempt(u64::MAX)).await;
     println!("an index object of level 1 takes {} bytes", bucket.stored_bytes());
     let _older = history.clone();
     timed("record a fold", || history.fold(fold.unwrap().unwrap()).unwrap());
@@ -173,12 +176,14 @@ async fn an_audit_of_the_index_alone_finds_nearly_a_page_of_objects_with_each_li
             bucket.replace(&object.key.to_string(), Some(filler.clone()));
         }
         history.record(seal, |_, end| Some(end)).unwrap();
-        if let Some(fold) = fold(&bucket, &history, shard, FANOUT, NOW, Attempt(0)).await.unwrap() {
+        if let Some(fold) =
+            fold(&bucket, &history, shard, FANOUT, NEWEST, NOW, Attempt(0)).await.unwrap()
+        {
             history.fold(fold).unwrap();
         }
     }
     history
-        .fold(fold(&bucket, &history, shard, 8, NOW, Attempt(0)).await.unwrap().unwrap())
+        .fold(fold(&bucket, &history, shard, 8, NEWEST, NOW, Attempt(0)).await.unwrap().unwrap())
         .unwrap();
 
     let audit = Audit::new(Scope { share_read: 0.0, ..Scope::default() }, Checked::default(), 1);

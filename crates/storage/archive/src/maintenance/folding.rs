@@ -52,7 +52,8 @@ impl Folder<'_> {
         for shard in std::mem::take(shards) {
             let (catalog, attempt) = (broker.catalog(), Attempt(self.attempts.next_u64()));
             let (history, generation) = (catalog.history(), catalog.generation());
-            match fold(*bucket, history, shard, config.fanout, generation, attempt).await {
+            let (fanout, version) = (config.fanout, catalog.cluster_version());
+            match fold(*bucket, history, shard, fanout, version, generation, attempt).await {
                 Ok(due) => folds.extend(due),
                 Err(error) => result = result.and(Err(error.into())),
             }

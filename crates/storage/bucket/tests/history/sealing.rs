@@ -198,3 +198,25 @@ async fn a_key_that_holds_something_else_fails_the_upload() {
     assert_eq!(put(b"ours").await, Ok(seal));
     assert_eq!(put(b"else").await, Err(BucketError::AlreadyExists));
 }
+
+#[tokio::test]
+async fn an_index_of_six_levels_is_searched_audited_and_swept() {
+    let (mut world, scans) = (World::new(1), partition(1));
+    world.fill(64, &[1]).await;
+    while let Some(pair) =
+        world.history.roots(SHARD).windows(2).find(|it| it[0].name.level == it[1].name.level)
+    {
+        let (fold, closed) = fold_roots(&world.history, pair, NOW, Attempt(1));
+        world.bucket.replace(&closed.object.key.to_string(), Some(closed.pieces.concat().into()));
+        world.history.fold(fold).unwrap();
+    }
+    assert_eq!(world.history.roots(SHARD)[0].name.level, 6);
+    for extent in world.live(scans) {
+        let found = locate(&world.history, &Uncached(&world.bucket), scans, extent.base).await;
+        assert_eq!(found.unwrap()[0], extent);
+    }
+    assert_eq!(world.audit().await.problems, []);
+    world.deleted.insert(scans);
+    world.sweep_all().await;
+    assert!(world.keys().iter().all(|key| key.kind == Kind::Checkpoint));
+}

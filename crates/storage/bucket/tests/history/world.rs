@@ -119,7 +119,17 @@ impl World {
 
     pub async fn next_fold(&mut self, shard: ShardId) -> Option<Fold> {
         let attempt = self.attempt();
-        fold(&self.bucket, &self.history, shard, 2, NOW, attempt).await.ok()?
+        fold(
+            &self.bucket,
+            &self.history,
+            shard,
+            2,
+            weir_types::ClusterVersion::NEWEST,
+            NOW,
+            attempt,
+        )
+        .await
+        .ok()?
     }
 
     /// Seals `ranges` ranges of these topics, the n-th at time n, and folds them two by two.

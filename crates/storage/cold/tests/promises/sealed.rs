@@ -64,8 +64,17 @@ impl Sealed {
         )
         .await;
         history.record(seal.unwrap(), |_, end| Some(end + skip)).unwrap();
-        while let Some(folded) =
-            fold(&*self.bucket, history, shard, self.fanout, generation, attempt).await.unwrap()
+        while let Some(folded) = fold(
+            &*self.bucket,
+            history,
+            shard,
+            self.fanout,
+            weir_types::ClusterVersion::NEWEST,
+            generation,
+            attempt,
+        )
+        .await
+        .unwrap()
         {
             history.fold(folded).unwrap();
         }
