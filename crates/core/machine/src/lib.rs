@@ -16,6 +16,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod advice;
+pub mod broker_set;
 pub mod disk_standing;
 pub mod duties;
 mod format;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use weir_types::{BrokerId, Moment, assert_ascending, timing};
 
 use crate::BrokerReport;
+use crate::broker_set::BrokerSet;
 
 /// Far longer than brokers take to agree that one of them has died, or come back.
 const LASTS: Duration = Duration::from_secs(10);
@@ -32,11 +33,11 @@ pub struct Links<'a>(pub &'a BTreeMap<BrokerId, BrokerReport>);
 
 impl Links<'_> {
     pub fn reaches(self, from: BrokerId, to: BrokerId) -> bool {
-        self.0.get(&from).is_some_and(|report| report.reaches.contains(&to))
+        self.0.get(&from).is_some_and(|report| report.reaches.contains(to))
     }
 
     pub fn hear_each_other(self, one: BrokerId, other: BrokerId) -> bool {
-        let hears = |a, b| self.0.get(&a).is_some_and(|report| report.hears.contains(&b));
+        let hears = |a, b| self.0.get(&a).is_some_and(|report| report.hears.contains(b));
         hears(one, other) && hears(other, one)
     }
 
@@ -52,8 +53,8 @@ impl Links<'_> {
     }
 
     /// What this broker is to report: whom it hears, and whom it reaches. It is among both.
-    pub fn of_this_broker(self, me: BrokerId) -> (BTreeSet<BrokerId>, BTreeSet<BrokerId>) {
-        let hearers = self.0.iter().filter(|(_, it)| it.hears.contains(&me)).map(|(&id, _)| id);
+    pub fn of_this_broker(self, me: BrokerId) -> (BrokerSet, BrokerSet) {
+        let hearers = self.0.iter().filter(|(_, it)| it.hears.contains(me)).map(|(&id, _)| id);
         (self.0.keys().copied().chain([me]).collect(), hearers.chain([me]).collect())
     }
 
@@ -80,9 +81,11 @@ pub struct Cuts(BTreeMap<BrokerId, Moment>);
 
 impl Cuts {
     pub fn observe(&mut self, now: Moment, me: BrokerId, links: Links) {
-        let reached = links.0.values().flat_map(|report| &report.reaches);
-        let cut_from = reached.filter(|&&it| it != me && !links.reaches(me, it));
-        self.0 = cut_from.map(|&it| (it, self.0.get(&it).copied().unwrap_or(now))).collect();
+        let own = links.0.get(&me).map(|report| &report.reaches);
+        let others = links.0.values().map(|report| &report.reaches).filter(|&it| Some(it) != own);
+        let cut_from =
+            others.flat_map(BrokerSet::iter).filter(|&it| it != me && !links.reaches(me, it));
+        self.0 = cut_from.map(|it| (it, self.0.get(&it).copied().unwrap_or(now))).collect();
     }
 
     pub fn lasting(&self, now: Moment) -> BTreeSet<BrokerId> {

@@ -43,7 +43,7 @@ pub use node::Node;
 pub use router::{RequestKey, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
-pub use weir_machine::interface::message::Body;
+pub use weir_machine::interface::message::{Body, Proposal};
 pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 pub use weir_machine::links::Links;
 pub use weir_machine::{

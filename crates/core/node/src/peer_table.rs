@@ -38,6 +38,7 @@ pub(crate) struct PeerTable {
     /// Moved on by this broker's own pauses, in which it could hear nobody.
     last_heard: BTreeMap<BrokerId, Moment>,
     looked_at: Moment,
+    revivers: BTreeSet<BrokerId>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
@@ -45,7 +46,17 @@ pub(crate) struct PeerTable {
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
         self.last_heard.insert(from, now);
-        self.awaited_by.insert(from, heartbeat.awaited);
+        // Every turn goes through these two, so they must not grow with the cluster.
+        if heartbeat.awaited.is_empty() {
+            self.awaited_by.remove(&from);
+        } else {
+            self.awaited_by.insert(from, heartbeat.awaited);
+        }
+        if heartbeat.broker.reviving.is_empty() {
+            self.revivers.remove(&from);
+        } else {
+            self.revivers.insert(from);
+        }
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
         if !heartbeat.broker.ready {
@@ -56,6 +67,9 @@ impl PeerTable {
         self.has_news |= known.is_none_or(|known| {
             (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)
         });
+        // A seal waits for the first, and the second must stop this broker's writes.
+        let of_bucket = |it: &BrokerReport| (it.bucket.segment, it.bucket.has_found_a_restore);
+        self.has_news |= known.is_some_and(|it| of_bucket(it) != of_bucket(&heartbeat.broker));
         self.has_news |= known.is_some_and(|it| it.gathers != heartbeat.broker.gathers);
         self.has_news |=
             known.is_some_and(|it| !it.reviving.keys().eq(heartbeat.broker.reviving.keys()));
@@ -155,7 +169,7 @@ impl PeerTable {
     }
 
     pub fn is_anybody_reviving(&self, log: LogId) -> bool {
-        self.brokers.keys().any(|&broker| self.is_reviving(broker, log))
+        self.revivers.iter().any(|&broker| self.is_reviving(broker, log))
     }
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {

@@ -149,8 +149,8 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
-    /// Whether a heartbeat gives the brokers that its sender hears as runs of ids.
-    pub fn sends_brokers_as_runs(self) -> bool {
+    /// Whether a heartbeat gives brokers as runs of ids, and leaves out what concerns only other peers.
+    pub fn has_lean_heartbeats(self) -> bool {
         self >= Self::SEVENTH
     }
 

@@ -2,9 +2,13 @@
 
 use weir_catalog::Catalog;
 use weir_log::{Entry, ReadError};
-use weir_node::job::{BlockingJob, Done, Finished, ForGroups, ForRevival, ForTail, ReadBackError};
+use weir_node::Proposal;
+use weir_node::job::{
+    AppliedCommand, BlockingJob, CommandResult, Done, Finished, ForGroups, ForRevival, ForTail,
+    ReadBackError,
+};
 use weir_shard::{Shard, ShardCommand};
-use weir_types::{LogId, LogIndex};
+use weir_types::{LogId, LogIndex, format};
 use weir_wal::LogReader;
 
 const READ_BACK_STEP: usize = 4 << 20;
@@ -53,6 +57,19 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
             let catalog = Catalog::decode(&state)
                 .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
             Done(LogId::Catalog, Finished::CatalogDecoded(at, Box::new(catalog)))
+        }
+        BlockingJob::EncodeProposal(it) => {
+            Done(LogId::Catalog, Finished::ProposalEncoded(it.id, format::encode(&*it)))
+        }
+        BlockingJob::ReadProposal(forwarded) => {
+            let command = format::decode(&forwarded.entry).ok().map(|it: Proposal| it.command);
+            Done(LogId::Catalog, Finished::ProposalRead(Box::new((forwarded, command))))
+        }
+        BlockingJob::ApplyCommand { catalog: before, entry } => {
+            let mut after = Catalog::clone(&before);
+            let result = CommandResult::of_applying(&entry, &mut after);
+            let applied = AppliedCommand { at: entry.position, before, after, result };
+            Done(LogId::Catalog, Finished::CommandApplied(Box::new(applied)))
         }
         BlockingJob::Assign { log, term, job, catalog } => {
             Done(log, Finished::ForGroups(term, ForGroups::Assigned(job.run(&*catalog))))

@@ -9,12 +9,13 @@ use weir_proto::node as proto;
 use weir_shard::ProducerCount;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{CatalogVersion, PartitionId, format_as_enum};
+use weir_types::{BrokerId, CatalogVersion, PartitionId, format_as_enum};
 
 use super::each;
 use super::probe::{suspects_from_proto, suspects_to_proto};
 use crate::BucketReport;
 use crate::Traffic;
+use crate::broker_set::BrokerSet;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::bucket_check::SegmentEnd;
@@ -270,8 +271,10 @@ impl Format for BrokerReport {
             holdings: holdings.collect(),
             reviving: reviving.collect(),
             suspects: suspects_to_proto(suspects),
-            hears: hears.to_proto(),
-            reaches: reaches.to_proto(),
+            hears: Vec::new(),
+            reaches: Vec::new(),
+            heard_runs: hears.to_proto(),
+            reached_runs: reaches.to_proto(),
             admin_address: admin.clone(),
             gathered_shards: gathers.to_proto(),
         }
@@ -290,12 +293,23 @@ impl Format for BrokerReport {
             holdings: each(proto.holdings, |it| Ok((required(it.log)?, holding_from_proto(it)?)))?,
             reviving: each(proto.reviving, |it| Ok((required(it.log)?, it.obstacle)))?,
             suspects: suspects_from_proto(proto.suspects)?,
-            hears: live(proto.hears)?,
-            reaches: live(proto.reaches)?,
+            hears: brokers_from_proto(proto.hears, proto.heard_runs)?,
+            reaches: brokers_from_proto(proto.reaches, proto.reached_runs)?,
             admin: proto.admin_address,
             gathers: live(proto.gathered_shards)?,
         })
     }
+}
+
+fn brokers_from_proto(listed: Vec<u32>, runs: Vec<u32>) -> Decoded<BrokerSet> {
+    if runs.is_empty() { each(listed, live::<BrokerId>) } else { live(runs) }
+}
+
+/// For a cluster version that has no runs.
+pub(super) fn list_brokers(report: &BrokerReport, proto: &mut proto::BrokerReport) {
+    let list = |brokers: &BrokerSet| brokers.iter().map(|it| it.to_proto()).collect();
+    (proto.hears, proto.reaches) = (list(&report.hears), list(&report.reaches));
+    (proto.heard_runs, proto.reached_runs) = Default::default();
 }
 
 /// An unproven log is never a reason to advise a revival, and its own broker decides on a vouch.

@@ -30,7 +30,13 @@ impl PeerMessage {
     /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.
     pub fn encode(&self, out: &mut Vec<Bytes>) {
         let Self { version, body } = self;
-        let head = proto::PeerMessage { body: Some(head_of(body)) };
+        let mut head = head_of(body);
+        if !version.has_lean_heartbeats()
+            && let (Body::Heartbeat(live), Kind::Heartbeat(sent)) = (body, &mut head)
+        {
+            heartbeat::list_brokers(&live.broker, sent.broker.get_or_insert_default());
+        }
+        let head = proto::PeerMessage { body: Some(head) };
         let size = head.encoded_len();
         let mut bytes = Vec::with_capacity(8 + size);
         bytes.put_u32_le(version.0);

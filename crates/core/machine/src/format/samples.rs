@@ -77,8 +77,8 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         .into(),
         reviving: [(LogId::Catalog, None), (LOG, Some("the bucket is down".into()))].into(),
         suspects: [(BrokerId(2), Symptom::SlowDisk)].into(),
-        hears: [BrokerId(0), BrokerId(1), BrokerId(2)].into(),
-        reaches: [BrokerId(0), BrokerId(1)].into(),
+        hears: (0..3).map(BrokerId).collect(),
+        reaches: (0..2).map(BrokerId).collect(),
         admin: Some("b:9142".into()),
         gathers: [weir_types::ShardId(3)].into(),
     };

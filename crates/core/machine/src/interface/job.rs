@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command, Outcome, Rejection};
 use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
 use weir_index::{BucketError, Filling, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
@@ -25,6 +25,7 @@ pub use crate::interface::bucket_check::Checked;
 pub use crate::interface::bucket_check::Marker;
 pub use crate::interface::bucket_check::Question;
 pub use crate::interface::bucket_check::SegmentEnd;
+use crate::interface::message::{Forwarded, Proposal, ProposalId};
 
 /// The result of either kind of job, and the log that it was for.
 pub struct Done(pub LogId, pub Finished);
@@ -91,6 +92,12 @@ pub enum BlockingJob {
     DecodeCatalog {
         at: Position,
         state: Bytes,
+    },
+    EncodeProposal(Box<Proposal>),
+    ReadProposal(Forwarded),
+    ApplyCommand {
+        catalog: Arc<Catalog>,
+        entry: Entry,
     },
     /// Works out a consumer group's targets.
     Assign {
@@ -173,6 +180,10 @@ pub enum Finished {
     Digested(Position, Option<LogDigest>),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
+    ProposalEncoded(ProposalId, Bytes),
+    /// `None` if it cannot be decoded.
+    ProposalRead(Box<(Forwarded, Option<Command>)>),
+    CommandApplied(Box<AppliedCommand>),
     /// For the shard's leader of this term.
     ForGroups(Term, ForGroups),
     Freed,
@@ -187,6 +198,28 @@ pub enum Finished {
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),
     Uploaded(Box<Uploaded>),
+}
+
+pub struct AppliedCommand {
+    pub at: Position,
+    pub before: Arc<Catalog>,
+    pub after: Catalog,
+    pub result: CommandResult,
+}
+
+/// What came of a proposal in the catalog's log.
+pub struct CommandResult {
+    pub id: ProposalId,
+    pub is_client_write: bool,
+    pub outcome: Result<Outcome, Rejection>,
+}
+
+impl CommandResult {
+    pub fn of_applying(entry: &Entry, catalog: &mut Catalog) -> Self {
+        let Proposal { id, command } = weir_types::format::decode(&entry.data)
+            .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
+        Self { id, is_client_write: command.is_client_write(), outcome: catalog.apply(command) }
+    }
 }
 
 pub enum ForGroups {

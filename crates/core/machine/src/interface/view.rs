@@ -19,6 +19,7 @@ use weir_types::{
     PartitionId, ShardId, Term,
 };
 
+use crate::broker_set::BrokerSet;
 use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
 use crate::interface::bucket_check::SegmentEnd;
 use crate::interface::traffic::Strain;
@@ -201,9 +202,9 @@ pub struct BrokerReport {
     pub admin: Option<String>,
     pub suspects: Suspects,
     /// The brokers whose heartbeats it hears.
-    pub hears: BTreeSet<BrokerId>,
+    pub hears: BrokerSet,
     /// Those of them that hear its own, but for any to which its link seems to lose large packets.
-    pub reaches: BTreeSet<BrokerId>,
+    pub reaches: BrokerSet,
     /// The shards that it offers to lead, as their host.
     pub gathers: BTreeSet<ShardId>,
 }
@@ -307,7 +308,7 @@ impl View {
     pub fn can_take_replica(&self, broker: BrokerId, log: LogId) -> bool {
         let voters = self.logs.get(&log).into_iter().flat_map(|it| &it.in_sync);
         let links = voters.filter_map(|it| Some(&self.brokers.get(it)?.reaches));
-        let is_reached = links.filter(|it| !it.is_empty()).map(|it| it.contains(&broker)).max();
+        let is_reached = links.filter(|it| !it.is_empty()).map(|it| it.contains(broker)).max();
         is_reached != Some(false) && !self.has_stalled_disk(broker)
     }
 
@@ -448,7 +449,7 @@ impl View {
         let voters = self.catalog.voters();
         let others = voters.iter().filter(|&&id| id != me).filter_map(|id| self.brokers.get(id));
         let mut able = others
-            .filter(|it| it.bucket.is_in_reach && it.hears.contains(&me) && it.reaches_catalog);
+            .filter(|it| it.bucket.is_in_reach && it.hears.contains(me) && it.reaches_catalog);
         able.clone().next().is_none() || able.any(|it| it.bucket.segment == Some(end))
     }
 

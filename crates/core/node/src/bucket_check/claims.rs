@@ -87,3 +87,35 @@ impl BucketCheck {
         (*of == catalog.archive_end().claim && !self.is_mistaken()).then_some(claim)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_catalog::{Command, Founding};
+    use weir_machine::interface::message::BrokerHeartbeat;
+    use weir_types::{BrokerId, ClusterId, ClusterVersion};
+
+    use super::*;
+
+    #[test]
+    fn a_new_segment_does_not_put_off_the_look_that_a_peers_word_asks_for() {
+        let (cluster, version, now) = (ClusterId(1), ClusterVersion::NEWEST, Moment::START);
+        let founding = Founding { cluster, brokers: 1, shards: 1, replicas: 1, version };
+        let (mut catalog, mut peers) = (Catalog::found(founding), PeerTable::default());
+        let mut claims = Claims::default();
+        claims.poll(now, &catalog.clone().into(), &peers, drop);
+        claims.looked(now, catalog.archive_end().claim, Ok(None));
+
+        let register = Command::Register { broker: BrokerId(0), info: Default::default() };
+        catalog.apply(register).unwrap();
+        let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+        catalog.apply(Command::Archived { segment, through }).unwrap();
+        assert!(catalog.archive_end().next_segment > segment);
+        let mut word = BrokerHeartbeat::default();
+        word.broker.bucket.has_found_a_restore = true;
+        peers.hear(now, BrokerId(1), word);
+
+        let mut looks = false;
+        claims.poll(now, &catalog.into(), &peers, |_| looks = true);
+        assert!(looks);
+    }
+}

@@ -76,6 +76,8 @@ pub(crate) struct BucketCheck {
     trials: Trials,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
+    /// It has another answer for a peer. In a crowd, that need not be announced at once.
+    pub has_answers: bool,
 }
 
 /// What is known of this process's bucket settings. An outage or a denial tells nothing.
@@ -119,6 +121,7 @@ impl BucketCheck {
             aside: StandingAside::default(),
             trials: Trials::default(),
             has_news: false,
+            has_answers: false,
         }
     }
 
@@ -288,7 +291,7 @@ impl BucketCheck {
             }
             Checked::Peer(question, found) => {
                 self.answering.looked(now, question, found);
-                self.has_news = true;
+                self.has_answers = true;
             }
             Checked::MarkersDeleted => {}
             Checked::Trial(outcome) => self.trials.finished(now, outcome),

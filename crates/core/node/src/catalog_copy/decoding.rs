@@ -53,6 +53,11 @@ impl Decoding {
         Some(Ready::Catalog(checkpoint, catalog?))
     }
 
+    /// The entry that was just popped must wait.
+    pub fn put_back(&mut self, entry: Entry) {
+        self.entries.push_front(entry);
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.under_way.is_some()
     }

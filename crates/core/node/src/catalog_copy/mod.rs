@@ -6,6 +6,7 @@ mod borrowing;
 mod contact;
 pub(crate) mod decoding;
 pub(crate) mod incarnations;
+mod large_commands;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 pub(crate) mod revival;
@@ -20,7 +21,7 @@ use weir_log::{
     Change, Checkpoint, Entry, EntryKind, Lineage, Membership, Provenance, Recovered, Vote,
     footprint,
 };
-use weir_machine::interface::job::BlockingJob;
+use weir_machine::interface::job::{AppliedCommand, BlockingJob, CommandResult};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::Forwarded;
 use weir_machine::interface::message::Proposal;
@@ -36,6 +37,7 @@ use weir_types::{
 use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
+use self::large_commands::{LargeCommands, is_large};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::{ArchiveWitness, SealedEnds};
 use crate::peer_table::PeerTable;
@@ -79,6 +81,7 @@ pub(crate) struct CatalogCopy {
     /// Its disk has a proof, and no leader has yet had the chance to bring it what the archive has.
     pub may_only_lag: bool,
     pub sealed_ends: SealedEnds,
+    pub large_commands: LargeCommands,
     me: BrokerId,
     /// The newest cluster version whose commands this build applies as every other does.
     knows: ClusterVersion,
@@ -167,6 +170,7 @@ impl CatalogCopy {
             taken: Taken::default(),
             waiting_seals: BTreeMap::new(),
             decoding: Decoding::default(),
+            large_commands: LargeCommands::default(),
             starts_its_log: true,
             checkpoint: Bytes::new(),
             applied: Position::default(),
@@ -181,6 +185,8 @@ impl CatalogCopy {
             true => usize::MAX,
             false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
         };
+        // A copy that is catching up counts as done once its replica is, so nothing of that may wait.
+        let may_wait = self.caught_up() && !self.is_replaying();
         let mut committed =
             out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
         if self.is_beginning() {
@@ -193,7 +199,16 @@ impl CatalogCopy {
             }
             match self.decoding.pop() {
                 Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
-                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, out)),
+                Some(Ready::Entry(entry)) if may_wait && self.is_large(&entry) => {
+                    let Some(applied) = self.large_commands.apply(&self.catalog, &entry, out)
+                    else {
+                        self.decoding.put_back(entry);
+                        committed.for_each(|next| self.decoding.push(next, at_once, out));
+                        break;
+                    };
+                    settled.extend(self.apply(entry, Some(*applied), out));
+                }
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, None, out)),
                 None => match committed.next() {
                     Some(next) => self.decoding.push(next, at_once, out),
                     None => break,
@@ -311,6 +326,10 @@ impl CatalogCopy {
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
     pub fn forward(&mut self, now: Moment, peers: &PeerTable, out: &mut Output) -> bool {
+        self.proposals
+            .to_encode
+            .drain(..)
+            .for_each(|it| out.start(BlockingJob::EncodeProposal(Box::new(it))));
         let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
@@ -321,7 +340,7 @@ impl CatalogCopy {
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
             if leader == self.me {
-                self.take(forwarded);
+                self.take(forwarded, out);
                 continue;
             }
             // A link that carries heartbeats may still lose all that is large. One that does not
@@ -338,15 +357,28 @@ impl CatalogCopy {
     }
 
     /// Proposes a command if we lead its term. If not, its origin will send it again.
-    pub fn take(&mut self, forwarded: Forwarded) {
-        let is_new = !self.taken.may_contain(&forwarded);
-        let Forwarded { term, id, entry, .. } = forwarded.clone();
-        let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
-        if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
+    pub fn take(&mut self, forwarded: Forwarded, out: &mut Output) {
+        if !self.may_take(&forwarded) {
             return;
         }
+        if is_large(&forwarded.entry, self.replica.smallest_wanted_quota()) {
+            return self.large_commands.begin_reading(forwarded, out);
+        }
+        let command = format::decode(&forwarded.entry).ok().map(|it: Proposal| it.command);
+        self.take_decoded(forwarded, command);
+    }
+
+    fn may_take(&self, forwarded: &Forwarded) -> bool {
+        [self.leading, self.replica.leading()] == [Some(forwarded.term); 2]
+            && !self.taken.may_contain(forwarded)
+            && self.replica.fullness() < TAKES_COMMANDS_BELOW
+    }
+
+    pub fn take_decoded(&mut self, forwarded: Forwarded, command: Option<Command>) {
+        self.large_commands.end_reading(forwarded.id);
         // An entry that could not be decoded would stop every broker, again at each restart.
-        let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
+        let Some(command) = command.filter(|_| self.may_take(&forwarded)) else { return };
+        let Forwarded { id, entry, .. } = forwarded.clone();
         let has_voters = voters::are_enough_for_writes(&self.replica, &self.catalog);
         let is_welcome = match &command {
             Command::Seal(seal) if !self.has_room_for_a_seal() => {
@@ -425,7 +457,17 @@ impl CatalogCopy {
         self.proposals.reached(checkpoint.position);
     }
 
-    fn apply(&mut self, entry: Entry, out: &mut Output) -> Option<Settled> {
+    fn is_large(&self, entry: &Entry) -> bool {
+        entry.kind == EntryKind::Command
+            && is_large(&entry.data, self.replica.smallest_wanted_quota())
+    }
+
+    fn apply(
+        &mut self,
+        entry: Entry,
+        by_a_job: Option<AppliedCommand>,
+        out: &mut Output,
+    ) -> Option<Settled> {
         assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
         debug_assert_eq!(
             entry.position.index,
@@ -440,12 +482,15 @@ impl CatalogCopy {
             self.since_checkpoint += self.checkpoint_every() / MOST_TERMS_AND_MEMBERSHIPS;
             return None;
         }
-        let Proposal { id, command } = format::decode(&entry.data)
-            .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
-        let is_a_new_change =
-            command.is_client_write() && Some(entry.position.index) > self.replays_through;
         let (version, cluster_version) = (self.catalog.version(), self.catalog.cluster_version());
-        let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        let CommandResult { id, is_client_write, outcome } = match by_a_job {
+            Some(AppliedCommand { after, result, .. }) => {
+                self.catalog = Arc::new(after);
+                result
+            }
+            None => CommandResult::of_applying(&entry, Arc::make_mut(&mut self.catalog)),
+        };
+        let is_a_new_change = is_client_write && Some(entry.position.index) > self.replays_through;
         // So that no later build needs the rules by which the entries before this one were applied.
         if self.catalog.cluster_version() > cluster_version {
             self.since_checkpoint += self.checkpoint_every();

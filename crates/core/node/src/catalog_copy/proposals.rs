@@ -27,6 +27,8 @@ assert_ascending!(
     timing::BROKER_DOWN_AFTER.saturating_add(timing::BROKER_HEARTBEAT_IN_A_CROWD),
     CLIENTS_DETOUR_AFTER
 );
+/// The seal or fold of more takes over a millisecond to encode.
+const EXTENTS_AT_ONCE: usize = 4096;
 const MOST_PENDING: usize = 1024;
 /// Users' changes may wait for the archive, so they must leave room for the command that says that it
 /// has caught up, and for a super user to stop them.
@@ -38,11 +40,14 @@ pub(crate) struct Proposals {
     /// The last entry applied.
     reached: Position,
     pending: BTreeMap<u64, Pending>,
+    /// Each is to be handed to a job.
+    pub to_encode: Vec<Proposal>,
 }
 
 struct Pending {
     id: ProposalId,
-    entry: Bytes,
+    /// `None` while a job encodes it.
+    entry: Option<Bytes>,
     purpose: Purpose,
     /// The term, and how far its log had got beforehand.
     offered_to: Option<Position>,
@@ -58,7 +63,13 @@ struct Pending {
 
 impl Proposals {
     pub fn new(boot_id: BootId) -> Self {
-        Self { boot_id, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
+        Self {
+            boot_id,
+            last_number: 0,
+            reached: Position::default(),
+            pending: BTreeMap::new(),
+            to_encode: Vec::new(),
+        }
     }
 
     pub fn is_full_for(&self, command: &Command) -> bool {
@@ -86,7 +97,14 @@ impl Proposals {
     ) {
         self.last_number += 1;
         let id = ProposalId { origin: self.boot_id, number: self.last_number };
-        let entry = format::encode(&Proposal { id, command });
+        let is_large = match &command {
+            Command::Seal(seal) => seal.extents().nth(EXTENTS_AT_ONCE).is_some(),
+            Command::Fold(fold) => fold.root().table.extents().nth(EXTENTS_AT_ONCE).is_some(),
+            _ => false,
+        };
+        let proposal = Proposal { id, command };
+        let entry = (!is_large).then(|| format::encode(&proposal));
+        self.to_encode.extend(is_large.then_some(proposal));
         let is_clients = matches!(purpose, Purpose::Client(_));
         let pending = Pending {
             id,
@@ -100,6 +118,10 @@ impl Proposals {
             is_lost_track_of: false,
         };
         self.pending.insert(self.last_number, pending);
+    }
+
+    pub fn encoded(&mut self, id: ProposalId, entry: Bytes) {
+        self.pending.entry(id.number).and_modify(|pending| pending.entry = Some(entry));
     }
 
     /// It is sent no more, and expires with the next poll.
@@ -127,6 +149,7 @@ impl Proposals {
             {
                 return None;
             }
+            let entry = pending.entry.clone()?;
             let offered = *pending.offered_to.get_or_insert(leader);
             if offered.term != leader.term {
                 return None;
@@ -136,7 +159,7 @@ impl Proposals {
                 term: leader.term,
                 id: pending.id,
                 absent_through: offered.index.max(reached.index),
-                entry: pending.entry.clone(),
+                entry,
             })
         })
     }

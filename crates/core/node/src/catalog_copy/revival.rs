@@ -83,6 +83,10 @@ impl CatalogRevival {
             attempt.failure = Some(UNSURE_OF_THE_BUCKET.into());
             return;
         }
+        // Or a committed entry would be taken for an uncertain one.
+        if copy.large_commands.is_applying {
+            return;
+        }
         let catalog = &*copy.catalog;
         let last = copy.replica.remains().last.filter(|last| {
             last.index > copy.applied.index

@@ -16,6 +16,9 @@ impl Node {
                 self.quotas.share_with_catalog(&mut self.copy.replica);
             }
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
+            Finished::ProposalEncoded(id, entry) => self.copy.proposals.encoded(id, entry),
+            Finished::ProposalRead(read) => self.copy.take_decoded(read.0, read.1),
+            Finished::CommandApplied(applied) => self.copy.large_commands.applied(applied),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
             Finished::Checked(checked) => {
                 if let Checked::RollCall(Ok(Some(passed))) = checked {

@@ -80,6 +80,9 @@ pub struct Node {
     /// That its disk is outgrown.
     has_only_a_callers_word: bool,
     announce_at: Moment,
+    announced_at: Moment,
+    /// Since the last whole poll, there has been an event other than a heartbeat.
+    is_stirred: bool,
     /// The term in which it last said that it leads the catalog.
     announced_leading: Option<Term>,
     chores: housekeeping::Chores,
@@ -124,6 +127,8 @@ impl Node {
             housekeeping_at: now,
             has_only_a_callers_word: false,
             announce_at: now,
+            announced_at: now,
+            is_stirred: true,
             announced_leading: None,
             chores: housekeeping::Chores::default(),
             revivals: revivals::Chores::default(),
@@ -160,6 +165,8 @@ impl Machine for Node {
         if self.too_old_for.is_some() {
             return;
         }
+        self.is_stirred |=
+            !matches!(event, Event::Message(_, PeerMessage { body: Body::Heartbeat(_), .. }));
         match event {
             Event::Command(ticket, command, until) => self.command(now, ticket, command, until),
             Event::Withdraw(ticket) => self.copy.proposals.withdraw(now, Purpose::Client(ticket)),
@@ -176,7 +183,7 @@ impl Machine for Node {
             Event::PeerUp(peer) => {
                 self.peers.insert(peer);
                 self.copy.replica.set_contacts(self.peers.clone());
-                self.announce_at = now;
+                self.announce_soon(now);
             }
             Event::PeerClosed(peer) => {
                 self.note_break(now, peer);
@@ -239,6 +246,15 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, now: Moment) -> &mut Outbox {
+        // In a crowd most turns bring only a heartbeat without news, and a poll goes through every peer.
+        if self.is_in_a_crowd()
+            && !self.is_stirred
+            && !self.peer_table.has_news
+            && now < self.next_wake(now)
+        {
+            return &mut self.out.outbox;
+        }
+        self.is_stirred = false;
         if self.too_old_for.is_none() {
             if self.copy.replica.take_superseded() {
                 self.was_superseded(now);
@@ -271,7 +287,8 @@ impl Machine for Node {
         if self.too_old_for.is_some() {
             return Moment::NEVER;
         }
-        self.housekeeping_at.min(self.health.next_wake()).min(self.copy.replica.next_wake())
+        let own = self.housekeeping_at.min(self.announce_at);
+        own.min(self.health.next_wake()).min(self.copy.replica.next_wake())
     }
 
     fn sample(&mut self) -> Sample {
@@ -324,7 +341,7 @@ impl Node {
                 self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }
-            Body::Propose(forwarded) => self.copy.take(forwarded),
+            Body::Propose(forwarded) => self.copy.take(forwarded, &mut self.out),
             Body::Relayed(relayed) => self.relay(from, relayed),
             Body::QuotaUse(_) => {}
             Body::Probe(probe) => {

@@ -1,7 +1,9 @@
 //! What a node tells the other brokers, in broker heartbeats, and its own shards and threads, in views.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_log::Standing;
 use weir_machine::disk_standing::Doubt;
@@ -12,25 +14,29 @@ use weir_machine::links::Links;
 use weir_types::{BrokerId, LogId, Moment, timing};
 
 use super::Node;
-use crate::{BrokerReport, BucketReport, Holding, LogReport, View};
+use crate::{BrokerReport, BucketReport, Holding, Leader, LogReport, View};
 
 /// So many peers.
 const CROWD_ABOVE: usize = 12;
+const REST_FOR_EACH_PEER: Duration = Duration::from_millis(2);
 
 impl Node {
     pub(super) fn spread_news(&mut self, now: Moment) {
-        let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
-        is_due |= std::mem::take(&mut self.bucket_check.has_news);
-        is_due |= std::mem::take(&mut self.health.has_news);
         // Whoever created a topic waits to hear that every broker has it.
-        is_due |= self.disk.has_caught_up()
+        let has_new_topics = self.disk.has_caught_up()
             && !self.disk.has(Doubt::Outgrown)
             && self.lacks_our_topics(self.config.me);
+        if take(&mut self.bucket_check.has_answers) || has_new_topics {
+            self.announce_soon(now);
+        }
+        let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
+        is_due |= take(&mut self.bucket_check.has_news);
+        is_due |= take(&mut self.health.has_news);
         if is_due {
             self.announce(now);
         }
-        let peer_table_changed = std::mem::take(&mut self.peer_table.has_news);
-        let catalog_changed = std::mem::take(&mut self.copy.has_news);
+        let peer_table_changed = take(&mut self.peer_table.has_news);
+        let catalog_changed = take(&mut self.copy.has_news);
         let own_state = self.own_state(now);
         if peer_table_changed || catalog_changed || own_state != self.own_state {
             self.own_state = own_state;
@@ -38,6 +44,16 @@ impl Node {
             self.start_new_shards(now, &view);
             self.out.outbox.view = Some(view);
         }
+    }
+
+    pub(super) fn is_in_a_crowd(&self) -> bool {
+        self.peers.len() > CROWD_ABOVE
+    }
+
+    /// For news that every broker has at the same time, and often. In a crowd, several share a heartbeat.
+    pub(super) fn announce_soon(&mut self, now: Moment) {
+        let rest = REST_FOR_EACH_PEER * self.peers.len().saturating_sub(CROWD_ABOVE) as u32;
+        self.announce_at = self.announce_at.min(now.max(self.announced_at + rest));
     }
 
     /// By that broker's last heartbeat.
@@ -86,8 +102,9 @@ impl Node {
 
     fn announce(&mut self, now: Moment) {
         let ready = self.fitness(now).may(Duty::Serve).is_ok() && self.stopping != Stopping::Now;
-        let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
-        reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
+        let (hears, reaches) = self.peer_table.links().of_this_broker(self.config.me);
+        let reaches =
+            reaches.iter().filter(|&it| !self.peer_table.breaks.is_lossy(now, it)).collect();
         let names_its_admin_port = self.peer_table.leader(LogId::Catalog).is_none();
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
@@ -122,6 +139,13 @@ impl Node {
             let is_stored = self.out.is_flushed(self.provenance_flush);
             heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| self.why_outgrown().into()));
         }
+        // Each peer is told only of the answers to its own questions, and of leaders that it does not hear.
+        let (answers, leaders) = match self.out.version.has_lean_heartbeats() {
+            true => {
+                (take(&mut heartbeat.broker.bucket.answers), take(&mut heartbeat.heard_leaders))
+            }
+            false => Default::default(),
+        };
         for &peer in &self.peers {
             let told = if self.is_isolated() {
                 BrokerHeartbeat::aloof(heartbeat.broker.troubles.clone())
@@ -129,6 +153,13 @@ impl Node {
                 let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
                 let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
                 told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
+                let its_own = answers.iter().filter(|(question, _)| question.marker.broker == peer);
+                told.broker.bucket.answers.extend(its_own);
+                let hears = self.peer_table.brokers.get(&peer).map(|it| &it.hears);
+                if hears != Some(&heartbeat.broker.hears) {
+                    let is_unheard = |it: &Leader| hears.is_none_or(|all| !all.contains(it.broker));
+                    told.heard_leaders.extend(leaders.iter().filter(|(_, it)| is_unheard(it)));
+                }
                 told
             };
             self.out.send(peer, Body::Heartbeat(Box::new(told)));
@@ -137,8 +168,9 @@ impl Node {
         self.peer_table.gather_hearsay(now, self.config.me);
         self.peer_table.observe_cuts(now, self.config.me);
         self.peer_table.has_news = true;
+        self.announced_at = now;
         self.announced_leading = self.copy.leading;
-        self.announce_at = now.next_tick(match self.peers.len() > CROWD_ABOVE {
+        self.announce_at = now.next_tick(match self.is_in_a_crowd() {
             true => timing::BROKER_HEARTBEAT_IN_A_CROWD,
             false => timing::BROKER_HEARTBEAT_EVERY,
         });

@@ -2,8 +2,10 @@
 
 mod broker;
 mod checkpoints;
+mod crowd;
 mod forks;
 mod gaps;
+mod large_commands;
 mod large_groups;
 mod moves;
 mod old_disks;

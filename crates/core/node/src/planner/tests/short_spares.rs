@@ -77,7 +77,8 @@ fn stall_broker_3(view: &mut View) {
 
 fn cut_off_broker_3(view: &mut View) {
     for report in view.brokers.values_mut() {
-        (report.reaches, report.troubles) = ([0, 1, 4].map(BrokerId).into(), Vec::new());
+        (report.reaches, report.troubles) =
+            ([0, 1, 4].map(BrokerId).into_iter().collect(), Vec::new());
     }
 }
 
