@@ -51,6 +51,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
 - [Latency from page faults and new log segments](page-faults-and-new-segments.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
+- [A million partitions and users, and large groups](large-counts.md).
+- [Heartbeats among a hundred brokers](heartbeats-among-a-hundred.md).
 - [Rolling restarts at full peak](rolling-restarts.md). Three causes of a five-second gap.
 - [Preventing storms of elections when every disk is slow](overload.md).
 

@@ -17,6 +17,7 @@ Examples:
   weir bench peak --cluster .weir --set 'producers.*.compression=lz4' --set random_share=0.3
   weir bench neighbours backfill --cluster .weir        (a light producer beside a heavy one)
   weir bench transactions --cluster .weir --set producers=16
+  weir bench counts --cluster .weir --set topics=100000  (or partitions_each, users, classic_members, consumer_members)
 
 On two machines, whose clocks must agree for end-to-end latency to mean anything:
   weir bench peak --bootstrap LIST --run-id a1 --part 0/2 --save 0.json
@@ -27,7 +28,7 @@ On two machines, whose clocks must agree for end-to-end latency to mean anything
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// peak, production, bulk, replay, fleet, lone or the path of a TOML file; or `neighbours`, `transactions` or `merge`
+    /// peak, production, bulk, replay, fleet, lone or the path of a TOML file; or `neighbours`, `transactions`, `counts` or `merge`
     pub workload: String,
     /// After `merge`: the files that the parts of a run saved. After `neighbours`: some of backfill, flood,
     /// tiny, replays and fan-out [default: all]

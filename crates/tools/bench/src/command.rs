@@ -21,6 +21,11 @@ pub fn run(args: Args) -> Result<()> {
         args.security.install()?;
         return crate::transactions::run(&args);
     }
+    if args.workload == "counts" {
+        crate::client::set_client_id(args.client_id.clone());
+        args.security.install()?;
+        return crate::counts::run(&args);
+    }
     let outcome = if args.workload == "merge" {
         merge(&args.files)?
     } else {

@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | what to run | `args`, `workload`, `layout`, `part` |
-//! | running it | `command`, `neighbours`, `transactions`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
+//! | running it | `command`, `neighbours`, `transactions`, `counts`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
 //! | the bytes | `data`, `record`, `event`, `batch` |
 //! | what came of it | `check`, `tally`, `observe`, `outcome`, `report` |
 //! | the floor to measure against | [`null_broker`] |
@@ -25,6 +25,7 @@ mod client;
 mod clock;
 mod command;
 mod consume;
+mod counts;
 mod data;
 mod event;
 mod layout;
@@ -37,6 +38,7 @@ mod produce;
 mod record;
 mod report;
 mod run;
+mod small_client;
 mod tally;
 mod transactions;
 mod workload;

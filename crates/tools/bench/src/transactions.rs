@@ -14,14 +14,12 @@ use futures::future::try_join_all;
 use hdrhistogram::Histogram;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
-use weir_client::{Client, Consumer, Offsets, Partition, Position, Producer, Record, Topic};
+use weir_client::{Consumer, Offsets, Partition, Position, Producer, Record, Topic};
 
 use crate::Args;
-use crate::client::security::dialer;
 use crate::compression::Compression;
-use crate::observe::ClusterFile;
+use crate::small_client::{PATIENCE, block_on, bootstrap, connect};
 
-const PATIENCE: Duration = Duration::from_secs(60);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A record begins with its transaction's number, and the microseconds from the run's start to its own.
 const STAMP_BYTES: usize = 16;
@@ -96,12 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
             && (0.0..1.0).contains(&shape.aborted_share),
         "give a producer, enough partitions, {STAMP_BYTES} bytes to a record, and a share below 1"
     );
-    let bootstrap = match (&args.bootstrap, &args.cluster) {
-        (Some(bootstrap), _) => bootstrap.clone(),
-        (None, cluster) => {
-            ClusterFile::read(cluster.as_ref().context("give --bootstrap or --cluster")?)?.bootstrap
-        }
-    };
+    let bootstrap = bootstrap(args)?;
     let id = args.run_id.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
     let topic = block_on(create(&bootstrap, &format!("bench-{id}"), shape.partitions))?;
     let warmup = args.warmup.unwrap_or(Duration::from_secs(10));
@@ -271,10 +264,6 @@ impl Report {
     }
 }
 
-async fn connect(bootstrap: &str) -> Result<Client> {
-    Client::connect(dialer(), bootstrap, PATIENCE).await
-}
-
 async fn create(bootstrap: &str, name: &str, partitions: usize) -> Result<Topic> {
     let client = connect(bootstrap).await?;
     let is_new = client.create_topic(name, Some(partitions.try_into()?), &[]).await?;
@@ -287,8 +276,4 @@ async fn create(bootstrap: &str, name: &str, partitions: usize) -> Result<Topic>
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-}
-
-fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }

@@ -130,7 +130,7 @@ impl Client {
 }
 
 impl Acl {
-    fn in_numbers(&self) -> AclCreation {
+    pub fn in_numbers(&self) -> AclCreation {
         let (kind, name) = match &self.resource {
             Resource::Topic(name) => (TOPIC, name.as_str()),
             Resource::Group(name) => (GROUP, name.as_str()),

@@ -74,7 +74,7 @@ impl Mechanism {
     }
 
     /// SCRAM's salted password.
-    pub(crate) fn salted(self, password: &str, salt: &[u8], iterations: NonZero<u32>) -> Vec<u8> {
+    pub fn salted(self, password: &str, salt: &[u8], iterations: NonZero<u32>) -> Vec<u8> {
         let (hmac, pbkdf2) = self.algorithms();
         let mut salted = vec![0; hmac.digest_algorithm().output_len()];
         pbkdf2::derive(pbkdf2, iterations, salt, password.as_bytes(), &mut salted);
