@@ -67,5 +67,7 @@ fn may_be_true(world: &World, machine: &Machine, own: &BrokerReport, trouble: &s
 /// Its disk is from the catalog's first moments, and it hears nobody. It cannot tell that from the loss of all the others.
 fn knows_no_other_voter(machine: &Machine, own: &BrokerReport) -> bool {
     let voters = own.holdings.get(&LogId::Catalog).map(|it| &it.remains.voters);
-    voters.is_some_and(|it| it.iter().chain(&own.hears).all(|&broker| broker == machine.id))
+    voters.is_some_and(|it| {
+        it.iter().copied().chain(own.hears.iter()).all(|broker| broker == machine.id)
+    })
 }
