@@ -157,6 +157,10 @@ async fn write_segments(maintenance: &Maintenance<'_>) {
             Err(error) => {
                 at_head = false;
                 let error = match error {
+                    // A new leader may have yet to hear that this segment was archived, and its objects released.
+                    ArchiveError::Missing { .. } if is_behind(maintenance, &catalog).await => {
+                        continue;
+                    }
                     ArchiveError::Missing { .. } => {
                         maintenance.check_unclaimed(&catalog).await.err().unwrap_or(error)
                     }
@@ -166,6 +170,11 @@ async fn write_segments(maintenance: &Maintenance<'_>) {
             }
         }
     }
+}
+
+async fn is_behind(maintenance: &Maintenance<'_>, catalog: &Catalog) -> bool {
+    maintenance.broker.propose(Command::BARRIER).await;
+    maintenance.broker.catalog().archive_end().next_segment != catalog.archive_end().next_segment
 }
 
 /// Keeps the archive from naming objects that went to another store, which would hinder a restore.
