@@ -118,6 +118,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
+- [Compacting a tiered partition: a prefix with revisions](compacted-prefixes.md). No leases, one rule for deletion, and what it meets.
+- [Choosing and rewriting the records that compaction keeps](cleaning-records.md). The key map, transactions, and why the last record stays.
 - [What testing with stock clients found](stock-clients.md).
 
 ## Running it

@@ -231,6 +231,7 @@ impl Catalog {
             Command::AlterGroup { name, allows_rewind, user } => {
                 self.alter_group(&name, allows_rewind, &user)
             }
+            Command::Compact(compaction) => self.compact(*compaction),
             Command::Erase(step) => self.record_erasure(step),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {

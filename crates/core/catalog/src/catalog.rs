@@ -359,6 +359,9 @@ impl Catalog {
         let (history, start) = (self.history(), self.start(partition).unwrap_or_default());
         let roots = history.holdings_of(partition).iter().flat_map(|it| history.roots(it.shard));
         let extents = roots.flat_map(|root| root.table.extents_of(partition));
+        let compacted_end = history.compacted_end(partition);
+        let compacted = history.prefix(partition).into_iter().flat_map(|it| it.table.extents());
+        let extents = extents.filter(|extent| extent.end > compacted_end).chain(compacted);
         extents.filter(|extent| extent.end > start).map(|extent| extent.bytes).sum()
     }
 

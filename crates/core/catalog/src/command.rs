@@ -127,6 +127,8 @@ pub enum Command {
     Swept(Swept),
     /// Since cluster version 6.
     Erase(ErasureStep),
+    /// From any broker's compactor. Since cluster version 7.
+    Compact(Box<Compaction>),
     /// The planner's: who should vote in the catalog's own log.
     ChooseVoters(BTreeSet<BrokerId>),
     /// Has the planner take everything off a broker, and then retire it.
@@ -356,6 +358,15 @@ pub struct FinalSeals {
     pub uncertain: Option<Seal>,
     /// The closure under which the log ends there. Since cluster version 4.
     pub closed_at: Option<CatalogVersion>,
+}
+
+/// The next revisions of some of one topic's compacted prefixes, and what they assume.
+#[derive(Clone, Debug)]
+pub struct Compaction {
+    pub generation: Generation,
+    pub settings: crate::TopicSettings,
+    /// Sorted by partition.
+    pub prefixes: Vec<weir_index::Prefix>,
 }
 
 pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;

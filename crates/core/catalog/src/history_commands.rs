@@ -64,7 +64,7 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
+    pub(crate) fn check_generation(&self, generation: Generation) -> Result<(), Rejection> {
         let current = self.generation;
         if generation != current {
             return Err(Rejection::WrongGeneration { current });

@@ -3,7 +3,7 @@
 //! | after | what waits | why |
 //! |---|---|---|
 //! | a restore, or a shard's revival | transactional offset commits, and trims to an offset | An application that ran through it is past output that is lost, and sends what a new one would. |
-//! | the catalog's revival | expiry and purges | It may have lost a change that lengthened a retention. |
+//! | the catalog's revival | expiry, compaction and purges | It may have lost a change that lengthened a retention. |
 //!
 //! Invariant: a hold begins in the same step as its disaster, so whoever knows of the one knows of the other.
 
@@ -22,7 +22,7 @@ impl Catalog {
         self.holds.transactions_since.filter(|_| !is_over)
     }
 
-    /// Whether retention and the undelete window remove nothing.
+    /// Whether retention, compaction and the undelete window remove nothing.
     pub fn holds_expiry(&self) -> bool {
         self.holds.expiry
     }

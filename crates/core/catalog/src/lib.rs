@@ -16,7 +16,7 @@
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | client quotas | `client_quotas` | `quota_commands` |
 //! | groups' settings | `group_settings` | `group_commands` |
-//! | what is sealed | those of `weir-index` | `history_commands` |
+//! | what is sealed | those of `weir-index` | `history_commands`, `compaction` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived`, `era` | `disaster`, `revival` |
 //!
@@ -38,6 +38,7 @@ mod catalog;
 mod client_quotas;
 mod clock_steps;
 mod command;
+mod compaction;
 mod deleted_names;
 mod disaster;
 mod doubted_moves;
@@ -88,7 +89,7 @@ pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use client_quotas::{
     ClientQuotas, EntityName, QuotaEntity, QuotaKey, QuotaKind, is_quota_rate,
 };
-pub use command::{Command, FinalSeals, Outcome};
+pub use command::{Command, Compaction, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use doubted_moves::{LoggedArrivals, UnarchivedArrival, UnarchivedArrivals};
 pub use era::Era;

@@ -121,6 +121,7 @@ impl Catalog {
                     base.altered(changes, self.cluster_version).is_ok_and(|new| {
                         is_tighter(new.retention, now.retention)
                             || is_tighter(new.retention_bytes, now.retention_bytes)
+                            || new.cleaning().is_some_and(|it| Some(it) != now.cleaning())
                     })
                 })
             }

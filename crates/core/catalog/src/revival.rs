@@ -399,6 +399,7 @@ fn is_repeated(command: &Command) -> bool {
         | Fold(_)
         | Swept(_)
         | Erase(_)
+        | Compact(_)
         | ChooseVoters(_)
         | Retire(_)
         | Arrived { .. }

@@ -128,6 +128,7 @@ impl Catalog {
         self.remember_places(id);
         Arc::make_mut(&mut self.topics).remove(id);
         self.forget_moves(|_, partition| partition.topic == id);
+        self.forget_prefixes(id);
         self.note_deletion(id);
         self.assignments_version = version;
     }

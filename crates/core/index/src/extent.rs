@@ -66,12 +66,18 @@ impl Extent {
                 .map_err(|why| ReadFailure::Unreadable(self.object, why));
         }
         let base = BatchView::first_of(&stored).map(BatchView::base_offset);
-        if base == Some(self.base) { Ok(stored) } else { Err(ReadFailure::Corrupt(self.object)) }
+        let fits = base == Some(self.base) || self.is_compacted() && base > Some(self.base);
+        if fits { Ok(stored) } else { Err(ReadFailure::Corrupt(self.object)) }
     }
 
     /// An extent is packed only if that makes it smaller, so the index needs no flag.
     pub fn is_packed(&self) -> bool {
         !self.is_pointer() && self.bytes != u64::from(self.place.length)
+    }
+
+    /// Whether it is a part of a compacted prefix, in which not every offset has a record.
+    pub fn is_compacted(&self) -> bool {
+        self.object.prefix_name().is_some()
     }
 
     pub fn is_pointer(&self) -> bool {

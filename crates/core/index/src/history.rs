@@ -27,6 +27,7 @@ pub struct History {
     pub(crate) shards: BTreeMap<ShardId, Arc<ShardHistory>>,
     /// Sorted by partition, then shard. Flat, because every seal copies it.
     pub(crate) holdings: Arc<Vec<Holding>>,
+    pub(crate) prefixes: crate::prefix::Prefixes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -119,7 +120,7 @@ pub enum HistoryRejection {
     NotAtEnd { end: LogIndex },
     #[error("partition {partition} must continue at offset {expected}, not {found}")]
     NotDense { partition: PartitionId, expected: Offset, found: Offset },
-    #[error("the roots that it was made from have changed since")]
+    #[error("the roots or the prefixes that it was made from have changed since")]
     InputsChanged,
     #[error("the range is empty, or names objects of another range")]
     Malformed,

@@ -6,13 +6,18 @@
 use std::fmt;
 use std::time::Duration;
 
-use weir_types::{BootId, ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
+use weir_types::{
+    BootId, ClusterId, Generation, Incarnation, LogIndex, PartitionId, ShardId, Term, TopicId,
+    crc32c,
+};
 
 /// The directory of every data, checkpoint and index object.
 pub const OBJECTS: &str = "objects/";
 /// They are spread over this many directories in it, each named by one hexadecimal digit. S3 limits
 /// requests per prefix, and a replay reads many neighbouring ranges at once.
 pub const SPREAD: u32 = 16;
+/// The directory of the objects of compacted prefixes.
+pub const PREFIXES: &str = "prefixes/";
 
 /// The entries `from + 1 ..= to` of a shard's log. A shard's indexes run on through new
 /// incarnations and generations.
@@ -24,6 +29,30 @@ pub struct RangeName {
     pub incarnation: Incarnation,
     pub from: LogIndex,
     pub to: LogIndex,
+}
+
+/// One attempt at one revision of a partition's compacted prefix. An object that several partitions
+/// share is named after the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PrefixName {
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    pub partition: PartitionId,
+    pub revision: u64,
+    pub attempt: Attempt,
+}
+
+impl PrefixName {
+    /// Every extent holds a key, so this name takes the room of a range's, as `tier.proto` describes.
+    pub fn key(self, kind: Kind) -> ObjectKey {
+        let Self { cluster, generation, partition, revision, attempt } = self;
+        let from = LogIndex(u64::from(partition.topic.0) << 32 | u64::from(partition.index));
+        let (shard, incarnation, to) = (ShardId(0), Incarnation(0), LogIndex(revision));
+        let range = RangeName { cluster, generation, shard, incarnation, from, to };
+        let key = ObjectKey::new(range, attempt, kind);
+        assert_eq!(key.prefix_name(), Some(self), "{kind:?} is no kind of a prefix's object");
+        key
+    }
 }
 
 /// Unique to one upload: a range's is its leader's term and a count, and a fold's is random. A
@@ -52,12 +81,17 @@ pub enum Kind {
     Checkpoint,
     /// An index object, by level. Level 1 points at data.
     Index(u8),
+    /// One of a compacted prefix's objects of records, by number.
+    Compacted(u32),
+    /// The index over those.
+    CompactedIndex,
 }
 
 impl Kind {
     pub fn level(self) -> u8 {
         match self {
-            Self::Data(_) | Self::Checkpoint => 0,
+            Self::Data(_) | Self::Checkpoint | Self::Compacted(_) => 0,
+            Self::CompactedIndex => 1,
             Self::Index(level) => level,
         }
     }
@@ -100,6 +134,9 @@ impl ObjectKey {
 
     /// `None` for anything that Weir would not have written exactly so.
     pub fn parse(text: &str) -> Option<Self> {
+        if let Some(name) = text.strip_prefix(PREFIXES) {
+            return Self::parse_compacted(name).filter(|key| key.to_string() == text);
+        }
         let mut fields = text.strip_prefix(OBJECTS)?.split(['/', '-', '.']).skip(1);
         let mut field = |label: &str| fields.next()?.strip_prefix(label);
         let range = RangeName {
@@ -128,8 +165,44 @@ impl ObjectKey {
         Some(Self { range, attempt, kind, revision }).filter(|key| key.to_string() == text)
     }
 
+    fn parse_compacted(name: &str) -> Option<Self> {
+        let mut fields = name.split(['/', '-', '.']);
+        let mut field = |label: &str| fields.next()?.strip_prefix(label);
+        let name = PrefixName {
+            cluster: ClusterId(field("c")?.parse().ok()?),
+            generation: Generation(field("g")?.parse().ok()?),
+            partition: PartitionId::new(
+                TopicId(field("t")?.parse().ok()?),
+                field("p")?.parse().ok()?,
+            ),
+            revision: field("")?.parse().ok()?,
+            attempt: Attempt(u64::from_str_radix(field("")?, 16).ok()?),
+        };
+        match field("")? {
+            "data" => Some(name.key(Kind::Compacted(field("")?.parse().ok()?))),
+            "index" => Some(name.key(Kind::CompactedIndex)),
+            _ => None,
+        }
+    }
+
+    /// `None` unless the object is a compacted prefix's.
+    pub fn prefix_name(&self) -> Option<PrefixName> {
+        let RangeName { cluster, generation, from, to, .. } = self.range;
+        let partition = PartitionId::new(TopicId((from.0 >> 32) as u32), from.0 as u32);
+        let name =
+            PrefixName { cluster, generation, partition, revision: to.0, attempt: self.attempt };
+        matches!(self.kind, Kind::Compacted(_) | Kind::CompactedIndex).then_some(name)
+    }
+
     /// How the key of every object of the same upload begins.
     pub fn upload_prefix(&self) -> String {
+        if let Some(PrefixName { cluster, generation, partition, revision, attempt }) =
+            self.prefix_name()
+        {
+            let (PartitionId { topic, index }, attempt) = (partition, attempt.0);
+            let folder = format_args!("c{cluster}-g{generation}-t{topic}-p{index}");
+            return format!("{PREFIXES}{folder}/{revision:010}-{attempt:016x}.");
+        }
         let RangeName { cluster, generation, shard, incarnation, from, to } = self.range;
         let (attempt, spread) = (self.attempt.0, crc32c(&self.attempt.0.to_le_bytes()) % SPREAD);
         let log = format_args!("c{cluster}-g{generation}-s{shard}-i{incarnation}");
@@ -141,7 +214,8 @@ impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.upload_prefix())?;
         match self.kind {
-            Kind::Data(number) => write!(f, "data-{number}"),
+            Kind::Data(number) | Kind::Compacted(number) => write!(f, "data-{number}"),
+            Kind::CompactedIndex => write!(f, "index-1"),
             Kind::Checkpoint => write!(f, "checkpoint"),
             Kind::Index(level) => write!(f, "index-{level}"),
         }?;

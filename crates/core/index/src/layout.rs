@@ -62,6 +62,7 @@ pub struct FinishedRun {
 pub struct RetentionClass {
     pub time: Option<Duration>,
     pub bytes: Option<u64>,
+    pub is_compacted: bool,
 }
 
 /// Whole batches, with what an extent must know of them, so that none is looked at again.
@@ -308,7 +309,7 @@ mod tests {
     fn lay_out(topics: u32, filling: Filling, time: impl Fn(u32) -> Option<Duration>) -> Layout {
         let run = |topic| FinishedRun {
             partition: PartitionId::new(TopicId(topic), 0),
-            retention_class: RetentionClass { time: time(topic), bytes: None },
+            retention_class: RetentionClass { time: time(topic), ..RetentionClass::default() },
             chunks: vec![Chunk {
                 bytes: vec![0; 1000].into(),
                 base: Offset(0),

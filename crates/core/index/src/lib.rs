@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what is in the bucket | `key`, `place`, `object`, `extent`, `packed_extent`, `format` |
 //! | writing a range | `layout`, `seal` |
-//! | the index | `table`, `history`, `fold`, `page`, `erasure` |
+//! | the index | `table`, `history`, `fold`, `page`, `erasure`, `prefix`, `compaction` |
 //! | what can go wrong | `error` |
 //!
 //! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod aborts;
+mod compaction;
 mod erasure;
 mod error;
 mod extent;
@@ -29,6 +30,7 @@ mod object;
 mod packed_extent;
 mod page;
 mod place;
+mod prefix;
 mod seal;
 mod spans;
 mod table;
@@ -40,11 +42,15 @@ pub use extent::{Aborts, Extent};
 pub use fold::{FANOUT, fold_roots, next_fold, unfold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
-pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, Revision, SPREAD};
+pub use key::{
+    Attempt, Kind, OBJECTS, ObjectKey, PREFIXES, PrefixName, RangeName, Revision, SPREAD,
+};
 pub use layout::{Chunk, ExtentDraft, Filling, FinishedRun, Layout, RetentionClass};
 pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
+pub use packed_extent::pack_sparse;
 pub use page::{Page, live_children, open_index, open_page};
 pub use place::Place;
+pub use prefix::{Prefix, block_of};
 pub use seal::{Fate, Pace, Progress, Seal, Upload, UploadListing};
 pub use spans::{Erasure, Spans};
 pub use table::Table;

@@ -9,7 +9,7 @@ use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp};
 
 use crate::{Aborts, Extent, ObjectKey, ObjectRef, Place};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Table {
     objects: Vec<ObjectRef>,
     rows: Vec<Row>,

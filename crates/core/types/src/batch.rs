@@ -1,7 +1,7 @@
 //! Kafka's record batch, format v2: the unit that Weir stores and serves.
 //!
 //! A batch is kept as its producer sent it. Only its base offset and leader epoch are stamped,
-//! and the batch's own checksum covers neither.
+//! and the batch's own checksum covers neither. Only compaction rewrites one (`sparse_batch`).
 
 use std::num::NonZeroU32;
 
@@ -256,10 +256,11 @@ impl<'a> BatchView<'a> {
         Offset(u64::from_be_bytes(self.field(at::BASE_OFFSET)))
     }
 
-    /// The offset after this batch's last record.
+    /// The offset after this batch's last. Compaction can leave fewer records than offsets.
     #[inline]
     pub fn end_offset(self) -> Offset {
-        Offset(self.base_offset().0.saturating_add(self.record_count().into()))
+        let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
+        Offset(self.base_offset().0.saturating_add(u64::from(last_delta) + 1))
     }
 
     #[inline]
@@ -322,7 +323,7 @@ impl<'a> BatchView<'a> {
 
     /// The time by which a record expires and is searched for, given the one `written` in it. That
     /// is the batch's if the record has none, or if its topic goes by the broker's clock.
-    pub(crate) fn time_of_record(self, written: Timestamp) -> Timestamp {
+    pub fn time_of_record(self, written: Timestamp) -> Timestamp {
         let has_append_time = self.append_time().is_some();
         if has_append_time || written == Timestamp::UNSET { self.max_timestamp() } else { written }
     }

@@ -29,26 +29,32 @@ impl BatchBuilder {
 
     /// Adds a record with no key and no headers.
     pub fn record(self, time: Timestamp, value: &[u8]) -> Self {
-        self.keyed_record(time, None, value)
+        self.keyed_record(time, None, Some(value), &[])
     }
 
-    pub(crate) fn keyed_record(
+    pub fn keyed_record(
         mut self,
         time: Timestamp,
         key: Option<&[u8]>,
-        value: &[u8],
+        value: Option<&[u8]>,
+        headers: &[(&str, &[u8])],
     ) -> Self {
+        let put_nullable = |record: &mut Vec<u8>, field: Option<&[u8]>| {
+            put_signed(record, field.map_or(-1, |it| it.len() as i64));
+            record.extend(field.unwrap_or_default());
+        };
         let time_delta = time.0 - self.times.first().unwrap_or(&time).0;
-        let offset_delta = self.times.len() as i64;
-        let (no_attributes, no_key, no_headers) = (0, -1, 0);
+        let (no_attributes, offset_delta) = (0, self.times.len() as i64);
         let mut record = vec![no_attributes];
         put_signed(&mut record, time_delta);
         put_signed(&mut record, offset_delta);
-        put_signed(&mut record, key.map_or(no_key, |key| key.len() as i64));
-        record.extend(key.unwrap_or_default());
-        put_signed(&mut record, value.len() as i64);
-        record.extend(value);
-        put_signed(&mut record, no_headers);
+        put_nullable(&mut record, key);
+        put_nullable(&mut record, value);
+        put_signed(&mut record, headers.len() as i64);
+        for (name, value) in headers {
+            put_nullable(&mut record, Some(name.as_bytes()));
+            put_nullable(&mut record, Some(value));
+        }
 
         put_signed(&mut self.records, record.len() as i64);
         self.records.extend(record);

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 
-use crate::batch::{at, attribute, put, renew_checksum};
+use crate::batch::{at, attribute, put, renew_checksum, stamp};
 use crate::{
     Batch, BatchBuilder, BatchView, Decision, Fingerprint, Offset, ProducerEpoch, ProducerId,
     Sequence, Timestamp, TransactionNumber,
@@ -40,17 +40,39 @@ const NOBODY: ProducerId = ProducerId(i64::MAX as u64);
 ///
 /// It is a commit, since clients match an abort against their list of aborted transactions.
 pub fn marker_before(offset: Offset) -> Bytes {
-    let of = ProducerEpoch { producer: NOBODY, epoch: 0 };
-    let tag = MarkerTag::new(TransactionNumber::default(), Decision::Commit);
-    let mut marker = Batch::marker(of, tag, Timestamp::UNSET).bytes.to_vec();
+    let mut marker = marker_of_nobody(Timestamp::UNSET);
     put(&mut marker, at::BASE_OFFSET, offset.0.saturating_sub(1).to_be_bytes());
     // It has none, or a client would ask where that epoch ended, and hear that it was before the hole.
     put(&mut marker, at::LEADER_EPOCH, (-1i32).to_be_bytes());
     marker.into()
 }
 
+fn marker_of_nobody(time: Timestamp) -> Vec<u8> {
+    let of = ProducerEpoch { producer: NOBODY, epoch: 0 };
+    let tag = MarkerTag::new(TransactionNumber::default(), Decision::Commit);
+    Batch::marker(of, tag, time).bytes.to_vec()
+}
+
 impl BatchView<'_> {
-    /// Whether it is from [`marker_before`].
+    /// What a marker says. `None` if it cannot be read.
+    pub fn decision(self) -> Option<Decision> {
+        let mut decision = None;
+        self.for_each_record(|record| {
+            let is_named = |it: &Decision| record.key == Some(&[0, 0, 0, *it as u8]);
+            decision = [Decision::Abort, Decision::Commit].into_iter().find(is_named);
+        })
+        .ok()?;
+        decision
+    }
+
+    /// A marker at the batch's last offset, which moves a reader past it and ends nobody's transaction.
+    pub fn marker_in_its_place(self) -> Vec<u8> {
+        let mut marker = marker_of_nobody(self.max_timestamp());
+        stamp(&mut marker, Offset(self.end_offset().0 - 1), self.leader_epoch());
+        marker
+    }
+
+    /// Whether it is from [`marker_before`] or [`Self::marker_in_its_place`].
     pub fn ends_a_hole(self) -> bool {
         self.is_marker() && self.sequence().is_some_and(|it| it.producer == NOBODY)
     }
@@ -63,7 +85,7 @@ impl Batch {
         let sequence = Sequence { producer: of.producer, epoch: of.epoch, first: -1 };
         let plain = BatchBuilder::default()
             .sequence(sequence)
-            .keyed_record(time, Some(&key), &value)
+            .keyed_record(time, Some(&key), Some(&value), &[])
             .build();
         let mut bytes = Vec::from(plain.bytes);
         put(

@@ -1,4 +1,4 @@
-//! The records inside a batch. Weir opens a batch only to validate it, to search it by time, and to trim it in a revival.
+//! The records inside a batch. Weir opens a batch only to validate it, to search it by time, to compact it, and to trim it in a revival.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -19,7 +19,26 @@ pub struct RecordTime {
     pub epoch: LeaderEpoch,
 }
 
+/// One record of a stored batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub offset: Offset,
+    /// As its producer wrote it. [`BatchView::time_of_record`] gives the one that counts.
+    pub written_time: Timestamp,
+    pub key: Option<&'a [u8]>,
+    /// `None` in a tombstone.
+    pub value: Option<&'a [u8]>,
+    /// Its key, value and headers, as they are encoded.
+    pub body: &'a [u8],
+}
+
 impl<'a> BatchView<'a> {
+    /// Shows `visit` the records of a stored batch, in order. It may see some before a failure.
+    #[inline]
+    pub fn for_each_record(self, visit: impl FnMut(Record)) -> Result<(), BadBatch> {
+        self.walk(Effort::FULL, Reading::Lenient, visit).map(drop)
+    }
+
     /// The first record at or after offset `from` whose timestamp is at least `time`.
     ///
     /// One that has no timestamp is found only if the broker has dated its whole batch, as it did
@@ -37,9 +56,8 @@ impl<'a> BatchView<'a> {
             return None;
         }
         let mut found = None;
-        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
-            let offset = self.base_offset() + delta.into();
-            let timestamp = self.time_of_record(written);
+        self.for_each_record(|Record { offset, written_time, .. }| {
+            let timestamp = self.time_of_record(written_time);
             if found.is_none() && offset >= from && timestamp >= time {
                 found = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
             }
@@ -54,9 +72,8 @@ impl<'a> BatchView<'a> {
             return None;
         }
         let mut found = None;
-        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
-            let offset = self.base_offset() + delta.into();
-            if offset >= from && written < ArrivalTime::COUNTS_BEFORE {
+        self.for_each_record(|Record { offset, written_time, .. }| {
+            if offset >= from && written_time < ArrivalTime::COUNTS_BEFORE {
                 found.get_or_insert(offset);
             }
         })
@@ -78,9 +95,8 @@ impl<'a> BatchView<'a> {
         replaces: impl Fn(RecordTime, Option<RecordTime>) -> bool,
     ) -> Option<RecordTime> {
         let (mut dated, mut undated, mut has_dates) = (None, None, false);
-        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
-            let (offset, timestamp) =
-                (self.base_offset() + delta.into(), self.time_of_record(written));
+        self.for_each_record(|Record { offset, written_time: written, .. }| {
+            let timestamp = self.time_of_record(written);
             let record = RecordTime { offset, timestamp, epoch: self.leader_epoch() };
             let is_dated = written > Timestamp::UNSET || self.append_time().is_some();
             has_dates |= is_dated;
@@ -95,7 +111,7 @@ impl<'a> BatchView<'a> {
 
     /// Of a stored batch: what [`Batch::fingerprint`](crate::Batch::fingerprint) gives for its retry.
     pub fn fingerprint(self) -> Option<Fingerprint> {
-        let records = self.walk(Effort::FULL, Reading::Lenient, |_, _, _| {}).ok()?;
+        let records = self.walk(Effort::FULL, Reading::Lenient, |_| {}).ok()?;
         Some(Fingerprint::of(undated(&records)))
     }
 
@@ -103,7 +119,7 @@ impl<'a> BatchView<'a> {
     pub fn without_first(self, count: u32) -> Option<Vec<u8>> {
         let mut times = Vec::new();
         let records =
-            self.walk(Effort::FULL, Reading::Lenient, |_, time, _| times.push(time)).ok()?;
+            self.walk(Effort::FULL, Reading::Lenient, |it| times.push(it.written_time)).ok()?;
         let times = times.get(count as usize..)?;
         let (first, newest) = (*times.first()?, *times.iter().max()?);
         let mut plain = Vec::new();
@@ -134,25 +150,32 @@ impl<'a> BatchView<'a> {
         Some(batch)
     }
 
-    /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.
-    /// Fails unless the batch holds exactly the well-formed, densely numbered records that its header counts.
-    /// Returns the records, inflated.
+    /// Shows `visit` each record, and returns them all, inflated. Fails unless the batch holds exactly the
+    /// well-formed records that its header counts, at rising offsets up to its last. So they are dense if
+    /// the header says that they are.
     pub(crate) fn walk(
         self,
         effort: Effort,
         reading: Reading,
-        mut visit: impl FnMut(u32, Timestamp, bool),
+        mut visit: impl FnMut(Record),
     ) -> Result<Cow<'a, [u8]>, BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
         let records = compression.inflate(&self.bytes()[at::RECORDS..], effort, reading)?;
         let base_time = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
+        let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA)).into();
 
-        let mut fields = Fields(&records);
-        for delta in 0..self.record_count() {
-            let (time_delta, has_key) =
-                fields.record(delta, reading).ok_or(BadBatch::LiesAboutRecords)?;
-            visit(delta, Timestamp(base_time.wrapping_add(time_delta)), has_key);
+        let (mut fields, mut next_delta) = (Fields(&records), 0);
+        for _ in 0..self.record_count() {
+            let in_order = |it: &Record| (next_delta..=last_delta).contains(&it.offset.0);
+            let deltas =
+                fields.record(reading).filter(in_order).ok_or(BadBatch::LiesAboutRecords)?;
+            next_delta = deltas.offset.0 + 1;
+            visit(Record {
+                offset: Offset(self.base_offset().0.wrapping_add(deltas.offset.0)),
+                written_time: Timestamp(base_time.wrapping_add(deltas.written_time.0)),
+                ..deltas
+            });
         }
         if fields.0.is_empty() { Ok(records) } else { Err(BadBatch::LiesAboutRecords) }
     }
@@ -173,9 +196,9 @@ pub(crate) fn undated(inflated: &[u8]) -> impl Iterator<Item = &[u8]> {
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
-    /// Reads a whole record, and returns its timestamp delta and whether it has a key.
+    /// Reads a whole record. Its offset and time are counted from those of its batch.
     #[inline(always)]
-    fn record(&mut self, offset_delta: u32, reading: Reading) -> Option<(i64, bool)> {
+    fn record(&mut self, reading: Reading) -> Option<Record<'a>> {
         let start = self.0;
         let size = self.int()?;
         // sarama fails on a size that takes more bytes than it needs. Only that can end in a zero.
@@ -192,11 +215,10 @@ impl<'a> Fields<'a> {
         if reading == Reading::Strict && (overflows || attributes >= 0x80) {
             return None;
         }
-        if i64::from(record.int()?) != i64::from(offset_delta) {
-            return None;
-        }
+        let offset = Offset(record.int()?.try_into().ok()?);
+        let body = record.0;
         let key = record.nullable()?;
-        let _value = record.nullable()?;
+        let value = record.nullable()?;
         let headers = u32::try_from(record.int()?).ok()?;
         for _ in 0..headers {
             let name_size = record.int()?;
@@ -207,7 +229,8 @@ impl<'a> Fields<'a> {
             }
             let _value = record.nullable()?;
         }
-        record.0.is_empty().then_some((time_delta, key.is_some()))
+        let written_time = Timestamp(time_delta);
+        record.0.is_empty().then_some(Record { offset, written_time, key, value, body })
     }
 
     #[inline(always)]

@@ -118,13 +118,19 @@ impl Header {
     /// The header as Kafka has it, stamped with the batch's place in a partition.
     #[inline]
     pub fn stamped(&self, base: Offset, epoch: LeaderEpoch) -> [u8; HEADER_BYTES] {
+        self.spanning(base, self.record_count, epoch)
+    }
+
+    /// Likewise, for a batch that spans so many offsets, whatever compaction has left of its records.
+    #[inline]
+    pub fn spanning(&self, base: Offset, offsets: u32, epoch: LeaderEpoch) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         let base_timestamp = self.max_timestamp.0.wrapping_sub(self.time_spread);
         stamp(&mut bytes, base, epoch);
         put_framing(&mut bytes, self.size());
         put(&mut bytes, at::CRC, self.checksum);
         put(&mut bytes, at::ATTRIBUTES, self.attributes.to_be_bytes());
-        put(&mut bytes, at::LAST_OFFSET_DELTA, self.record_count.wrapping_sub(1).to_be_bytes());
+        put(&mut bytes, at::LAST_OFFSET_DELTA, offsets.wrapping_sub(1).to_be_bytes());
         put(&mut bytes, at::BASE_TIMESTAMP, base_timestamp.to_be_bytes());
         put(&mut bytes, at::MAX_TIMESTAMP, self.max_timestamp.0.to_be_bytes());
         put(&mut bytes, at::PRODUCER_ID, self.producer.to_be_bytes());

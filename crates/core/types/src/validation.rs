@@ -71,9 +71,10 @@ impl BatchRules {
         let mut places = Vec::new();
         if matches!(why, BadBatch::NoKey | BadBatch::TooNew(_) | BadBatch::TooOld(_)) {
             let view = BatchView::first_of(batch).expect("it was read before");
-            let walked = view.walk(Effort::FULL, Reading::Strict, |place, time, has_key| {
-                if places.len() < batch.len() && self.check(time, has_key, wall).is_err() {
-                    places.push(place);
+            let walked = view.walk(Effort::FULL, Reading::Strict, |record| {
+                let is_bad = self.check(record.written_time, record.key.is_some(), wall).is_err();
+                if places.len() < batch.len() && is_bad {
+                    places.push(record.offset.0.wrapping_sub(view.base_offset().0) as u32);
                 }
             });
             walked.expect("it was read before");
@@ -106,7 +107,8 @@ impl Batch {
         check_header(batch, rules.in_transaction)?;
 
         let (mut newest, mut ages_from_arrival, mut fault) = (Timestamp::MIN, false, None);
-        let records = batch.walk(effort, Reading::Strict, |_, timestamp, has_key| {
+        let records = batch.walk(effort, Reading::Strict, |record| {
+            let (timestamp, has_key) = (record.written_time, record.key.is_some());
             newest = newest.max(timestamp);
             ages_from_arrival |= timestamp < ArrivalTime::COUNTS_BEFORE;
             // As in Kafka, a bad time outranks another record's missing key.

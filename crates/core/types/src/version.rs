@@ -154,6 +154,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a topic that asks for compaction gets it.
+    pub fn has_compaction(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

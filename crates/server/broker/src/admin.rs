@@ -20,11 +20,13 @@ use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
+use crate::costly_sum::CostlySum;
 use crate::founding::GrowthNote;
 use crate::node_handle::NodeHandle;
 use crate::orders::{Answer, Orders};
 use crate::pauses::PauseWatch;
 use crate::security::RELOCKING;
+use crate::status::CompactionStatus;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
@@ -92,8 +94,9 @@ pub struct Upgrade {
 pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) -> Router {
     let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
     let (viewed, read) = (node.clone(), bucket.clone());
+    let compaction = Arc::<CostlySum<_>>::default();
     let through_the_catalog = Router::new()
-        .route("/v1/status", get(status))
+        .route("/v1/status", get(move |orders, query| status(orders, query, compaction)))
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
         .route("/v1/resume-transactions", post(resume_transactions))
@@ -164,12 +167,16 @@ fn speaks_for_a_cut(view: &View, me: BrokerId, troubles: &[String]) -> bool {
 async fn status(
     State(orders): State<Orders>,
     RawQuery(query): RawQuery,
+    compaction: Arc<CostlySum<Option<CompactionStatus>>>,
 ) -> Result<Json<Status>, Answer> {
     let is_current = query.as_deref() == Some("current");
     if is_current {
         orders.catch_up().await?;
     }
-    let status = Status::of(orders.node.me, &*orders.node.fresh_view().await);
+    let view = orders.node.fresh_view().await;
+    let compaction = Option::clone(&compaction.get(|| CompactionStatus::of(&view.catalog)));
+    let status = Status { compaction, ..Status::of(orders.node.me, &view) };
+    drop(view);
     orders.node.wait_to_listen_if_caught_up().await;
     Ok(Json(Status { is_current, ..status }))
 }

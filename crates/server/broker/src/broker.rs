@@ -9,7 +9,7 @@ use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
-use weir_archive::MaintenanceConfig;
+use weir_archive::{CompactionConfig, CompactionStats, MaintenanceConfig, compact};
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{Accounts, BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
@@ -123,6 +123,9 @@ struct Broker<'a> {
     /// It has its own connections, so that no upload waits behind a download (I10).
     cold_bucket: Arc<S3Bucket>,
     cold: ColdReader,
+    /// Likewise, and so that no other work waits for a connection that its threads serve.
+    compaction_bucket: Arc<S3Bucket>,
+    compaction: Arc<std::sync::Mutex<CompactionStats>>,
     bytes_by_rack: BytesByRack,
     meters: Meters,
     accounts: Accounts,
@@ -155,6 +158,8 @@ impl<'a> Broker<'a> {
             bucket,
             cold_bucket,
             cold,
+            compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?),
+            compaction: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
             accounts: Accounts::default(),
@@ -236,6 +241,8 @@ impl<'a> Broker<'a> {
             log_capacity: self.config.log_capacity,
             bucket: self.bucket.clone(),
             cold_bucket: self.cold_bucket.clone(),
+            compaction_bucket: self.compaction_bucket.clone(),
+            compaction: self.compaction.clone(),
             cold: self.cold.clone(),
             bytes_by_rack: self.bytes_by_rack.clone(),
             meters: self.meters.clone(),
@@ -333,6 +340,9 @@ impl<'a> Broker<'a> {
             node.wait_for(|view| view.own.fitness.disk.has_caught_up()).await;
             note.remove();
         });
+        let this = Arc::new(maintenance::ThisBroker::new(self.node.clone(), inflating.clone()));
+        let (bucket, config) = (self.compaction_bucket.clone(), compaction_config(self.settings));
+        self.pools.compaction.spawn(compact(bucket, this, config, self.compaction.clone()));
         let config = maintenance_config(self.settings);
         background.spawn(maintenance::run(
             self.node.clone(),
@@ -418,6 +428,15 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
         orphan_interval,
         home: Some(settings.bucket.home()),
         ..MaintenanceConfig::default()
+    }
+}
+
+fn compaction_config(settings: &Settings) -> CompactionConfig {
+    CompactionConfig {
+        interval: settings.tuning.chore_interval,
+        memory_bytes: settings.compaction_memory() as usize,
+        seed: rand::random(),
+        ..CompactionConfig::default()
     }
 }
 

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use bytes::Bytes;
 use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -21,8 +20,8 @@ use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Moment, Offset, PartitionId, RecordTime,
-    Since, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, ColdRecords, Demand, Moment, Offset, PartitionId,
+    RecordTime, Since, Timestamp,
 };
 
 use crate::mailbox::Mailbox;
@@ -197,7 +196,7 @@ impl Backend for NodeClient {
         partition: PartitionId,
         offset: Offset,
         demand: Demand,
-    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+    ) -> impl Future<Output = Option<ColdRecords>> + 'static {
         let consumer = ConsumerId { connection: connection.0, user: UserId::of(user) };
         let history = self.view().history_of(partition);
         let read = history.map(|it| self.cold.read_as(it, consumer, partition, offset, demand));

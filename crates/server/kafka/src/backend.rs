@@ -3,12 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
 use weir_types::{
-    Aborted, Batch, BrokerId, CatalogVersion, Demand, Moment, Offset, PartitionId, RecordTime,
-    Since, Timestamp,
+    Aborted, Batch, BrokerId, CatalogVersion, ColdRecords, Demand, Moment, Offset, PartitionId,
+    RecordTime, Since, Timestamp,
 };
 
 use crate::received::Received;
@@ -107,7 +106,7 @@ pub trait Backend: 'static {
         partition: PartitionId,
         offset: Offset,
         demand: Demand,
-    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static;
+    ) -> impl Future<Output = Option<ColdRecords>> + 'static;
 
     /// The aborted transactions that touch `offsets`, and whose markers lie below `sealed_end`.
     fn aborted_cold(

@@ -131,6 +131,20 @@ fn print_logs(status: &Status) {
         row(&shard.id.to_string(), &shard.log, &stored, &unsealed);
     }
     print_group_room(status);
+    print_compaction(status);
+}
+
+fn print_compaction(status: &Status) {
+    let Some(it) = &status.compaction else { return };
+    let [compacted, dirty] =
+        [it.compacted_bytes, it.dirty_bytes].map(|it| ByteSize(it).display().si());
+    let rest = match &it.dirtiest_topic {
+        Some(topic) => {
+            format!("{dirty} more is yet to be compacted, of which {} has most", printable(topic))
+        }
+        None => "All their sealed records are compacted".into(),
+    };
+    println!("\nThe compacted topics hold {compacted} after compaction. {rest}.");
 }
 
 /// Offsets stay until they are deleted, so abandoned groups add up.

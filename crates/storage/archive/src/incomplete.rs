@@ -18,6 +18,7 @@ use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
+use crate::late_prefixes::KnownPrefixes;
 use crate::late_revisions::replace_missing_revisions;
 use crate::lost_markers::{LostMarkers, NarrowGap, Undecided};
 use crate::maintenance::time_of_horizon;
@@ -119,14 +120,17 @@ impl Arrived {
     async fn find_in(archive: Archive<'_>, window: Duration) -> Result<Self, ArchiveError> {
         let (bucket, stretch) = (archive.bucket, Stretch::read(archive, window).await?);
         let mut recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
+        let mut prefixes = KnownPrefixes::new(&stretch.since, stretch.segments.values());
+        prefixes.reach_back_to(&stretch.oldest, &[]);
         if let Some(earlier) = &stretch.earlier {
             let segments = read_between(archive, earlier, &stretch.since).await?;
             recent.reach_back_to(earlier, &segments);
+            prefixes.reach_back_to(earlier, &segments);
         }
         let (latest, mut first_error) = (stretch.latest(), None);
         for &snapshot in &stretch.snapshots {
             let start = read_start(archive, snapshot).await?;
-            match stretch.go_back(bucket, &start, &recent, &latest).await {
+            match stretch.go_back(bucket, &start, &recent, &prefixes, &latest).await {
                 // It lacks a segment with that snapshot's own backlog, or with what an index object hides.
                 Err(error) if is_absence(&error) => first_error = first_error.or(Some(error)),
                 found => return found,
@@ -349,6 +353,7 @@ impl Stretch {
         bucket: &dyn Bucket,
         start: &Catalog,
         recent: &Recent<'_>,
+        prefixes: &KnownPrefixes<'_>,
         latest: &Catalog,
     ) -> Result<Arrived, ArchiveError> {
         let (mut catalog, mut times, end) = (start.clone(), Times::default(), self.end);
@@ -377,6 +382,8 @@ impl Stretch {
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
         catalog.release_as(latest);
+        // It comes first, since the sealed records after an earlier prefix are needed again.
+        prefixes.go_back(bucket, start, &mut catalog).await?;
         let oldest = self.earlier.as_ref().unwrap_or(&self.oldest);
         replace_missing_revisions(bucket, recent, oldest, latest, &mut catalog).await?;
         // A gap that lacks room for its markers takes in the records before it, until it has.

@@ -215,10 +215,10 @@ fn without(root: &Root, is_lost: impl Fn(&Extent) -> bool) -> Option<Root> {
 }
 
 pub(crate) fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
-    catalog.start(extent.partition).is_none_or(|start| extent.end <= start)
+    catalog.uncompacted_start(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
-async fn missing(
+pub(crate) async fn missing(
     bucket: &dyn Bucket,
     keys: BTreeSet<ObjectKey>,
 ) -> Result<BTreeSet<ObjectKey>, ArchiveError> {

@@ -160,7 +160,8 @@ impl Search<'_> {
 
     /// Whether `other` begins at the first record of `wanted` that has not been released, or earlier.
     fn begins_in_time(&self, other: &Extent, wanted: &Extent) -> bool {
-        other.base <= wanted.base.max(self.catalog.start(wanted.partition).unwrap_or_default())
+        other.base
+            <= wanted.base.max(self.catalog.uncompacted_start(wanted.partition).unwrap_or_default())
     }
 
     fn wanted(&self, extents: impl Iterator<Item = Extent>) -> Vec<Extent> {

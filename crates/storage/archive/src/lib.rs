@@ -8,17 +8,20 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance`, `growth` |
-//! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `lost_markers`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
+//! | what every broker does for compacted topics | `compaction` |
+//! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `late_prefixes`, `lost_markers`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
+mod compaction;
 mod fork;
 mod growth;
 mod heartbeat;
 mod home;
 mod incomplete;
 mod late_objects;
+mod late_prefixes;
 mod late_revisions;
 mod lost_markers;
 mod maintenance;
@@ -37,6 +40,7 @@ mod transactions;
 mod verify;
 
 pub use claims::look_for_a_claim;
+pub use compaction::{CompactingBroker, CompactionConfig, CompactionStats, compact};
 pub use fork::Fork;
 pub use growth::grow;
 pub use heartbeat::{BucketHeartbeat, LATELY};

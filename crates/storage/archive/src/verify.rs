@@ -233,7 +233,9 @@ impl Verification {
             }
             Audit::new(plan.scope.clone(), plan.checked.clone(), self.parallel)
         };
-        audit.plan(bucket, catalog.history(), &|partition| catalog.start(partition)).await;
+        audit
+            .plan(bucket, catalog.history(), &|partition| catalog.uncompacted_start(partition))
+            .await;
         Ok(lock(&self.round).insert(Arc::new(Round { catalog, audit })).clone())
     }
 
@@ -282,18 +284,18 @@ impl Verification {
 impl Round {
     /// Returns once nothing is left to take.
     pub async fn work(&self, bucket: &dyn Bucket) {
-        self.audit.work(bucket, &|partition| self.catalog.start(partition)).await;
+        self.audit.work(bucket, &|partition| self.catalog.uncompacted_start(partition)).await;
     }
 
     async fn finish(&self, bucket: &dyn Bucket) -> Findings {
         let catalog = &self.catalog;
-        let starts = |partition| catalog.start(partition);
+        let starts = |partition| catalog.uncompacted_start(partition);
         let past_holes = |partition, offset| catalog.past_holes(partition, offset);
         let mut findings = self.audit.finish(catalog.history(), &starts, &past_holes);
         if !findings.problems.is_empty()
             && let Ok((later, _)) = read_catalog(Archive::of(bucket, catalog.founding())).await
         {
-            let starts = |partition| later.start(partition);
+            let starts = |partition| later.uncompacted_start(partition);
             let past_holes = |partition, offset| later.past_holes(partition, offset);
             findings.excuse_deletions(later.history(), &starts, &past_holes);
             if self.is_overtaken_by_erasure(bucket, &later, &findings).await {
@@ -310,12 +312,15 @@ impl Round {
         later: &Catalog,
         findings: &Findings,
     ) -> bool {
-        let starts = |partition| later.start(partition);
+        let starts = |partition| later.uncompacted_start(partition);
         for problem in &findings.problems {
             let Problem::Unreadable(ReadFailure::Missing(key)) = problem else { continue };
             let [then, now] = [&self.catalog, later]
                 .map(|it| it.history().erasure(key.range.shard).last_replacing);
-            if then != now && is_needed(bucket, later.history(), &starts, key).await != Ok(true) {
+            if then != now
+                && key.prefix_name().is_none()
+                && is_needed(bucket, later.history(), &starts, key).await != Ok(true)
+            {
                 return true;
             }
         }

@@ -44,10 +44,11 @@ pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;
 pub use lookup::{
     Backward, SizedStart, find_aborts, find_newest, find_time, locate, pointers_ahead,
-    start_for_size,
+    start_for_size, top_extents,
 };
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
 pub use read::{download_checkpoint, read_aborts, read_extent, read_once};
+pub use store::store;
 pub use sweep::{Starts, Sweep, is_needed, sweep};
 pub use upload::{find_upload, run_upload, upload};

@@ -5,6 +5,8 @@
 //! inside a pointer whose highest timestamp lies before it, or a partition has left a shard and
 //! come back.
 //!
+//! A compacted prefix hides the sealed extents below its end.
+//!
 //! Invariant: a page that cannot be read fails the search. It is never passed over (I9).
 
 use std::cmp::Reverse;
@@ -32,7 +34,7 @@ pub async fn locate(
     partition: PartitionId,
     offset: Offset,
 ) -> Result<Vec<Extent>, ReadFailure> {
-    if offset < swept(history, partition) {
+    if offset < floor(history, partition) {
         return Err(ReadFailure::Released(partition, offset));
     }
     search(history, index, partition, |extent| extent.end > offset).await
@@ -64,7 +66,7 @@ pub async fn find_time(
     from: Offset,
     time: Since,
 ) -> Result<Option<Extent>, ReadFailure> {
-    let from = from.max(swept(history, partition));
+    let from = from.max(floor(history, partition));
     let matches = |it: &Extent| it.end > from && time.may_be_among(it.max_timestamp, it.arrival);
     Ok(search(history, index, partition, matches).await?.first().copied())
 }
@@ -77,7 +79,7 @@ pub async fn find_newest(
     partition: PartitionId,
     offsets: Range<Offset>,
 ) -> Result<Vec<Extent>, ReadFailure> {
-    let from = offsets.start.max(swept(history, partition));
+    let from = offsets.start.max(floor(history, partition));
     let mut frontier: Vec<Extent> = top_extents(history, partition).collect();
     let mut found = Vec::new();
     loop {
@@ -85,7 +87,7 @@ pub async fn find_newest(
         frontier.sort_by_key(|extent| (extent.max_timestamp, Reverse(extent.base)));
         let Some(best) = frontier.pop() else { return Ok(found) };
         if best.is_pointer() {
-            frontier.extend(index.page(&best).await?.iter());
+            frontier.extend(open(history, index, &best).await?);
             continue;
         }
         found.push(best);
@@ -102,8 +104,8 @@ pub async fn find_aborts(
     partition: PartitionId,
     offsets: &Range<Offset>,
 ) -> Result<Vec<Extent>, ReadFailure> {
-    // Its records may have been read just before they were released.
-    if offsets.start < swept(history, partition) {
+    // Its records may have been read just before they were released, or compacted.
+    if offsets.start < swept(history, partition).max(history.compacted_end(partition)) {
         return Err(ReadFailure::Released(partition, offsets.start));
     }
     let matters = |extent: &Extent| extent.may_abort(offsets);
@@ -111,7 +113,7 @@ pub async fn find_aborts(
         (Vec::from_iter(top_extents(history, partition).filter(matters)), Vec::new());
     while let Some(extent) = frontier.pop() {
         if extent.is_pointer() {
-            frontier.extend(index.page(&extent).await?.iter().copied().filter(matters));
+            frontier.extend(open(history, index, &extent).await?.filter(matters));
         } else {
             found.push(extent);
         }
@@ -127,7 +129,7 @@ pub async fn start_for_size(
     start: Offset,
     keep_bytes: u64,
 ) -> Result<SizedStart, ReadFailure> {
-    let start = start.max(swept(history, partition));
+    let start = start.max(floor(history, partition));
     let mut frontier: Vec<Extent> = top_extents(history, partition).collect();
     frontier.sort_by_key(|extent| extent.end);
     let (mut kept_from, mut kept) = (history.sealed_end(partition), 0);
@@ -138,7 +140,7 @@ pub async fn start_for_size(
         // A pointer spans the offsets that the partition spent on other shards in between.
         let is_interleaved = frontier.last().is_some_and(|before| before.end > last.base);
         if last.is_pointer() && (last.bytes > keep_bytes - kept || is_interleaved) {
-            frontier.extend(index.page(&last).await?.iter());
+            frontier.extend(open(history, index, &last).await?);
             frontier.sort_by_key(|extent| extent.end);
         } else {
             kept_from = last.base;
@@ -148,7 +150,8 @@ pub async fn start_for_size(
     Ok(SizedStart { start: kept_from.max(start), surplus: kept - keep_bytes })
 }
 
-/// A partition's extents that end after some offset, newest first.
+/// A partition's extents that end after some offset, newest first. They are as they were sealed, even
+/// if they have been compacted since, so that their batches still name their producers.
 pub struct Backward {
     from: Offset,
     frontier: Vec<Extent>,
@@ -157,7 +160,7 @@ pub struct Backward {
 impl Backward {
     pub fn new(history: &History, partition: PartitionId, from: Offset) -> Self {
         let from = from.max(swept(history, partition));
-        Self { from, frontier: top_extents(history, partition).collect() }
+        Self { from, frontier: sealed_extents(history, partition).collect() }
     }
 
     pub async fn next(&mut self, index: &dyn IndexSource) -> Result<Option<Extent>, ReadFailure> {
@@ -199,13 +202,38 @@ async fn descend(
         if !frontier.first().is_some_and(Extent::is_pointer) {
             return Ok(frontier);
         }
-        let page = index.page(&frontier.remove(0)).await?;
-        frontier.extend(page.iter().copied().filter(&matches));
+        let page = open(history, index, &frontier.remove(0)).await?;
+        frontier.extend(page.filter(&matches));
     }
 }
 
+/// What the catalog holds of the extents that readers get, and of pointers to those, in no order.
+pub fn top_extents(history: &History, partition: PartitionId) -> impl Iterator<Item = Extent> {
+    let compacted = history.prefix(partition).into_iter().flat_map(|it| it.table.extents());
+    let compacted_end = history.compacted_end(partition);
+    compacted.chain(sealed_extents(history, partition).filter(move |it| it.end > compacted_end))
+}
+
+/// Likewise, what a pointer leads to.
+async fn open(
+    history: &History,
+    index: &dyn IndexSource,
+    pointer: &Extent,
+) -> Result<impl Iterator<Item = Extent> + use<>, ReadFailure> {
+    let (page, compacted_end) =
+        (index.page(pointer).await?, history.compacted_end(pointer.partition));
+    let extents = (0..page.len()).map(move |at| page[at]);
+    Ok(extents.filter(move |it| it.end > compacted_end || it.is_compacted()))
+}
+
+/// The first offset that can still be found.
+fn floor(history: &History, partition: PartitionId) -> Offset {
+    let swept = swept(history, partition);
+    history.prefix(partition).filter(|it| it.end >= swept).map_or(swept, |it| it.base())
+}
+
 /// What the roots hold of the partition: its newest extents, and pointers to the rest.
-fn top_extents(history: &History, partition: PartitionId) -> impl Iterator<Item = Extent> {
+fn sealed_extents(history: &History, partition: PartitionId) -> impl Iterator<Item = Extent> {
     let roots =
         history.holdings_of(partition).iter().flat_map(|holding| history.roots(holding.shard));
     roots.flat_map(move |root| root.table.extents_of(partition))

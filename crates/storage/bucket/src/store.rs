@@ -7,7 +7,7 @@ use weir_index::{BucketError, Closed};
 use crate::{Bucket, retry};
 
 /// One try. `AlreadyExists` means that the key holds something else.
-pub(crate) async fn store(bucket: &dyn Bucket, closed: &Closed) -> Result<(), BucketError> {
+pub async fn store(bucket: &dyn Bucket, closed: &Closed) -> Result<(), BucketError> {
     confirm(bucket, closed, send(bucket, closed).await).await
 }
 

@@ -7,11 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_index::{Extent, ReadFailure};
-use weir_types::{BatchView, Limit, Offset, PartitionId, batches};
+use weir_types::{BatchView, ColdRecords, Limit, Offset, PartitionId, batches};
 
 use crate::cache::{Cache, Claim};
 use crate::eviction::Standpoint;
@@ -41,6 +40,8 @@ pub(crate) struct Cursor {
     /// Where in the first extent the next batch is, once that is known.
     position: Option<usize>,
     pub planned_end: Offset,
+    /// That of the partition's compacted prefix, in the history by which all of the plan was made.
+    pub revision: u64,
     pub lookup: LookupState,
     /// Whether a read has asked for the cursor's offset and has not had it.
     pub is_awaited: bool,
@@ -75,6 +76,7 @@ impl Cursor {
     pub fn new(
         cache: &mut Cache,
         (partition, offset): (PartitionId, Offset),
+        revision: u64,
         read_ahead: ReadAhead,
         turn: u64,
         now: Instant,
@@ -89,6 +91,7 @@ impl Cursor {
             claimed_bytes: 0,
             position: None,
             planned_end: offset,
+            revision,
             lookup: LookupState::Idle,
             is_awaited: false,
             awaited_since: now,
@@ -105,8 +108,8 @@ impl Cursor {
         cache: &mut Cache,
         offset: &mut Offset,
         max_bytes: usize,
-    ) -> Result<Vec<Bytes>, ReadFailure> {
-        let mut served = Vec::new();
+    ) -> Result<ColdRecords, ReadFailure> {
+        let (mut served, mut gaps) = (Vec::new(), Vec::new());
         let mut limit = Limit { bytes: max_bytes, at_least_one: true };
         while let Some(&extent) = self.plan.front() {
             // Only the first extent is ever served in part, since that means visiting its batches.
@@ -127,8 +130,15 @@ impl Cursor {
                 return Err(ReadFailure::Corrupt(extent.object));
             }
             served.push(bytes.slice(start..end));
+            if extent.is_compacted() {
+                let first = BatchView::first_of(&bytes[start..]).expect("some batch was taken");
+                gaps.push(*offset..first.base_offset());
+            }
             if let Some(next) = BatchView::first_of(&bytes[end..]) {
-                (*offset, self.position) = (next.base_offset(), Some(end));
+                // The consumer asks next for where its last batch ends, though no record may be there.
+                let last = extent.is_compacted().then(|| batches(&bytes[start..end]).last());
+                *offset = last.flatten().map_or(next.base_offset(), BatchView::end_offset);
+                self.position = Some(end);
                 break;
             }
             *offset = extent.end;
@@ -138,7 +148,7 @@ impl Cursor {
             LookupState::Failed(failure) if served.is_empty() && self.plan.is_empty() => {
                 Err(failure.clone())
             }
-            _ => Ok(served),
+            _ => Ok(ColdRecords { pieces: served, gaps }),
         }
     }
 

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_bucket::Bucket;
 use weir_index::{History, ReadFailure};
-use weir_types::{Demand, Offset, PartitionId};
+use weir_types::{ColdRecords, Demand, Offset, PartitionId};
 
 use crate::pages::CachedOnly;
 use crate::schedule::{Read, Served};
@@ -53,7 +54,8 @@ impl ColdReader {
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
-        self.read_as(history, consumer, partition, offset, Demand { max_bytes, fills: false })
+        let demand = Demand { max_bytes, fills: false };
+        self.read_as(history, consumer, partition, offset, demand).map_ok(|it| it.pieces)
     }
 
     /// Like [`Self::read`], for a caller that may mean to go on at once.
@@ -64,11 +66,14 @@ impl ColdReader {
         partition: PartitionId,
         offset: Offset,
         demand: Demand,
-    ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + Send + 'static + use<> {
+    ) -> impl Future<Output = Result<ColdRecords, ColdError>> + Send + 'static + use<> {
         let (this, read) = (self.clone(), Read { history, consumer, partition, offset, demand });
         async move {
             let batches = this.wait_for(&read).await.inspect_err(|e| this.note_failure(e))?;
-            this.shared.metrics.served_bytes.add(batches.iter().map(|b| b.len() as u64).sum());
+            this.shared
+                .metrics
+                .served_bytes
+                .add(batches.pieces.iter().map(|b| b.len() as u64).sum());
             Ok(batches)
         }
     }
@@ -104,7 +109,7 @@ impl ColdReader {
         self.shared.metrics.is_starved(now(&self.runtime))
     }
 
-    async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {
+    async fn wait_for(&self, read: &Read) -> Result<ColdRecords, ColdError> {
         loop {
             let Some(served) = self.try_read(read) else {
                 self.shared.wait_out_a_jam(&self.runtime).await;

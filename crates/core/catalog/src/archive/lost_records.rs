@@ -28,8 +28,9 @@ impl Catalog {
     /// The checkpoints of those extents' shards, and of their partitions', then need stand-ins.
     pub fn lose_extents(&mut self, kept: BTreeMap<ShardId, Vec<Root>>, mut lost: Vec<Extent>) {
         assert!(self.is_archived(), "a hole is shown only once it is archived");
+        let before = self.clone();
         for (shard, roots) in kept {
-            let start = |partition| Some(self.topics.numbering(partition)?.start);
+            let start = |partition| before.uncompacted_start(partition);
             Arc::make_mut(&mut self.history).replace_roots(shard, roots, start);
         }
         // The producers that are on their way would take a retry of a lost batch for stored.

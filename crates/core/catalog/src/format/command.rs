@@ -22,6 +22,11 @@ impl Format for Command {
         let kind = match self {
             Self::Seal(seal) => Kind::Seal(seal.to_proto()),
             Self::Fold(fold) => Kind::Fold(fold.to_proto()),
+            Self::Compact(it) => Kind::Compact(proto::Compaction {
+                generation: it.generation.to_proto(),
+                settings: Some(it.settings.to_proto()),
+                prefixes: it.prefixes.to_proto(),
+            }),
             Self::Erase(step) => Kind::Erase(step.to_proto()),
             Self::Swept(swept) => Kind::Swept(swept.to_proto()),
             Self::Archived { segment, through } => Kind::Archived(Archived {
@@ -241,6 +246,11 @@ impl Format for Command {
         Ok(match proto.kind.ok_or(Malformed)? {
             Kind::Seal(it) => Self::Seal(live(it)?),
             Kind::Fold(it) => Self::Fold(live(it)?),
+            Kind::Compact(it) => Self::Compact(Box::new(crate::Compaction {
+                generation: live(it.generation)?,
+                settings: required(it.settings)?,
+                prefixes: live(it.prefixes)?,
+            })),
             Kind::Erase(it) => Self::Erase(live(it)?),
             Kind::Swept(it) => Self::Swept(live(it)?),
             Kind::Archived(it) => {

@@ -660,3 +660,20 @@ fn requester() -> Box<weir_access::Requester> {
     let proto = weir_proto::access::Requester { user, is_super_user, created_at_version, host };
     Box::new(weir_types::format::live(proto).unwrap())
 }
+
+#[test]
+fn a_compaction_keeps_its_encoding() {
+    let settings = TopicSettings::parse([("cleanup.policy", "compact")], ClusterVersion::SEVENTH);
+    let prefix = weir_index::Prefix {
+        partition: PARTITION,
+        revision: 3,
+        end: Offset(90),
+        table: Default::default(),
+        neighbours: 0,
+        written_at: Timestamp(1_800_000_030_000),
+        tombstones: Vec::new(),
+    };
+    let (generation, settings, prefixes) = (Generation(2), settings.unwrap(), vec![prefix]);
+    let command = Command::Compact(Box::new(crate::Compaction { generation, settings, prefixes }));
+    check_sample("catalog/commands/compact", &command);
+}

@@ -10,7 +10,7 @@ use weir_proto::catalog::r#move::{self, HandedOver};
 use weir_proto::records::Unit;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
+use weir_types::{LeaderEpoch, Offset, PartitionId, TopicId};
 
 use super::{require, rows};
 use crate::numbering::{Hole, Numbering};
@@ -153,12 +153,12 @@ impl Format for TopicSettings {
 
     fn to_proto(&self) -> Self::Proto {
         // All else is worked out from these, so a new setting changes nothing here.
-        proto::TopicSettings { given: self.given().clone() }
+        proto::TopicSettings { given: self.given().clone(), is_cleaned: self.cleaning().is_some() }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let given = proto.given.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        Self::parse_as(given, ClusterVersion::NEWEST, false).map_err(|_| Malformed)
+        Self::from_stored(given, proto.is_cleaned).map_err(|_| Malformed)
     }
 }
 

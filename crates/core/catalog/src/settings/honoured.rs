@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use weir_cleaner::DirtyRatio;
 use weir_types::ClusterVersion;
 
-use super::{Rule, SettingKind, TimestampType, items};
+use super::{Rule, SettingKind, TimestampType, TopicSettings, items};
 
 /// The most that `max.message.bytes` may be. A batch is never split between log entries.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -26,14 +27,18 @@ pub(super) const RULES: &[Rule] = &[
         since: ClusterVersion::SECOND,
         default: "delete",
         kind: SettingKind::List,
-        allowed: "delete, compact, or both. Weir never compacts: a compacted topic requires keys \
-            and keeps every record, a tombstone erases nothing, and whoever reads it from the start \
-            reads all that was ever written. Retention applies only with delete",
-        set: |settings, value| {
-            settings.is_compacted = items(value).any(|it| it == "compact");
-            settings.has_retention = items(value).any(|it| it == "delete");
-            items(value).all(|it| matches!(it, "compact" | "delete")).then_some(())
-        },
+        allowed: "delete, compact, or both. Until `weir upgrade finish` has been run, a compacted \
+            topic requires keys and keeps every record. Retention applies only with delete",
+        set: set_cleanup_policy,
+    },
+    Rule {
+        name: "cleanup.policy",
+        since: ClusterVersion::SEVENTH,
+        default: "delete",
+        kind: SettingKind::List,
+        allowed: "delete, compact, or both. A topic that had compact before cluster version 7 is \
+            compacted only once it has been given a max.compaction.lag.ms",
+        set: set_cleanup_policy,
     },
     Rule {
         name: "compression.type",
@@ -59,16 +64,31 @@ pub(super) const RULES: &[Rule] = &[
         },
     },
     Rule {
+        name: "delete.retention.ms",
+        since: ClusterVersion::SECOND,
+        default: "86400000",
+        kind: SettingKind::Long,
+        allowed: "at least 0",
+        set: |settings, value| {
+            settings.cleaning.delete_retention = Duration::from_millis(limit(value)??);
+            Some(())
+        },
+    },
+    Rule {
         name: "max.compaction.lag.ms",
         since: ClusterVersion::SECOND,
         default: "9223372036854775807",
         kind: SettingKind::Long,
-        allowed: "at least 1, and the default in a compacted topic: Weir never compacts",
-        set: |settings, value| {
-            let lag = value.parse::<i64>().ok().filter(|&lag| lag >= 1)?;
-            settings.has_compaction_deadline = lag < i64::MAX;
-            Some(())
-        },
+        allowed: "at least 1, and the default in a compacted topic until `weir upgrade finish` has been run",
+        set: set_max_compaction_lag,
+    },
+    Rule {
+        name: "max.compaction.lag.ms",
+        since: ClusterVersion::SEVENTH,
+        default: "9223372036854775807",
+        kind: SettingKind::Long,
+        allowed: "at least 1, and at least min.compaction.lag.ms",
+        set: set_max_compaction_lag,
     },
     Rule {
         name: "max.decompressed.message.bytes",
@@ -129,6 +149,28 @@ pub(super) const RULES: &[Rule] = &[
         },
     },
     Rule {
+        name: "min.cleanable.dirty.ratio",
+        since: ClusterVersion::SECOND,
+        default: "0.5",
+        kind: SettingKind::Double,
+        allowed: "from 0 to 1",
+        set: |settings, value| {
+            settings.cleaning.min_dirty_ratio = DirtyRatio::new(value.parse().ok()?)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "min.compaction.lag.ms",
+        since: ClusterVersion::SECOND,
+        default: "0",
+        kind: SettingKind::Long,
+        allowed: "at least 0",
+        set: |settings, value| {
+            settings.cleaning.min_lag = Duration::from_millis(limit(value)??);
+            Some(())
+        },
+    },
+    Rule {
         name: "min.insync.replicas",
         since: ClusterVersion::FIRST,
         default: "2",
@@ -167,6 +209,17 @@ pub(super) const RULES: &[Rule] = &[
         set: |_, value| value.eq_ignore_ascii_case("false").then_some(()),
     },
 ];
+
+fn set_cleanup_policy(settings: &mut TopicSettings, value: &str) -> Option<()> {
+    settings.is_compacted = items(value).any(|it| it == "compact");
+    settings.has_retention = items(value).any(|it| it == "delete");
+    items(value).all(|it| matches!(it, "compact" | "delete")).then_some(())
+}
+
+fn set_max_compaction_lag(settings: &mut TopicSettings, value: &str) -> Option<()> {
+    settings.cleaning.max_lag = Duration::from_millis(limit(value)?.filter(|&lag| lag >= 1)?);
+    Some(())
+}
 
 /// Kafka writes "no limit" as -1, which gives `Some(None)`. What is not a limit gives `None`.
 fn limit(value: &str) -> Option<Option<u64>> {

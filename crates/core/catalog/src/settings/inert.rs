@@ -1,4 +1,4 @@
-//! Kafka's settings for machinery that Weir does not have: segments, flushing, indexes, the cleaner,
+//! Kafka's settings for machinery that Weir does not have: segments, flushing, indexes,
 //! tiering and throttles. Tools set them unasked, so they are checked, stored and described as in
 //! Kafka 4.4.
 //!
@@ -13,7 +13,6 @@ pub(super) const RULES: &[Rule] = &[
     rule("compression.gzip.level", "-1", GZIP_LEVEL),
     rule("compression.lz4.level", "9", int::<1, 17>("from 1 to 17")),
     rule("compression.zstd.level", "3", int::<-131072, 22>("from -131072 to 22")),
-    rule("delete.retention.ms", "86400000", LONG_FROM_0),
     rule("errors.deadletterqueue.group.enable", "false", BOOLEAN),
     rule("file.delete.delay.ms", "60000", LONG_FROM_0),
     rule("flush.messages", "9223372036854775807", LONG_FROM_1),
@@ -23,8 +22,6 @@ pub(super) const RULES: &[Rule] = &[
     rule("leader.replication.throttled.replicas", "", REPLICAS),
     rule("local.retention.bytes", "-2", long::<-2>("at least -2")),
     rule("local.retention.ms", "-2", long::<-2>("at least -2")),
-    rule("min.cleanable.dirty.ratio", "0.5", FRACTION),
-    rule("min.compaction.lag.ms", "0", LONG_FROM_0),
     rule("preallocate", "false", BOOLEAN),
     rule("remote.copy.lag.bytes", "-1", long::<-1>("at least -1")),
     rule("remote.copy.lag.ms", "0", long::<-1>("at least -1")),
@@ -51,12 +48,6 @@ const BOOLEAN: Values = Values {
     kind: SettingKind::Boolean,
     in_words: "true or false",
     check: |_, value| value.to_ascii_lowercase().parse::<bool>().ok().map(drop),
-};
-
-const FRACTION: Values = Values {
-    kind: SettingKind::Double,
-    in_words: "from 0 to 1",
-    check: |_, value| (0.0..=1.0).contains(&value.parse::<f64>().ok()?).then_some(()),
 };
 
 const GZIP_LEVEL: Values = Values {

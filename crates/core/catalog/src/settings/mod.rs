@@ -12,12 +12,17 @@ mod inert;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_cleaner::Policy;
 use weir_index::RetentionClass;
 use weir_types::{BatchRules, ClusterVersion};
 
 /// Kafka has no such setting, so it is never described or altered. It is kept among the others, and
 /// goes wherever they do.
 pub const REPLICATION_FACTOR: &str = "replication.factor";
+
+const MAX_LAG: &str = "max.compaction.lag.ms";
+/// The default of that setting.
+const NO_DEADLINE: Duration = Duration::from_millis(i64::MAX as u64);
 
 /// Values are kept as they were written, and a number can have any length of leading zeros.
 const MAX_VALUE_LENGTH: usize = 64;
@@ -37,10 +42,11 @@ pub struct TopicSettings {
     /// How far a record's own timestamp may lie before the broker's clock, and how far after it.
     timestamp_before_max: Duration,
     timestamp_after_max: Duration,
-    /// Its records must have keys. None is ever removed for a later one with the same key.
     is_compacted: bool,
     has_retention: bool,
-    has_compaction_deadline: bool,
+    cleaning: Policy,
+    /// It has been compacted since before cluster version 7, when that removed nothing, and its owner has not opted in.
+    keeps_every_record: bool,
     /// How many replicas clients are told of, if fewer were asked for than the topic has.
     pub replication_factor: Option<u8>,
     /// What the operator set, as they wrote it.
@@ -121,7 +127,15 @@ impl TopicSettings {
     }
 
     /// Stored settings may exceed the bound on their total, which early builds lacked.
-    pub(crate) fn parse_as<'a>(
+    pub(crate) fn from_stored<'a>(
+        given: impl IntoIterator<Item = (&'a str, &'a str)>,
+        is_cleaned: bool,
+    ) -> Result<Self, BadSetting> {
+        let settings = Self::parse_as(given, ClusterVersion::NEWEST, false)?;
+        Ok(Self { keeps_every_record: settings.is_compacted && !is_cleaned, ..settings })
+    }
+
+    fn parse_as<'a>(
         given: impl IntoIterator<Item = (&'a str, &'a str)>,
         version: ClusterVersion,
         is_bounded: bool,
@@ -142,10 +156,13 @@ impl TopicSettings {
                 return Err(BadSetting::Value { name: name.into(), value: value.into(), allowed });
             }
         }
+        settings.keeps_every_record = settings.is_compacted && !version.has_compaction();
         // People set that deadline so that what a tombstone deletes is gone by then.
-        if settings.is_compacted && settings.has_compaction_deadline {
-            let name = "max.compaction.lag.ms";
-            return Err(rule(name, version)?.refuse(&settings.given[name]));
+        let Policy { min_lag, max_lag, .. } = settings.cleaning;
+        if (settings.keeps_every_record && max_lag < NO_DEADLINE)
+            || (settings.is_compacted && max_lag < min_lag)
+        {
+            return Err(rule(MAX_LAG, version)?.refuse(&settings.given[MAX_LAG]));
         }
         if !settings.has_retention {
             (settings.retention, settings.retention_bytes) = (None, None);
@@ -171,13 +188,19 @@ impl TopicSettings {
                 None => given.remove(name.as_str()),
             };
         }
-        Self::parse(given, version)
+        let mut altered = Self::parse(given, version)?;
+        // A deadline opts in. It used to be refused here, so no tool that repeats a topic's settings sends one.
+        altered.keeps_every_record |= self.keeps_every_record
+            && altered.is_compacted
+            && altered.cleaning.max_lag == NO_DEADLINE;
+        Ok(altered)
     }
 
     /// With every setting that can be altered back at its default.
     pub(crate) fn reset(&self) -> Self {
         let kept = self.given.get(REPLICATION_FACTOR).map(|it| (REPLICATION_FACTOR, it.as_str()));
-        Self::parse(kept, ClusterVersion::NEWEST).expect("it was accepted before")
+        let reset = Self::parse(kept, ClusterVersion::NEWEST).expect("it was accepted before");
+        Self { keeps_every_record: self.keeps_every_record, ..reset }
     }
 
     pub(crate) fn given(&self) -> &BTreeMap<String, String> {
@@ -201,7 +224,10 @@ impl TopicSettings {
                 is_default: given.is_none(),
                 kind: rule.kind,
                 allowed: rule.allowed,
-                has_effect,
+                has_effect: has_effect
+                    && !(self.keeps_every_record
+                        && rule.name == "cleanup.policy"
+                        && !self.has_retention),
             }
         })
     }
@@ -210,6 +236,11 @@ impl TopicSettings {
     pub(crate) fn as_changes(&self) -> Vec<(String, Option<String>)> {
         let given = self.given.iter().filter(|(name, _)| *name != REPLICATION_FACTOR);
         given.map(|(name, value)| (name.clone(), Some(value.clone()))).collect()
+    }
+
+    /// `None` unless records are removed for later ones with their keys.
+    pub fn cleaning(&self) -> Option<Policy> {
+        (self.is_compacted && !self.keeps_every_record).then_some(self.cleaning)
     }
 
     pub fn batch_rules(&self) -> BatchRules {
@@ -226,7 +257,11 @@ impl TopicSettings {
     }
 
     pub(crate) fn retention_class(&self) -> RetentionClass {
-        RetentionClass { time: self.retention, bytes: self.retention_bytes }
+        RetentionClass {
+            time: self.retention,
+            bytes: self.retention_bytes,
+            is_compacted: self.cleaning().is_some(),
+        }
     }
 }
 
@@ -242,7 +277,8 @@ impl Default for TopicSettings {
             is_compacted: false,
             is_uncompressed: false,
             has_retention: true,
-            has_compaction_deadline: false,
+            cleaning: Policy::default(),
+            keeps_every_record: false,
             replication_factor: None,
             given: BTreeMap::new(),
         };

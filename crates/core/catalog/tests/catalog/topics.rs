@@ -178,7 +178,54 @@ fn a_compacted_topic_needs_keys_and_has_retention_only_if_it_also_deletes() {
 
     let deadline = ("max.compaction.lag.ms", "86400000");
     assert!(parse("delete", deadline).is_ok());
-    assert!(parse("compact", deadline).unwrap_err().to_string().contains("never compacts"));
+    let too_early =
+        TopicSettings::parse([("cleanup.policy", "compact"), deadline], ClusterVersion::SIXTH);
+    assert!(too_early.unwrap_err().to_string().contains("weir upgrade finish"));
+}
+
+#[test]
+fn a_compacted_topic_is_cleaned_by_its_settings_whose_lags_must_be_in_order() {
+    let cleaning = |policy, min_lag| {
+        let given = [
+            ("cleanup.policy", policy),
+            ("min.compaction.lag.ms", min_lag),
+            ("max.compaction.lag.ms", "2000"),
+            ("delete.retention.ms", "3000"),
+            ("min.cleanable.dirty.ratio", ".25"),
+        ];
+        TopicSettings::parse(given, ClusterVersion::NEWEST).map(|it| it.cleaning())
+    };
+    let [min_lag, max_lag, delete_retention] = [1, 2, 3].map(Duration::from_secs);
+    let min_dirty_ratio = weir_cleaner::DirtyRatio::new(0.25).unwrap();
+    let policy = weir_cleaner::Policy { min_lag, max_lag, delete_retention, min_dirty_ratio };
+    assert_eq!(cleaning("compact", "1000"), Ok(Some(policy)));
+    assert_eq!(cleaning("delete,compact", "1000"), Ok(Some(policy)));
+    assert_eq!(cleaning("delete", "1000"), Ok(None));
+    assert!(cleaning("compact", "2001").unwrap_err().to_string().contains("min.compaction.lag.ms"));
+}
+
+#[test]
+fn a_deadline_for_compaction_is_refused_until_the_upgrade_is_finished() {
+    let given = [("cleanup.policy", "compact"), ("max.compaction.lag.ms", "86400000")];
+    assert!(TopicSettings::parse(given, ClusterVersion::SIXTH).is_err());
+    assert!(TopicSettings::parse(given, ClusterVersion::SEVENTH).is_ok());
+}
+
+#[test]
+fn a_compacted_topic_from_version_6_keeps_every_record_until_it_is_given_a_deadline() {
+    use weir_types::format::{decode, encode};
+    // Each step goes through the stored form, as after a restart.
+    let alter = |settings: &TopicSettings, name: &str, value: Option<&str>| -> TopicSettings {
+        let changes = [(name.into(), value.map(String::from))];
+        decode(&encode(&settings.altered(&changes, ClusterVersion::SEVENTH).unwrap())).unwrap()
+    };
+    let old = TopicSettings::parse([("cleanup.policy", "compact")], ClusterVersion::SIXTH).unwrap();
+    let repeated = alter(&old, "cleanup.policy", Some("compact"));
+    let widened = alter(&repeated, "cleanup.policy", Some("compact,delete"));
+    assert!([&old, &repeated, &widened].iter().all(|it| it.cleaning().is_none()));
+
+    let opted_in = alter(&widened, "max.compaction.lag.ms", Some("86400000"));
+    assert!(alter(&opted_in, "max.compaction.lag.ms", None).cleaning().is_some());
 }
 
 #[test]

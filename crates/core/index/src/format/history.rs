@@ -1,6 +1,7 @@
 //! The formats of the index's top, and of the changes that the catalog makes to it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_proto::records::Unit;
 use weir_proto::tier as proto;
@@ -11,21 +12,28 @@ use weir_types::{LogIndex, Offset};
 use super::columns::{pack_partitions, pack_rows, rows_in, unpack_partitions, unpack_rows};
 use crate::history::{Holding, Root, RootName, ShardHistory};
 use crate::table::Table;
-use crate::{Erasure, ErasureStep, Fold, History, HistoryRejection, Seal, Spans, Swept};
+use crate::{Erasure, ErasureStep, Fold, History, HistoryRejection, Prefix, Seal, Spans, Swept};
 
 impl Format for History {
     type Proto = proto::History;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { shards, holdings } = self;
+        let Self { shards, holdings, prefixes: _ } = self;
+        let prefixes = self.prefixes().map(encode).collect();
         let shards = shards.iter().map(|(id, shard)| (id.to_proto(), shard.to_proto())).collect();
-        proto::History { shards, holdings: Some(pack_holdings(holdings)) }
+        proto::History { shards, holdings: Some(pack_holdings(holdings)), prefixes }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let shards = proto.shards.into_iter().map(|(id, shard)| Ok((live(id)?, live(shard)?)));
         let holdings = unpack_holdings(proto.holdings.ok_or(Malformed)?)?;
-        Ok(Self { shards: shards.collect::<Decoded<_>>()?, holdings: Arc::new(holdings) })
+        let prefixes = proto.prefixes.iter().map(|it| decode::<Prefix>(it));
+        let prefixes = prefixes.map(|it| it.map(|it| (it.partition, Arc::new(it))));
+        Ok(Self {
+            shards: shards.collect::<Decoded<_>>()?,
+            holdings: Arc::new(holdings),
+            prefixes: prefixes.collect::<Decoded<_>>()?,
+        })
     }
 }
 
@@ -162,6 +170,41 @@ impl Format for Seal {
             cut_at: live(proto.cut_at)?,
             table: required(proto.table)?,
         })
+    }
+}
+
+impl Format for Prefix {
+    type Proto = proto::Prefix;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { partition, revision, end, table, neighbours, written_at, tombstones } = self;
+        proto::Prefix {
+            partition: Some(partition.to_proto()),
+            revision: *revision,
+            end_offset: end.to_proto(),
+            table: Some(table.to_proto()),
+            neighbours: *neighbours,
+            written_at: written_at.to_proto(),
+            tombstones_below: tombstones.iter().map(|(below, _)| below.to_proto()).collect(),
+            tombstones_age_micros: tombstones.iter().map(|(_, age)| age.to_proto()).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (below, ages) = (proto.tombstones_below, proto.tombstones_age_micros);
+        let marks = rows_in(&[below.len(), ages.len()])?;
+        let prefix = Self {
+            partition: required(proto.partition)?,
+            revision: proto.revision,
+            end: live(proto.end_offset)?,
+            table: required(proto.table)?,
+            neighbours: proto.neighbours,
+            written_at: live(proto.written_at)?,
+            tombstones: marks
+                .map(|at| (Offset(below[at]), Duration::from_micros(ages[at])))
+                .collect(),
+        };
+        (prefix.is_well_formed() && prefix.revision < u64::MAX).then_some(prefix).ok_or(Malformed)
     }
 }
 

@@ -65,6 +65,8 @@ impl Format for ObjectKey {
             Kind::Data(number) => Stored::DataNumber(number),
             Kind::Checkpoint => Stored::Checkpoint(Unit {}),
             Kind::Index(level) => Stored::IndexLevel(level.into()),
+            Kind::Compacted(number) => Stored::CompactedNumber(number),
+            Kind::CompactedIndex => Stored::CompactedIndex(Unit {}),
         };
         let range = Some(range.to_proto());
         let revision = (*revision != Revision::ORIGINAL).then(|| revision.to_proto());
@@ -78,6 +80,8 @@ impl Format for ObjectKey {
             Stored::Checkpoint(Unit {}) => Kind::Checkpoint,
             Stored::IndexLevel(0) => return Err(Malformed),
             Stored::IndexLevel(level) => Kind::Index(live(level)?),
+            Stored::CompactedNumber(number) => Kind::Compacted(number),
+            Stored::CompactedIndex(Unit {}) => Kind::CompactedIndex,
         };
         let revision = proto.revision.map_or(Ok(Revision::ORIGINAL), live)?;
         Ok(Self { range: required(proto.range)?, attempt: live(proto.attempt)?, kind, revision })

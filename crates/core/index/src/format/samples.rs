@@ -1,6 +1,7 @@
 //! One value of everything that is stored, held against its checked-in encoding.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_types::format::{Format, decode_versioned, encode_versioned};
 use weir_types::sample::{check_sample, check_sample_bytes};
@@ -80,6 +81,7 @@ fn history() -> History {
     History {
         shards: [(RANGE.shard, Arc::new(shard))].into(),
         holdings: Arc::new(vec![holding(1), holding(2)]),
+        prefixes: Default::default(),
     }
 }
 
@@ -139,6 +141,33 @@ fn check_erasure(swept: Swept) {
         replaces: Some((RootName { attempt: Attempt(76), ..root(DATA).name }, root(DATA))),
     };
     check_sample("tier/erasure-step", &step);
+}
+
+#[test]
+fn a_compacted_prefix_keeps_its_encoding_and_its_keys() {
+    let (cluster, generation, partition) = (ClusterId(7), Generation(2), partition(1, 8));
+    let name = PrefixName { cluster, generation, partition, revision: 5, attempt: Attempt(77) };
+    let folder = "prefixes/c7-g2-t1-p8/0000000005-000000000000004d";
+    for (kind, ending) in [(Kind::Compacted(3), "data-3"), (Kind::CompactedIndex, "index-1")] {
+        let (key, text) = (name.key(kind), format!("{folder}.{ending}"));
+        assert_eq!((key.to_string(), ObjectKey::parse(&text)), (text, Some(key)));
+        let extent = Extent { object: key, ..extent(1, kind) };
+        let prefix = Prefix {
+            partition,
+            revision: 6,
+            end: extent.end,
+            table: Table::new(vec![ObjectRef { key, contents: PLACE }], vec![extent]).unwrap(),
+            neighbours: 3,
+            written_at: Timestamp(1_800_000_030_000),
+            tombstones: vec![
+                (Offset(8_100), Duration::from_secs(20)),
+                (Offset(8_700), Duration::ZERO),
+            ],
+        };
+        let mut history = history();
+        history.replace_prefix(partition, Some(prefix));
+        check_sample(&format!("tier/history-with-prefix-{ending}"), &history);
+    }
 }
 
 #[test]

@@ -9,6 +9,8 @@
 //! fewer than they stand for. The producers' checksums are kept, so that a consumer still proves
 //! for itself that it has what was sent. `tier.proto` describes every byte.
 //!
+//! A *sparse* extent, which compaction leaves, has another tag and two more columns, for its gaps.
+//!
 //! Invariants: [`unpack`] gives back the very bytes that [`pack`] was given (P4). It never makes
 //! more than the index says that the extent holds, nor more than [`LARGEST`].
 
@@ -21,7 +23,9 @@ use weir_types::{
 };
 
 const TAG: u8 = 1;
+const SPARSE_TAG: u8 = 2;
 const COLUMNS: usize = 9;
+const SPARSE_COLUMNS: usize = COLUMNS + 2;
 const CHECKSUM_BYTES: usize = 4;
 
 /// An extent is 1 MiB or one batch, and a batch is 8 MiB at most.
@@ -87,27 +91,42 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
     }
     assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
 
-    if let Some(compressed) = compresses.then(|| codec::compress(&records)).flatten() {
-        records = compressed;
-        records.shrink_to_fit();
-    }
-    let mut head = table.finish();
-    varint::put(&mut head, records.len() as u64);
-    let packed = [head, records];
+    let packed = table.finish(records, compresses);
     debug_assert!(unpack(&packed.concat(), base, size) == Ok(chunks.concat()));
     (packed[0].len() + packed[1].len() < size).then_some(packed)
 }
 
+/// Like `pack`, for whole batches from `base` on that may have gaps between and within them.
+pub fn pack_sparse(plain: &[u8], base: Offset) -> Option<Vec<u8>> {
+    if plain.len() > LARGEST {
+        return None;
+    }
+    let (mut table, mut records, mut end) =
+        (TableWriter::default(), Vec::with_capacity(plain.len()), base);
+    for batch in batches(plain) {
+        let stripped = batch.strip();
+        table.push(&stripped.header, batch.leader_epoch());
+        table.push_gaps(batch, end);
+        records.extend_from_slice(stripped.records);
+        end = batch.end_offset();
+    }
+    assert_eq!(table.batch_bytes, plain.len(), "an extent holds whole batches");
+    let packed = table.finish(records, true).concat();
+    debug_assert!(unpack(&packed, base, plain.len()).as_deref() == Ok(plain));
+    (packed.len() < plain.len()).then_some(packed)
+}
+
 /// The batches of an extent that begins at `base` and holds `size` bytes of them.
 pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decoded<Vec<u8>> {
-    match *packed.split_off_first().ok_or(Malformed)? {
-        TAG if size <= LARGEST => {}
-        TAG | 0 => return Err(Malformed),
+    let column_count = match *packed.split_off_first().ok_or(Malformed)? {
+        TAG if size <= LARGEST => COLUMNS,
+        SPARSE_TAG if size <= LARGEST => SPARSE_COLUMNS,
+        TAG | SPARSE_TAG | 0 => return Err(Malformed),
         later => return Err(OtherFormat(later)),
-    }
+    };
     let count = take_size(&mut packed, size / HEADER_BYTES)?;
-    let mut column_sizes = [0; COLUMNS];
-    for column in &mut column_sizes {
+    let mut column_sizes = [0; SPARSE_COLUMNS];
+    for column in &mut column_sizes[..column_count] {
         *column = take_size(&mut packed, count * varint::LONGEST)?;
     }
     let mut columns = vec![0; column_sizes.iter().sum()];
@@ -125,8 +144,13 @@ pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decode
         if records.end > size {
             return Err(Malformed);
         }
-        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.stamped(base, epoch));
-        (from, base) = (records.end, Offset(base.0.wrapping_add(header.record_count.into())));
+        let (gap, offsets) = match column_count {
+            COLUMNS => (0, header.record_count),
+            _ => table.next_gaps(&header).ok_or(Malformed)?,
+        };
+        base = Offset(base.0.wrapping_add(gap));
+        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.spanning(base, offsets, epoch));
+        (from, base) = (records.end, Offset(base.0.wrapping_add(offsets.into())));
         unpacked.copy_within(records, to + HEADER_BYTES);
         to += header.size();
     }
@@ -196,7 +220,7 @@ impl Expected {
 
 #[derive(Default)]
 struct TableWriter {
-    columns: [Vec<u8>; COLUMNS],
+    columns: [Vec<u8>; SPARSE_COLUMNS],
     checksums: Vec<[u8; CHECKSUM_BYTES]>,
     expected: Expected,
     batch_bytes: usize,
@@ -221,30 +245,50 @@ impl TableWriter {
         self.batch_bytes += header.size();
     }
 
-    fn count(&self) -> usize {
-        self.checksums.len()
+    /// For every batch of a sparse extent, with the end of the one before.
+    fn push_gaps(&mut self, batch: BatchView, end: Offset) {
+        let before = batch.base_offset().0.checked_sub(end.0).expect("an extent's offsets rise");
+        let within = batch.end_offset().0 - batch.base_offset().0 - u64::from(batch.record_count());
+        put_signed(&mut self.columns[COLUMNS], before.cast_signed());
+        put_signed(&mut self.columns[COLUMNS + 1], within.cast_signed());
     }
 
-    /// All of a packed extent that comes before its records.
-    fn finish(self) -> Vec<u8> {
-        let mut packed = vec![TAG];
-        varint::put(&mut packed, self.count() as u64);
-        self.columns.iter().for_each(|column| varint::put(&mut packed, column.len() as u64));
-        put_block(&mut packed, &self.columns.concat());
-        packed.extend_from_slice(self.checksums.as_flattened());
-        packed
+    /// All of a packed extent that comes before its records, and then those.
+    fn finish(self, mut records: Vec<u8>, compresses: bool) -> [Vec<u8>; 2] {
+        if let Some(compressed) = compresses.then(|| codec::compress(&records)).flatten() {
+            records = compressed;
+            records.shrink_to_fit();
+        }
+        let (tag, columns) = match self.columns[COLUMNS].is_empty() {
+            true => (TAG, &self.columns[..COLUMNS]),
+            false => (SPARSE_TAG, &self.columns[..]),
+        };
+        let mut head = vec![tag];
+        varint::put(&mut head, self.checksums.len() as u64);
+        columns.iter().for_each(|column| varint::put(&mut head, column.len() as u64));
+        put_block(&mut head, &columns.concat());
+        head.extend_from_slice(self.checksums.as_flattened());
+        varint::put(&mut head, records.len() as u64);
+        [head, records]
     }
 }
 
 struct TableReader<'a> {
-    columns: [&'a [u8]; COLUMNS],
+    columns: [&'a [u8]; SPARSE_COLUMNS],
     expected: Expected,
 }
 
 impl<'a> TableReader<'a> {
-    fn new(mut table: &'a [u8], sizes: [usize; COLUMNS]) -> Self {
+    fn new(mut table: &'a [u8], sizes: [usize; SPARSE_COLUMNS]) -> Self {
         let columns = sizes.map(|size| table.split_off(..size).expect("the sizes add up to it"));
         Self { columns, expected: Expected::default() }
+    }
+
+    /// How many offsets lie unused before the batch, and how many it spans.
+    fn next_gaps(&mut self, header: &Header) -> Option<(u64, u32)> {
+        let before = take_signed(&mut self.columns[COLUMNS])?.try_into().ok()?;
+        let within = take_signed(&mut self.columns[COLUMNS + 1])?.try_into().ok()?;
+        Some((before, header.record_count.checked_add(within)?))
     }
 
     #[inline]

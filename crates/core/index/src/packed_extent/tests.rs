@@ -1,6 +1,6 @@
 use bytes::BytesMut;
 use weir_types::sample::{check_sample_bytes, noise};
-use weir_types::{BatchBuilder, Compression, ProducerId, Sequence};
+use weir_types::{BatchBuilder, Compression, ProducerId, Sequence, SparseBatch, marker_before};
 
 use super::*;
 
@@ -108,5 +108,35 @@ fn a_packed_extent_keeps_its_encoding() {
     let sent = chunks.concat();
     for stored in check_sample_bytes("tier/packed-extent", &pack(&chunks, BASE).unwrap()) {
         assert_eq!(unpack(&stored, BASE, sent.len()).unwrap(), sent);
+    }
+}
+
+/// Every other record of these, and a marker far behind them.
+fn thinned(chunks: &[Bytes]) -> Vec<u8> {
+    let (dense, mut sparse, mut out) = (chunks.concat(), SparseBatch::default(), Vec::new());
+    for batch in batches(&dense) {
+        let walked = batch.for_each_record(|record| {
+            if record.offset.0 % 2 == 1 {
+                out.extend(sparse.push(batch, record).unwrap_or_default());
+            }
+        });
+        walked.unwrap();
+    }
+    [out, sparse.take().unwrap(), marker_before(BASE + (1 << 33)).into()].concat()
+}
+
+#[test]
+fn a_sparse_extent_is_read_back_to_the_very_byte() {
+    let plain = thinned(&chunks(300, scan));
+    let packed = pack_sparse(&plain, BASE).unwrap();
+    assert!(packed.len() < plain.len() / 4);
+    assert!(unpack(&packed, BASE, plain.len()).unwrap() == plain);
+}
+
+#[test]
+fn a_sparse_extent_keeps_its_encoding() {
+    let plain = thinned(&chunks(3, |n| noise(n, 100)));
+    for stored in check_sample_bytes("tier/sparse-extent", &pack_sparse(&plain, BASE).unwrap()) {
+        assert_eq!(unpack(&stored, BASE, plain.len()).unwrap(), plain);
     }
 }

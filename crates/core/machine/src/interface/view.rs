@@ -453,6 +453,21 @@ impl View {
         able.clone().next().is_none() || able.any(|it| it.bucket.segment == Some(end))
     }
 
+    /// The brokers that share the work of compaction (I13).
+    pub fn compactors(&self) -> impl Iterator<Item = BrokerId> {
+        let is_fit = |it: &BrokerReport| {
+            let has_bucket =
+                it.bucket.standing == BucketStanding::Confirmed && it.bucket.is_in_reach;
+            it.ready && it.reaches_catalog && has_bucket
+        };
+        self.brokers.iter().filter(move |(_, report)| is_fit(report)).map(|(&id, _)| id)
+    }
+
+    /// Whether this broker may write to its bucket at all (I13).
+    pub fn may_compact(&self) -> bool {
+        self.own.fitness.may(Duty::Seal).is_ok()
+    }
+
     /// A shard whose log would be too full for records, once all the shards of `next` had their shares.
     pub fn overfilled_by(&self, next: &Catalog) -> Option<ShardId> {
         let present = quotas::for_shard_by_broker(&self.catalog);

@@ -2,6 +2,7 @@
 
 mod broker;
 mod checkpoints;
+mod compaction;
 mod crowd;
 mod forks;
 mod gaps;

@@ -144,6 +144,10 @@ impl Source<'_> {
             let visible = visible_end(shard, wanted.partition, bounds, fetch);
             let mut records = (wanted.offset < visible)
                 .then(|| {
+                    // The log may still have records that compaction has removed.
+                    if wanted.offset < self.catalog.history().compacted_end(wanted.partition) {
+                        return Some(Records::Cold);
+                    }
                     self.tail
                         .records()
                         .read(now, shard, wanted.partition, wanted.offset, limit)

@@ -80,6 +80,8 @@ pub(crate) struct Parts {
     pub cold_bucket: Arc<S3Bucket>,
     pub bucket_name: String,
     pub cold: ColdReader,
+    pub compaction_bucket: Arc<S3Bucket>,
+    pub compaction: Arc<std::sync::Mutex<weir_archive::CompactionStats>>,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
     pub accounts: Accounts,

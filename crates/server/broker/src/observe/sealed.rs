@@ -1,15 +1,12 @@
 //! How much the bucket holds, by the catalog's roots of the index. Nothing is listed or read.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use weir_catalog::Catalog;
 use weir_types::{PartitionId, TopicId};
 
-/// The sum walks every root, which for an old catalog of many partitions takes a good part of a second.
-const REST_PER_WORK: u32 = 50;
-const LEAST_REST: Duration = Duration::from_millis(500);
+use crate::costly_sum::CostlySum;
 
 /// Sizes are those of batches as a fetch returns them, like [`Catalog::sealed_bytes`].
 #[derive(Default)]
@@ -22,20 +19,12 @@ pub(super) struct Sealed {
     pub stored_ratio: Option<f64>,
 }
 
-/// The latest sum, and until when it is good.
 #[derive(Default)]
-pub(super) struct SealedCache(Mutex<Option<(Instant, Arc<Sealed>)>>);
+pub(super) struct SealedCache(CostlySum<Sealed>);
 
 impl SealedCache {
     pub fn get(&self, catalog: &Catalog) -> Arc<Sealed> {
-        let mut latest = self.0.lock().expect("a panic ends the process");
-        let began = Instant::now();
-        let (until, sealed) = latest.get_or_insert_with(|| (began, Arc::default()));
-        if began >= *until {
-            *sealed = Arc::new(Sealed::of(catalog));
-            *until = began + LEAST_REST.max(began.elapsed() * REST_PER_WORK);
-        }
-        sealed.clone()
+        self.0.get(|| Sealed::of(catalog))
     }
 }
 
@@ -44,8 +33,13 @@ impl Sealed {
         let (history, mut sealed) = (catalog.history(), Self::default());
         let (mut stored, mut unfolded) = (0, 0);
         let roots = history.shards().flat_map(|shard| history.roots(shard));
-        for extent in roots.flat_map(|root| root.table.extents()) {
-            if catalog.start(extent.partition).is_some_and(|start| extent.end > start) {
+        let tables = roots.map(|root| &*root.table).chain(history.prefixes().map(|it| &it.table));
+        for extent in tables.flat_map(|table| table.extents()) {
+            let start = match extent.is_compacted() {
+                true => catalog.start(extent.partition),
+                false => catalog.uncompacted_start(extent.partition),
+            };
+            if start.is_some_and(|start| extent.end > start) {
                 sealed.bytes += extent.bytes;
                 *sealed.by_topic.entry(extent.partition.topic).or_default() += extent.bytes;
                 *sealed.by_partition.entry(extent.partition).or_default() += extent.bytes;

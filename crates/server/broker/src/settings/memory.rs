@@ -5,7 +5,7 @@
 //! | an eighth, or `cold.memory` | cold reads |
 //! | a sixteenth | the log's segment map |
 //! | a sixteenth | what has bounds of its own: connections, queues, ledgers and the catalog |
-//! | the rest | the shards' entries and tails |
+//! | the rest | the shards' entries and tails; without a backlog, compaction's keys take up to a sixteenth of the whole |
 
 use std::sync::LazyLock;
 
@@ -26,6 +26,11 @@ impl Settings {
         // The rest of a container's limit is for sockets, stacks and the allocator's spare pages.
         let usual = LIMIT.map_or(DEFAULT.0, |limit| DEFAULT.0.min(limit / 4 * 3));
         self.memory.map_or(usual.max(for_cold), |size| size.0)
+    }
+
+    /// It is taken only while a job runs, and none goes on while a backlog needs the shards' whole share.
+    pub(crate) fn compaction_memory(&self) -> u64 {
+        self.memory() / 16
     }
 
     pub(crate) fn cold_memory(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
+mod compaction;
 mod holds;
 pub(crate) mod summary;
 mod survivors;
@@ -14,6 +15,7 @@ use weir_types::{
 };
 
 pub use changes::MoveStatus;
+pub use compaction::CompactionStatus;
 pub use holds::Holds;
 pub use survivors::{CopyStatus, Survivors};
 
@@ -46,6 +48,9 @@ pub struct Status {
     pub catalog_incarnation: Incarnation,
     pub brokers: Vec<BrokerStatus>,
     pub shards: Vec<ShardStatus>,
+    /// Only where some topic is compacted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compaction: Option<CompactionStatus>,
     pub moves: Vec<MoveStatus>,
     /// What is being drained or moved, in plain words.
     pub changes: Vec<String>,
@@ -172,6 +177,7 @@ impl Status {
             catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),
             shards: shards.collect(),
+            compaction: None,
             moves: changes::moves(view),
             changes: changes::in_words(view),
             troubles: Vec::new(),

@@ -48,7 +48,8 @@ pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part],
 
 async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
     cut(served, served.stable);
-    if !served.batches().any(|it| it.is_transactional()) {
+    // A compacted prefix has no transaction's records.
+    if !served.uncompacted_batches().any(|it| it.is_transactional()) {
         return Some(());
     }
     // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
@@ -85,7 +86,11 @@ async fn look_up_below<B: Backend>(
     end: Offset,
 ) -> Option<()> {
     cut(served, end);
-    let (user, offsets) = (call.client.sharer(), served.asked.offset..end_of(&served.records)?);
+    let end_of_records = end_of(&served.records)?;
+    // The lookup fails if a prefix has replaced these meanwhile. What follows them may then lack their markers.
+    let Some(first) = served.uncompacted_batches().next() else { return Some(()) };
+    let (user, offsets) =
+        (call.client.sharer(), first.base_offset().max(served.asked.offset)..end_of_records);
     let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, end);
     served.aborted.extend(lookup.await?);
     Some(())
@@ -105,7 +110,7 @@ async fn find_marker<B: Backend>(
         next = Some(call.view().catalog.past_holes(partition, next)).filter(|&it| it < end)?;
         let demand = Demand { max_bytes: 1 << 20, fills: false };
         let records =
-            call.wire.backend.read_cold(&user, connection, partition, next, demand).await?;
+            call.wire.backend.read_cold(&user, connection, partition, next, demand).await?.pieces;
         let is_it = |it: BatchView| {
             it.is_marker() && it.base_offset() < end && it.sequence().map(|it| it.producer) == of
         };

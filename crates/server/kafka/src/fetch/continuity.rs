@@ -2,9 +2,10 @@
 //! gets for what comes next.
 //!
 //! Invariant: a partition's first batch holds the offset that was asked for, and each other begins where the one
-//! before it ends. Only a hole may lie between.
+//! before it ends. Only a hole may lie between, or a gap in a compacted prefix for which the cold reader vouches.
 
 use weir_catalog::Catalog;
+use weir_types::batches;
 
 use super::{Part, Served};
 use crate::Backend;
@@ -23,10 +24,15 @@ pub(super) fn withhold_mismatches<B: Backend>(call: &Call<B>, parts: &mut [Part]
 
 fn is_continuous(served: &Served, catalog: &Catalog) -> bool {
     let mut next = served.asked.offset;
-    served.batches().enumerate().all(|(nth, batch)| {
-        let (base, due) = (batch.base_offset(), std::mem::replace(&mut next, batch.end_offset()));
-        base == due
-            || (nth == 0 && (base..next).contains(&due))
-            || base == catalog.past_holes(served.asked.partition, due)
+    let follows = |due, at| at == due || at == catalog.past_holes(served.asked.partition, due);
+    served.records.iter().enumerate().all(|(nth_piece, piece)| {
+        let gap = served.gap_before(piece);
+        batches(piece).enumerate().all(|(nth, batch)| {
+            let (base, due) =
+                (batch.base_offset(), std::mem::replace(&mut next, batch.end_offset()));
+            follows(due, base)
+                || (nth_piece + nth == 0 && (base..next).contains(&due))
+                || gap.is_some_and(|gap| base > due && (nth > 0 || follows(due, gap.start)))
+        })
     })
 }

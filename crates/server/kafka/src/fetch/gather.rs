@@ -15,12 +15,11 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
-use weir_types::{Demand, Offset};
+use weir_types::{ColdRecords, Demand, Offset};
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
 use super::portions::Portions;
@@ -148,7 +147,7 @@ struct Progress {
     cold_reads: usize,
 }
 
-type ColdRead<'a> = LocalBoxFuture<'a, Result<Vec<Bytes>, Code>>;
+type ColdRead<'a> = LocalBoxFuture<'a, Result<ColdRecords, Code>>;
 
 impl<B: Backend> Gathering<'_, B> {
     fn progress(&self) -> Progress {
@@ -368,13 +367,16 @@ fn take_cold(
     portions: &mut Portions,
     place: usize,
     part: &mut Part,
-    read: Result<Vec<Bytes>, Code>,
+    read: Result<ColdRecords, Code>,
 ) {
     let served = part.outcome.as_mut().expect("only its read refuses a cold part");
     match read {
-        Ok(records) => {
+        // Compaction has just joined batches, of which the part has the first. The client asks again.
+        Ok(records) if records.begins_with_an_overlap() && !served.records.is_empty() => {}
+        Ok(ColdRecords { pieces, gaps }) => {
             let had = served.record_bytes();
-            served.is_cold = !portions.give(place, served, records);
+            served.gaps.extend(gaps);
+            served.is_cold = !portions.give(place, served, pieces);
             served.cold_bytes += served.record_bytes() - had;
         }
         Err(code) if served.records.is_empty() => part.outcome = Err(code),
@@ -387,12 +389,12 @@ async fn read_cold<B: Backend>(
     call: &Call<'_, B>,
     FetchPartition { partition, offset, max_bytes }: FetchPartition,
     fills: bool,
-) -> Result<Vec<Bytes>, Code> {
+) -> Result<ColdRecords, Code> {
     let (user, connection) = (call.client.sharer(), call.client.connection);
     let demand = Demand { max_bytes, fills };
     loop {
         let read = call.wire.backend.read_cold(&user, connection, partition, offset, demand);
-        if let Some(records) = read.await.filter(|records| !records.is_empty()) {
+        if let Some(records) = read.await.filter(|records| !records.pieces.is_empty()) {
             return Ok(records);
         }
         if racks::leader_elsewhere(call, partition).is_some() {

@@ -111,6 +111,11 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut cold_copies = None;
     let mut parts = gather::gather(call, positions, limits, &mut cold_copies).await;
     drop(in_crowd);
+    for compacted in
+        parts.iter_mut().flat_map(|it| &mut it.outcome).filter(|it| !it.gaps.is_empty())
+    {
+        compacted.reach(call.view().catalog.history().compacted_end(compacted.asked.partition));
+    }
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts, limits)).await;
     }

@@ -1,5 +1,7 @@
 //! One partition of a fetch, on its way from the request to the response.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
 use weir_types::{Aborted, BatchView, BrokerId, Offset, batches, marker_before};
@@ -39,6 +41,8 @@ pub struct Served {
     pub is_full: bool,
     /// How much it has been given from the bucket.
     pub cold_bytes: usize,
+    /// Those of the cold reader's [`ColdRecords`](weir_types::ColdRecords).
+    pub gaps: Vec<Range<Offset>>,
     /// How many of the first pieces of `records` are copies.
     copies: usize,
 }
@@ -108,6 +112,7 @@ impl Served {
             is_cold: false,
             is_full: false,
             cold_bytes: 0,
+            gaps: Vec::new(),
             copies: 0,
         }
     }
@@ -123,6 +128,25 @@ impl Served {
                 self.went_cold_at.get_or_insert((isolation.stable, isolation.sealed_end));
             }
         }
+    }
+
+    /// Compaction may have overtaken the shard's answer. A reader that stopped at the end which that gave
+    /// would lack the keys that were written again after it.
+    pub fn reach(&mut self, compacted_end: Offset) {
+        for end in [&mut self.end, &mut self.stable, &mut self.readable_end] {
+            *end = compacted_end.max(*end);
+        }
+    }
+
+    /// `None` unless the piece is from a compacted prefix.
+    #[inline]
+    pub fn gap_before(&self, piece: &[u8]) -> Option<&Range<Offset>> {
+        let base = || BatchView::first_of(piece).map(BatchView::base_offset);
+        self.gaps.iter().rfind(|gap| Some(gap.end) == base())
+    }
+
+    pub fn uncompacted_batches(&self) -> impl Iterator<Item = BatchView<'_>> {
+        self.records.iter().filter(|it| self.gap_before(it).is_none()).flat_map(|it| batches(it))
     }
 
     /// Whether the partition has records at the offset that was asked for.

@@ -43,6 +43,8 @@ pub struct State {
     pub batches_taken: Cell<usize>,
     /// How long a cold read takes, and what it brings.
     pub cold_read: RefCell<(Duration, Option<Vec<Bytes>>)>,
+    /// The reader vouches for the gaps before and within those pieces.
+    pub is_compacted: Cell<bool>,
     pub cold_search: Cell<Option<Option<RecordTime>>>,
     pub cold_aborts: RefCell<Option<Vec<Aborted>>>,
     pub version_before_pause: Cell<Option<CatalogVersion>>,
@@ -118,6 +120,7 @@ impl Fake {
             asked: RefCell::default(),
             batches_taken: Cell::new(0),
             cold_read: RefCell::default(),
+            is_compacted: Cell::new(false),
             cold_search: Cell::new(Some(None)),
             cold_aborts: RefCell::default(),
             version_before_pause: Cell::new(None),
@@ -321,9 +324,18 @@ impl Backend for Fake {
         _: PartitionId,
         offset: Offset,
         _: Demand,
-    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+    ) -> impl Future<Output = Option<ColdRecords>> + 'static {
         let (delay, mut records) = self.cold_read.borrow().clone();
         records.iter_mut().for_each(|records| place(records, offset));
+        let records = records.map(|pieces| {
+            let mut reached = offset;
+            let gaps = pieces.iter().filter(|_| self.is_compacted.get()).map(|piece| {
+                let all = Vec::from_iter(batches(piece));
+                std::mem::replace(&mut reached, all.last().unwrap().end_offset())
+                    ..all[0].base_offset()
+            });
+            ColdRecords { gaps: gaps.collect(), pieces }
+        });
         async move {
             if !delay.is_zero() {
                 sleep(delay).await;

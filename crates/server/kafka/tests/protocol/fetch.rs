@@ -553,6 +553,38 @@ async fn records_that_do_not_continue_the_offset_that_was_asked_for_are_withheld
     }
 }
 
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_gap_in_sealed_records_is_served_only_if_the_cold_reader_vouches_for_it() {
+    let (fake, config) = (Fake::by_hand(), WireConfig::default());
+    let meters = config.meters.clone();
+    let mut client = Client::on(&Wire::new(fake.clone(), config));
+    let piece = |offsets: &[u64]| Bytes::from_iter(offsets.iter().flat_map(|&it| batch_at(it, 1)));
+    let (sparse, backward) = ([piece(&[22, 25]), piece(&[31])], [piece(&[22, 25]), piece(&[24])]);
+    let cases = [(true, &sparse, 0), (false, &sparse, 1), (true, &backward, 2)];
+    for (is_compacted, pieces, mismatches) in cases {
+        fake.is_compacted.set(is_compacted);
+        *fake.cold_read.borrow_mut() = (Duration::ZERO, Some(pieces.to_vec()));
+        client.send(&fetch(&[(0, 20)]), 12).await;
+        serve(&fake, vec![cold()]).await;
+        let response: FetchResponse = client.receive().await;
+        let served = if mismatches == 0 { pieces.concat() } else { Vec::new() };
+        assert!(partitions(&response)[0].records == Some(served.into()));
+        assert_eq!(meters.totals(&fake.view().catalog).mismatches, mismatches);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_gets_no_compacted_records_of_a_topic_that_was_deleted_while_they_were_read() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    fake.is_compacted.set(true);
+    *fake.cold_read.borrow_mut() = (SLOW, Some(vec![batch_at(25, 1)]));
+    client.send(&fetch(&[(0, 20)]), 12).await;
+    serve(&fake, vec![cold()]).await;
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    assert_eq!(said(&client.receive().await), [(0, 3, -1, Bytes::new())]);
+}
+
 /// A client that has fetched once, so long ago.
 async fn back_after(absence: Duration, fake: &Fake) -> Client {
     let mut client = Client::of(fake);

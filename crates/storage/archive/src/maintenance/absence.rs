@@ -29,7 +29,14 @@ impl Absence {
             let catalog = broker.catalog();
             // The cluster that has taken the bucket over deletes by a catalog of its own.
             let is_current = is_answered && catalog.fenced_by().is_none();
-            let starts = |partition| catalog.start(partition);
+            if let Some(name) = key.prefix_name() {
+                return match catalog.may_need_prefix(name) {
+                    false => Self::Deleted,
+                    true if is_current => Self::Missing(key),
+                    true => Self::Unexplained(key),
+                };
+            }
+            let starts = |partition| catalog.uncompacted_start(partition);
             match is_needed(bucket, catalog.history(), &starts, &key).await {
                 // Log starts never fall, so even an old catalog proves this.
                 Ok(false) if key.range.to <= catalog.recorded_end(key.range.shard) => {

@@ -127,7 +127,8 @@ async fn step(
         Ok(None) | Err(_) => return Ok(finished),
     };
     // While records keep expiring, the start has left such an extent by now, and a later sweep takes it whole.
-    let stays = |it: &&Extent| archived.start(it.partition).is_some_and(|start| start < it.end);
+    let stays =
+        |it: &&Extent| archived.uncompacted_start(it.partition).is_some_and(|start| start < it.end);
     if let Some(left) = &mut found.swept.left
         && archived.cluster_version().trims_extents()
     {

@@ -65,7 +65,7 @@ impl Eraser<'_> {
         }
         // A leader that is cut off sees the same step due for ever, and would upload it every turn.
         self.maintenance.check_standing().await?;
-        let starts = |partition| archived.start(partition);
+        let starts = |partition| archived.uncompacted_start(partition);
         let random = self.random.lock().expect("no holder panics").next_u64();
         let trim = |trim| broker.trim(trim);
         let trimmer = archived.cluster_version().trims_extents().then_some(&trim as _);

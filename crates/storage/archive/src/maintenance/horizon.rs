@@ -45,11 +45,11 @@ impl Maintenance<'_> {
     }
 }
 
-/// The partition's log start, as far as both catalogs have it. `None` if both have deleted its topic.
+/// Where the partition's sealed extents begin to be needed, by either catalog. `None` if both have deleted its topic.
 pub(super) fn start(horizon: &Catalog, archived: &Catalog, id: PartitionId) -> Option<Offset> {
     let had_its_topic = horizon.start(PartitionId::new(id.topic, 0)).is_some();
     let is_newer = had_its_topic || id.topic >= horizon.next_topic_id();
-    match (horizon.start(id), archived.start(id)) {
+    match (horizon.uncompacted_start(id), archived.uncompacted_start(id)) {
         (Some(then), now) => Some(now.map_or(then, |now| now.min(then))),
         (None, None) if !is_newer => None,
         (None, _) => Some(Offset(0)),

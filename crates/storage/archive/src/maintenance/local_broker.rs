@@ -16,6 +16,25 @@ pub trait LocalBroker: Send + Sync {
     /// Returns once `catalog()` has a version above `since`.
     async fn changed(&self, since: CatalogVersion);
 
+    /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
+    /// restored cluster would prove too (I8).
+    async fn archived_catalog(&self) -> Arc<Catalog> {
+        let mut wanted = self.catalog();
+        let mut current = wanted.clone();
+        while wanted
+            .newest_unarchived()
+            .is_some_and(|newest| newest > current.archive_end().through)
+        {
+            self.changed(current.version()).await;
+            current = self.catalog();
+            // A revival raises `through` without archiving what the old log alone had.
+            if current.incarnation() != wanted.incarnation() {
+                wanted = current.clone();
+            }
+        }
+        wanted
+    }
+
     /// Returns in bounded time, and with an answer only once `catalog()` shows the command.
     /// `None`: its fate is unknown.
     async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>>;

@@ -15,6 +15,7 @@ mod finding;
 mod folding;
 mod horizon;
 mod local_broker;
+mod old_prefixes;
 mod orphans;
 mod retention;
 mod snapshots;
@@ -32,6 +33,7 @@ use weir_index::FANOUT;
 use weir_types::Generation;
 
 pub use absence::Absence;
+pub(crate) use finding::find;
 pub(crate) use horizon::time_of_horizon;
 pub use local_broker::LocalBroker;
 
@@ -142,6 +144,7 @@ impl Maintenance<'_> {
             deletion::run(self),
             erasure::run(self),
             orphans::run(self),
+            old_prefixes::run(self),
         );
     }
 
@@ -155,23 +158,8 @@ impl Maintenance<'_> {
         }
     }
 
-    /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
-    /// restored cluster would prove too (I8).
     async fn archived_catalog(&self) -> Arc<Catalog> {
-        let mut wanted = self.broker.catalog();
-        let mut current = wanted.clone();
-        while wanted
-            .newest_unarchived()
-            .is_some_and(|newest| newest > current.archive_end().through)
-        {
-            self.broker.changed(current.version()).await;
-            current = self.broker.catalog();
-            // A revival raises `through` without archiving what the old log alone had.
-            if current.incarnation() != wanted.incarnation() {
-                wanted = current.clone();
-            }
-        }
-        wanted
+        self.broker.archived_catalog().await
     }
 
     /// Raises or clears a task's alarm, and waits until its next turn.

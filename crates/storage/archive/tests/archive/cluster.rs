@@ -11,7 +11,9 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use weir_archive::{LocalBroker, MaintenanceConfig, maintain, restore};
+use weir_archive::{
+    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain, restore,
+};
 use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection};
 use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName, Seal};
@@ -41,7 +43,10 @@ pub struct Cluster {
     pub batches_per_run: u64,
     /// So many offsets, as those do that a revival saves beyond its hole.
     pub records_skip: u64,
+    /// Records have one of so many keys, and every eighth is a tombstone.
+    pub key_count: Option<u64>,
     pub records_are_late_by: Duration,
+    pub clock_is_off_by_ms: i64,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -109,7 +114,9 @@ impl Cluster {
             last_era: Arc::default(),
             batches_per_run: 1,
             records_skip: 0,
+            key_count: None,
             records_are_late_by: Duration::ZERO,
+            clock_is_off_by_ms: 0,
             doubt: 0.0,
             stale_view: None,
         };
@@ -140,6 +147,18 @@ impl Cluster {
         let config = MaintenanceConfig { seed: self.draw(), ..self.config.clone() };
         let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
         RunningMaintenance(tokio::spawn(maintain(bucket, broker, config)))
+    }
+
+    /// Each takes all the work for its own.
+    pub fn compactor(&self) -> RunningMaintenance {
+        let config = CompactionConfig {
+            interval: Duration::from_secs(3),
+            object_bytes: 1 << 10,
+            seed: self.random.lock().unwrap().random(),
+            ..CompactionConfig::default()
+        };
+        let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
+        RunningMaintenance(tokio::spawn(compact(bucket, broker, config, Arc::default())))
     }
 
     /// As a broker does that hears of a revival.
@@ -207,8 +226,11 @@ impl Cluster {
                 catalog.history().sealed_end(partition.id).max(partition.floor) + self.records_skip;
             let chunk = |base: Offset| {
                 let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
-                let mut bytes =
-                    BatchBuilder::default().record(time, &value).build().bytes().to_vec();
+                let key = self.key_count.map(|count| (self.draw() % count).to_be_bytes());
+                let value = (key.is_none() || !self.draw().is_multiple_of(8)).then_some(&value[..]);
+                let key = key.as_ref().map(|it| &it[..]);
+                let batch = BatchBuilder::default().keyed_record(time, key, value, &[]);
+                let mut bytes = batch.build().bytes().to_vec();
                 stamp(&mut bytes, base, LeaderEpoch(1));
                 Chunk {
                     bytes: bytes.into(),
@@ -288,7 +310,9 @@ impl LocalBroker for Cluster {
     }
 
     fn wall(&self) -> Option<Timestamp> {
-        Some(Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64))
+        Some(Timestamp(
+            1_800_000_000_000 + self.clock_is_off_by_ms + self.began.elapsed().as_millis() as i64,
+        ))
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
@@ -298,5 +322,19 @@ impl LocalBroker for Cluster {
             Some(trouble) => alarms.insert(task, trouble),
             None => alarms.remove(task),
         };
+    }
+}
+
+impl CompactingBroker for Cluster {
+    fn id(&self) -> BrokerId {
+        BrokerId(0)
+    }
+
+    fn compactors(&self) -> Vec<BrokerId> {
+        vec![self.id()]
+    }
+
+    fn has_the_bucket(&self) -> bool {
+        true
     }
 }

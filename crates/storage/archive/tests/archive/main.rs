@@ -3,6 +3,8 @@
 mod archive;
 mod called_off;
 mod cluster;
+mod compaction;
+mod compaction_crossed;
 mod deletion;
 mod disaster;
 mod early_deletions;

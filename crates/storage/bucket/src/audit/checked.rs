@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_index::RangeName;
+use weir_index::{Extent, RangeName};
 use weir_types::{Offset, PartitionId, ShardId, TopicId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +53,14 @@ impl Checked {
         spans.map_or(&[], |spans| &spans.0)
     }
 
-    pub(super) fn see(&mut self, partition: PartitionId, offsets: Range<u64>) {
+    /// Gaps are looked for only from the end of a partition's compacted prefix on.
+    pub(super) fn see_extent(&mut self, extent: &Extent) {
+        if !extent.is_compacted() {
+            self.see(extent.partition, extent.base.0..extent.end.0);
+        }
+    }
+
+    fn see(&mut self, partition: PartitionId, offsets: Range<u64>) {
         let spans = self.offsets.entry(partition.topic).or_default().entry(partition.index);
         let twice = spans.or_default().add(offsets);
         self.overlaps.extend(twice.map(|offset| (partition, Offset(offset))));

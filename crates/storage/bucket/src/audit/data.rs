@@ -14,39 +14,45 @@ use crate::Bucket;
 use crate::read::read_whole;
 
 /// Checks a whole data object against its own contents, and the `live` extents against those.
+/// Returns how many records the compacted ones have, which the index does not say.
 pub(super) async fn check_data(
     bucket: &dyn Bucket,
     object: &ObjectRef,
     live: &[Extent],
-) -> Result<(), Problem> {
+) -> Result<u64, Problem> {
     let open = |contents, bytes: &Bytes| {
         let Parts::Data(contents) = contents else {
             return Err(ReadFailure::malformed(object.key));
         };
         // One at a time, since a packed extent is inflated.
-        let mut described = BTreeSet::new();
+        let (mut described, mut records) = (BTreeSet::new(), 0);
         for extent in contents {
             extent.aborts_in(bytes, 0)?;
-            if describes(&extent, &extent.batches_in(bytes, 0)?) {
+            let unpacked = extent.batches_in(bytes, 0)?;
+            if describes(&extent, &unpacked) {
                 described.insert(extent);
             }
+            if extent.is_compacted() && live.contains(&extent) {
+                records += batches(&unpacked).map(|it| u64::from(it.record_count())).sum::<u64>();
+            }
         }
-        Ok(live.iter().find(|extent| !described.contains(extent)).copied())
+        Ok((records, live.iter().find(|extent| !described.contains(extent)).copied()))
     };
     match read_whole(bucket, object, open).await {
-        Ok(None) => Ok(()),
-        Ok(Some(Extent { object, partition, base, .. })) => {
+        Ok((records, None)) => Ok(records),
+        Ok((_, Some(Extent { object, partition, base, .. }))) => {
             Err(Problem::Mismatch { object, partition, base })
         }
         Err(failure) => Err(failure.into()),
     }
 }
 
-/// Whether the batches are sound, dense, and just what the extent says of them.
+/// Whether the batches are sound, dense unless they are compacted, and just what the extent says of them.
 fn describes(extent: &Extent, bytes: &[u8]) -> bool {
     let (mut next, mut newest, mut size) = (extent.base, Timestamp::MIN, 0);
     for batch in batches(bytes) {
-        if !batch.checksum_holds() || batch.base_offset() != next {
+        let skips = extent.is_compacted() && batch.base_offset() > next;
+        if !batch.checksum_holds() || batch.base_offset() != next && !skips {
             return false;
         }
         next = batch.end_offset();

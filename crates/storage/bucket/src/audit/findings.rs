@@ -49,10 +49,15 @@ impl Findings {
                 .any(|it| it.key == key)
         };
         self.problems.retain(|problem| match *problem {
-            Problem::Unreadable(ReadFailure::Missing(key)) => match self.missed.get(&key) {
-                Some(extents) => !extents.iter().all(|extent| is_released(starts, extent)),
-                None => is_checkpoint(key),
-            },
+            Problem::Unreadable(ReadFailure::Missing(key)) => {
+                match (key.prefix_name(), self.missed.get(&key)) {
+                    (Some(name), _) => history.has_prefix_in(name),
+                    (None, Some(extents)) => {
+                        !extents.iter().all(|extent| is_released(starts, extent))
+                    }
+                    (None, None) => is_checkpoint(key),
+                }
+            }
             Problem::Gap { partition, until, .. } => {
                 starts(partition).is_some_and(|start| past_holes(partition, start) < until)
             }

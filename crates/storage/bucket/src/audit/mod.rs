@@ -11,7 +11,7 @@ mod findings;
 mod inventory;
 mod scope;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
 use futures::{StreamExt, stream};
@@ -75,6 +75,15 @@ struct Piece {
     objects: Vec<(ObjectRef, Vec<Extent>)>,
 }
 
+/// They come first, since a running cluster may soon replace them.
+fn compacted_pieces(history: &History) -> impl Iterator<Item = Piece> {
+    let mut objects = BTreeMap::new();
+    for (object, extents) in history.prefixes().flat_map(|prefix| prefix.table.by_object()) {
+        objects.entry(object.key).or_insert((object, Vec::new())).1.extend(extents);
+    }
+    objects.into_iter().map(|(key, object)| Piece { range: key.range, objects: vec![object] })
+}
+
 impl Audit {
     /// `parallel` is how many data objects may be downloaded at once.
     pub fn new(scope: Scope, earlier: Checked, parallel: usize) -> Self {
@@ -108,6 +117,7 @@ impl Audit {
         }
         // The oldest first, to be ahead of retention.
         pieces.sort_by_key(|piece| (piece.range.from, piece.range.shard));
+        pieces.splice(..0, compacted_pieces(history));
         let extents = pieces.iter().flat_map(|it| &it.objects).flat_map(|(_, extents)| extents);
         let wanted = extents.filter(|it| self.is_live(starts, it) && self.scope.has_time_of(it));
         let expected_bytes = wanted.map(|extent| extent.bytes).fold(0, u64::saturating_add);
@@ -164,6 +174,7 @@ impl Audit {
         Piece { range, objects }: Piece,
         mut found: Checked,
     ) -> bool {
+        let is_compacted = objects.iter().any(|(it, _)| it.key.prefix_name().is_some());
         let (mut is_sound, mut to_read) = (true, Vec::new());
         for (object, wanted) in self.wanted(objects, starts, &mut found) {
             if self.is_cut_short() {
@@ -187,13 +198,16 @@ impl Audit {
         let reads = to_read.into_iter().map(|(object, wanted)| self.read(bucket, object, wanted));
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(self.parallel);
         while let Some((object, wanted, outcome)) = reads.next().await {
-            is_sound &= self.tally(&mut found, &object, &wanted, true, outcome).is_some();
+            let compacted_records = self.tally(&mut found, &object, &wanted, true, outcome);
+            found.counts.records += compacted_records.unwrap_or(0);
+            is_sound &= compacted_records.is_some();
             if self.is_cut_short() {
                 return false;
             }
         }
         let state = &mut *self.state();
-        if is_sound {
+        // A prefix is no part of a shard's log, and a later audit may find another in its place.
+        if is_sound && !is_compacted {
             state.sound.merge(&found);
             state.sound.cover(range);
         } else {
@@ -207,7 +221,7 @@ impl Audit {
         bucket: &dyn Bucket,
         object: ObjectRef,
         wanted: Vec<Extent>,
-    ) -> (ObjectRef, Vec<Extent>, Result<(), Problem>) {
+    ) -> (ObjectRef, Vec<Extent>, Result<u64, Problem>) {
         let _turn = self.downloads.acquire().await.expect("it is never closed");
         let outcome = check_data(bucket, &object, &wanted).await;
         (object, wanted, outcome)
@@ -220,11 +234,12 @@ impl Audit {
         starts: Starts,
         found: &mut Checked,
     ) -> Vec<(ObjectRef, Vec<Extent>)> {
-        objects.retain(|(object, _)| !self.earlier.covers(object.key.range));
+        objects
+            .retain(|(it, _)| it.key.prefix_name().is_some() || !self.earlier.covers(it.key.range));
         objects.retain_mut(|(_, extents)| {
             extents.retain(|extent| self.is_live(starts, extent));
             for trusted in extents.extract_if(.., |extent| !self.scope.may_lead_into_span(extent)) {
-                found.see(trusted.partition, trusted.base.0..trusted.end.0);
+                found.see_extent(&trusted);
             }
             !extents.is_empty()
         });
@@ -232,7 +247,8 @@ impl Audit {
     }
 
     fn is_live(&self, starts: Starts, extent: &Extent) -> bool {
-        self.scope.has_topic(extent.partition.topic) && !is_released(starts, extent)
+        self.scope.has_topic(extent.partition.topic)
+            && (extent.is_compacted() || !is_released(starts, extent))
     }
 
     fn tally<T>(
@@ -252,9 +268,11 @@ impl Audit {
         }
         for extent in wanted.iter().filter(|extent| !extent.is_pointer()) {
             found.counts.extents += 1;
-            found.counts.records += extent.end.0 - extent.base.0;
+            if !extent.is_compacted() {
+                found.counts.records += extent.end.0 - extent.base.0;
+            }
             found.counts.batch_bytes += extent.bytes;
-            found.see(extent.partition, extent.base.0..extent.end.0);
+            found.see_extent(extent);
         }
         Some(sound)
     }

@@ -128,7 +128,11 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
     let chunk = |topic| chunk(partition(topic), Offset(0), 0);
     let run = |topic: u32| FinishedRun {
         partition: partition(topic),
-        retention_class: weir_index::RetentionClass { time: None, bytes: Some(topic.into()) },
+        retention_class: weir_index::RetentionClass {
+            time: None,
+            bytes: Some(topic.into()),
+            is_compacted: false,
+        },
         chunks: vec![chunk(topic)],
         aborted: Vec::new(),
     };

@@ -72,7 +72,11 @@ fn small_run(topic: u32, index: u32) -> FinishedRun {
     let chunks = vec![chunk(partition, Offset(0), 0)];
     FinishedRun {
         partition,
-        retention_class: weir_index::RetentionClass { time: None, bytes: Some((topic % 2).into()) },
+        retention_class: weir_index::RetentionClass {
+            time: None,
+            bytes: Some((topic % 2).into()),
+            is_compacted: false,
+        },
         chunks,
         aborted: Vec::new(),
     }

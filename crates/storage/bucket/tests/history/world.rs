@@ -94,6 +94,7 @@ impl World {
             retention_class: weir_index::RetentionClass {
                 time: None,
                 bytes: Some((topic % 2).into()),
+                is_compacted: false,
             },
             chunks: vec![chunk(partition(topic), self.end(partition(topic)), time)],
             aborted: Vec::new(),

@@ -74,6 +74,7 @@ impl Schedule {
         let (partition, longest) = (read.partition, self.longest_plan());
         while cursor.plan_runs_short(USUAL_PLAN, longest)
             && cursor.planned_end < read.history.sealed_end(partition)
+            && cursor.revision == read.revision()
         {
             let from = cursor.planned_end;
             match locate(&read.history, pages, partition, from).now_or_never() {
@@ -102,7 +103,9 @@ impl Schedule {
     pub fn finish_lookup(&mut self, lookup: &Lookup, found: Result<Vec<Extent>, ReadFailure>) {
         self.lookups.finished(lookup.consumer.user);
         let asked = |cursor: &Cursor| {
-            cursor.lookup == LookupState::Running && cursor.planned_end == lookup.from
+            cursor.lookup == LookupState::Running
+                && cursor.planned_end == lookup.from
+                && cursor.revision == lookup.history.revision(lookup.partition)
         };
         self.with_consumer(lookup.consumer, |this, consumer| {
             let Some(key) = consumer.find(lookup.partition, asked) else { return };

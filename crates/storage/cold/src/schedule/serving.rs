@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tokio::sync::futures::OwnedNotified;
 use tokio::time::Instant;
 use weir_index::History;
-use weir_types::{Demand, Offset, PartitionId};
+use weir_types::{ColdRecords, Demand, Offset, PartitionId};
 
 use super::Schedule;
 use crate::consumer::{Consumer, CursorKey};
@@ -23,8 +22,14 @@ pub(crate) struct Read {
     pub demand: Demand,
 }
 
+impl Read {
+    pub fn revision(&self) -> u64 {
+        self.history.revision(self.partition)
+    }
+}
+
 pub(crate) enum Served {
-    Now(Vec<Bytes>),
+    Now(ColdRecords),
     /// Ask again after the news. Holding the presence says that somebody still waits.
     After {
         news: OwnedNotified,
@@ -47,7 +52,11 @@ impl Schedule {
             let is_first = consumer.cursors().len() == 0;
             let asked = (read.consumer.user, (read.partition, read.offset));
             let mut cursor = match consumer.take((read.partition, read.offset)) {
-                Some(cursor) => cursor,
+                Some(cursor) if cursor.revision >= read.revision() => cursor,
+                Some(outdated) => {
+                    outdated.close(&mut this.cache);
+                    this.open(now, read, consumer)?
+                }
                 None => this.open(now, read, consumer)?,
             };
             cursor.last_asked = now;
@@ -111,7 +120,7 @@ impl Schedule {
             self.make_room(key, consumer).ok_or(ColdError::Crowded)?;
         }
         let turn = self.next_turn();
-        Ok(Cursor::new(&mut self.cache, key, read_ahead, turn, now))
+        Ok(Cursor::new(&mut self.cache, key, read.revision(), read_ahead, turn, now))
     }
 
     /// Closes a cursor of the consumer that has most, or else an idle one of this consumer's own. So
@@ -146,13 +155,13 @@ impl Schedule {
         cursor: &mut Cursor,
         offset: &mut Offset,
         pages: &CachedOnly,
-    ) -> Result<Option<Vec<Bytes>>, ColdError> {
+    ) -> Result<Option<ColdRecords>, ColdError> {
         if read.demand.fills {
             cursor.read_ahead.demanded = read.demand.max_bytes as u64;
         }
         self.plan(read, cursor, pages);
         let batches = cursor.serve(&mut self.cache, offset, read.demand.max_bytes)?;
-        cursor.is_awaited = batches.is_empty();
+        cursor.is_awaited = batches.pieces.is_empty();
         if cursor.is_awaited {
             if !cursor.has_plan() && cursor.lookup == LookupState::Idle {
                 return Err(ColdError::NotSealed(read.partition, read.offset));
@@ -162,7 +171,7 @@ impl Schedule {
         // Another read of the same offset must now open a cursor of its own.
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
-        let bytes = batches.iter().map(|b| b.len() as u64).sum();
+        let bytes = batches.pieces.iter().map(|b| b.len() as u64).sum();
         cursor.read_ahead.note(now, read.offset, bytes, now - cursor.awaited_since);
         self.plan(read, cursor, pages);
         Ok(Some(batches))

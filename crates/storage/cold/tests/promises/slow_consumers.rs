@@ -29,7 +29,7 @@ async fn the_extents_that_fill_a_fetch_are_downloaded_side_by_side() {
     while offset < stage.history.sealed_end(SCANS).0 {
         let read =
             stage.cold.read_as(stage.history.clone(), consumer, SCANS, Offset(offset), demand);
-        offset = check(SCANS, offset, &read.await.unwrap());
+        offset = check(SCANS, offset, &read.await.unwrap().pieces);
     }
     assert!(began.elapsed() < LATENCY * 3 / 2, "{:?}", began.elapsed());
 }

@@ -7,13 +7,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use weir_kafka::{Backend, Closed, ConnectionId, Wire, WireConfig};
 use weir_node::{Refusal, Reply, Request, View};
-use weir_types::{Demand, Offset, PartitionId, RecordTime, Since, Timestamp};
+use weir_types::{ColdRecords, Demand, Offset, PartitionId, RecordTime, Since, Timestamp};
 
 use crate::Target;
 use crate::brokers::Brokers;
@@ -105,7 +104,7 @@ impl Backend for Broker {
         _: PartitionId,
         _: Offset,
         _: Demand,
-    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+    ) -> impl Future<Output = Option<ColdRecords>> + 'static {
         ready(None)
     }
 

@@ -12,10 +12,11 @@ mod object;
 mod peer;
 mod requests;
 mod shard;
+mod sparse;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 12] = [
+pub const TARGETS: [(&str, Start); 13] = [
     ("kafka", kafka::start),
     ("login", login::start),
     ("identity", identity::start),
@@ -28,4 +29,5 @@ pub const TARGETS: [(&str, Start); 12] = [
     ("archive", archive::start),
     ("catalog", catalog::start),
     ("shard", shard::start),
+    ("sparse", sparse::start),
 ];

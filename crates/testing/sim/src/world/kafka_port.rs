@@ -7,20 +7,22 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
-use weir_kafka::{Backend, ConnectionId, Crowd, Wire, WireConfig};
+use weir_kafka::{Backend, ConnectionId, Crowd, Meters, Wire, WireConfig};
 use weir_node::{Reply, Request, View};
-use weir_types::{Aborted, Demand, Moment, Offset, PartitionId, RecordTime, Since, Timestamp};
+use weir_types::{
+    Aborted, ColdRecords, Demand, Moment, Offset, PartitionId, RecordTime, Since, Timestamp,
+};
 
 use super::node_client::NodeClient;
 use super::{Machine, World, wall};
 use crate::dice::Dice;
 
 pub struct KafkaPort {
+    meters: Meters,
     node: Arc<NodeClient>,
     cold: ColdReader,
     machine: Weak<Machine>,
@@ -52,7 +54,8 @@ impl KafkaPort {
             ..usual
         };
         let (machine, run_began) = (Rc::downgrade(machine), world.began);
-        Wire::new(Self { node, cold, machine, run_began, uptime, dice }, config)
+        let meters = config.meters.clone();
+        Wire::new(Self { meters, node, cold, machine, run_began, uptime, dice }, config)
     }
 }
 
@@ -91,7 +94,10 @@ impl Backend for KafkaPort {
         partition: PartitionId,
         offset: Offset,
         demand: Demand,
-    ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
+    ) -> impl Future<Output = Option<ColdRecords>> + 'static {
+        // A client whose records were withheld asks again.
+        let mismatches = self.meters.totals(&self.view().catalog).mismatches;
+        assert_eq!(mismatches, 0, "I9: a fetch had records that did not continue its offset");
         let consumer = ConsumerId { connection: connection.0, user: UserId::of(user) };
         let history = self.view().history_of(partition);
         let read = history.map(|it| self.cold.read_as(it, consumer, partition, offset, demand));

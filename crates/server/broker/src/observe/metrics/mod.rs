@@ -50,6 +50,7 @@ pub(super) fn render(
     out.family("weir_bucket_stored_bytes", "An estimate of what records take there, compressed.")
         .is_if_known(sealed.as_deref().map(Sealed::stored_bytes));
     cold_reads(&mut out, parts);
+    compaction(&mut out, parts);
     groups(&mut out, own);
     if has_names {
         clients::topics(&mut out, &view.catalog, &totals.clients);
@@ -225,6 +226,25 @@ fn sealed_topics(out: &mut Exposition, catalog: &Catalog, sealed: Option<&Sealed
         "Its batches in the bucket, before Weir compresses them.",
     )
     .by("topic", sizes);
+}
+
+fn compaction(out: &mut Exposition, parts: &Parts) {
+    let it = *parts.compaction.lock().expect("a panic ends the process");
+    out.family("weir_compaction_dirty_bytes", "Batches that are old enough to be compacted.")
+        .is(it.dirty_bytes);
+    out.family("weir_compaction_due_partitions", "Partitions that wait for this broker.")
+        .is(it.due_partitions);
+    out.family("weir_compaction_behind_seconds", "The longest that one of those has waited.")
+        .is(it.behind.as_secs());
+    out.family("weir_compaction_rounds_total", "Prefixes that were rewritten.").is(it.rounds);
+    out.family("weir_compaction_failures_total", "Rounds that were given up.").is(it.failures);
+    out.family("weir_compaction_removed_records_total", "Records that were left out.")
+        .is(it.removed_records);
+    out.family("weir_compaction_read_bytes_total", "Of extents, as stored.").is(it.read_bytes);
+    out.family("weir_compaction_written_bytes_total", "Of new objects.").is(it.written_bytes);
+    let requests = parts.compaction_bucket.counts();
+    out.family("weir_compaction_requests_total", "To the bucket.")
+        .by("kind", [("get", requests.gets), ("put", requests.puts)]);
 }
 
 fn cold_reads(out: &mut Exposition, parts: &Parts) {

@@ -44,6 +44,8 @@ pub(super) struct PartitionRow {
     index: u32,
     shard: ShardId,
     start: Offset,
+    /// Its records below this have been compacted.
+    compacted_end: Offset,
     sealed_end: Offset,
     /// `None` if its leader has not answered.
     end: Option<Offset>,
@@ -128,6 +130,7 @@ impl Survey {
             index: id.index,
             shard,
             start: self.view.catalog.start(id).unwrap_or_default(),
+            compacted_end: self.view.catalog.history().compacted_end(id),
             sealed_end,
             end: self.ends.heard(id),
             records: self.ends.after(id, Offset(0)),

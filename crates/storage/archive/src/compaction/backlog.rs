@@ -1,0 +1,149 @@
+//! Says from the index how much of a partition waits to be compacted, and whether that is due.
+//!
+//! It is asked about every compacted partition on every turn. So a pointer is opened only if it lies across
+//! an end of what may be compacted, and what it holds is remembered for as long as that stays true.
+
+use std::collections::BTreeMap;
+
+use weir_bucket::{IndexSource, top_extents};
+use weir_catalog::Catalog;
+use weir_cleaner::{Backlog, Policy};
+use weir_index::{Extent, ReadFailure};
+use weir_types::{Offset, PartitionId, Timestamp};
+
+use super::context::Context;
+
+/// Fewer dirty bytes count toward the ratio only once in so many turns. A tiny table would otherwise
+/// cost a PUT and a command at every seal. `max.compaction.lag.ms` holds all the same.
+const TRICKLE_BYTES: u64 = 16 << 10;
+const TURNS_PER_TRICKLE: u32 = 30;
+
+pub(super) struct Standing {
+    pub backlog: Backlog,
+    pub is_due: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Backlogs {
+    /// What each pointer holds after an offset, and whether that has been asked lately.
+    opened: BTreeMap<(Extent, Offset), (Dirt, bool)>,
+    /// The bucket is not asked again on this turn, since each try would take seconds.
+    outage: Option<ReadFailure>,
+}
+
+/// Sealed extents in a row that are old enough.
+#[derive(Clone, Copy, Default)]
+struct Dirt {
+    bytes: u64,
+    oldest: Option<Timestamp>,
+    /// The time of the extent that ends the row, if one does.
+    too_young: Option<Timestamp>,
+}
+
+impl Backlogs {
+    pub async fn standing(
+        &mut self,
+        context: &Context<'_>,
+        catalog: &Catalog,
+        partition: PartitionId,
+        now: Timestamp,
+    ) -> Result<Standing, ReadFailure> {
+        let (pages, config) = (&context.pages, &context.config);
+        let (prefix, start) = (catalog.history().prefix(partition), catalog.start(partition));
+        let policy = policy_of(catalog, partition);
+        let mut backlog =
+            Backlog { clean_bytes: prefix.map_or(0, |it| it.bytes()), ..Backlog::default() };
+        // A time that a wrong clock has put far ahead would hold erasure up for that long.
+        let trickle_rest = config.interval * TURNS_PER_TRICKLE;
+        let since = prefix.map(|it| it.written_at).filter(|&at| at <= now + trickle_rest);
+        let since = since.unwrap_or(Timestamp(0));
+        let mut is_due = prefix.is_some_and(|prefix| {
+            let trim_after =
+                policy.map_or(config.trim_after, |it| it.max_lag.min(config.trim_after));
+            let has_released = Some(prefix.base()) < start.min(Some(prefix.end));
+            let is_worth_it = start >= Some(prefix.end) || since + trim_after <= now;
+            has_released && is_worth_it || catalog.history().is_left_behind(prefix)
+        });
+        if let Some(policy) = policy {
+            let from = catalog.uncompacted_start(partition).unwrap_or_default();
+            let tops = top_extents(catalog.history(), partition).collect();
+            let dirt = self.sum_up(pages, tops, from, policy, now).await?;
+            // A record from the future must not put off the erasure of what it supersedes.
+            backlog.oldest_cleanable =
+                dirt.oldest.map(|it| if it > now + policy.max_lag { since } else { it });
+            backlog.cleanable_bytes = dirt.bytes;
+            let tombstones = context.stopwatches().tombstones(catalog, partition);
+            let is_a_trickle = dirt.bytes < TRICKLE_BYTES && now < since + trickle_rest;
+            let counted =
+                Backlog { cleanable_bytes: if is_a_trickle { 0 } else { dirt.bytes }, ..backlog };
+            is_due |= policy.is_due(&counted, &tombstones, now)
+                || context.stopwatches().should_store(catalog, partition);
+        }
+        Ok(Standing { backlog, is_due })
+    }
+
+    /// Call it after each turn.
+    pub fn forget_unused(&mut self) {
+        self.opened.retain(|_, (_, was_used)| std::mem::take(was_used));
+        self.outage = None;
+    }
+
+    async fn sum_up(
+        &mut self,
+        pages: &dyn IndexSource,
+        mut extents: Vec<Extent>,
+        from: Offset,
+        policy: Policy,
+        now: Timestamp,
+    ) -> Result<Dirt, ReadFailure> {
+        extents.retain(|it| it.end > from);
+        extents.sort_by_key(|it| it.base);
+        let mut sum = Dirt::default();
+        for extent in extents {
+            let arrival = extent.arrival.map(|it| it.timestamp());
+            let newest = arrival.map_or(extent.max_timestamp, |it| it.max(extent.max_timestamp));
+            let is_old_enough = policy.is_old_enough(newest, now);
+            let dirt = if extent.is_pointer() && (extent.base < from || !is_old_enough) {
+                Box::pin(self.open(pages, extent, from, policy, now)).await?
+            } else if is_old_enough {
+                let oldest = arrival.or(Some(extent.first_timestamp));
+                Dirt { bytes: extent.bytes, oldest, too_young: None }
+            } else {
+                Dirt { too_young: Some(newest), ..Dirt::default() }
+            };
+            let oldest = sum.oldest.into_iter().chain(dirt.oldest).min();
+            sum = Dirt { bytes: sum.bytes + dirt.bytes, oldest, ..dirt };
+            if sum.too_young.is_some() {
+                break;
+            }
+        }
+        Ok(sum)
+    }
+
+    async fn open(
+        &mut self,
+        pages: &dyn IndexSource,
+        pointer: Extent,
+        from: Offset,
+        policy: Policy,
+        now: Timestamp,
+    ) -> Result<Dirt, ReadFailure> {
+        if let Some((dirt, was_used)) = self.opened.get_mut(&(pointer, from))
+            && dirt.too_young.is_none_or(|it| !policy.is_old_enough(it, now))
+        {
+            *was_used = true;
+            return Ok(*dirt);
+        }
+        self.outage.clone().map_or(Ok(()), Err)?;
+        let page = pages.page(&pointer).await;
+        self.outage =
+            page.as_ref().err().filter(|it| matches!(it, ReadFailure::Bucket(..))).cloned();
+        let dirt = self.sum_up(pages, page?.to_vec(), from, policy, now).await?;
+        self.opened.insert((pointer, from), (dirt, true));
+        Ok(dirt)
+    }
+}
+
+pub(super) fn policy_of(catalog: &Catalog, partition: PartitionId) -> Option<Policy> {
+    catalog.stored_topic(partition.topic)?.settings.cleaning()
+}

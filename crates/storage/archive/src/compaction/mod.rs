@@ -1,0 +1,205 @@
+//! Compaction: every broker rewrites the prefixes of its share of the compacted partitions.
+//!
+//! | subject | module |
+//! |---|---|
+//! | which partitions go together, and to which broker | `job` |
+//! | whether a partition is due | `backlog`, with `stopwatches` |
+//! | one job, from its first read to its commit | `run`, with `reader`, `pages`, `holes` and `writer` |
+//! | what it needs and tells | `context` |
+//!
+//! Invariant: nothing here matters until the catalog has accepted it. So it may be dropped at any await,
+//! and two brokers that disagree on whose job it is only waste work.
+
+mod backlog;
+mod context;
+mod holes;
+mod job;
+mod pages;
+mod reader;
+mod run;
+mod stopwatches;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use weir_bucket::Bucket;
+
+pub use self::context::{CompactingBroker, CompactionConfig, CompactionStats};
+
+use self::backlog::{Backlogs, Standing};
+use self::context::Context;
+use self::job::Job;
+
+const TASK: &str = "compaction";
+/// These wait mostly for the bucket. Beside them runs one large job, so that it holds up no other topic.
+const SMALL_JOBS_AT_ONCE: usize = 4;
+const SMALL_JOB_BYTES: u64 = 16 << 20;
+/// A job that failed, or found only an open transaction, rests for up to this many times as long as it took.
+const REST_PER_WORK: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+/// Runs on every broker. It never returns.
+pub async fn compact(
+    bucket: Arc<dyn Bucket>,
+    broker: Arc<dyn CompactingBroker>,
+    config: CompactionConfig,
+    stats: Arc<Mutex<CompactionStats>>,
+) {
+    let context = Context::new(&*bucket, &*broker, config, &stats);
+    let compactor = Compactor { context, queue: Mutex::default(), news: Notify::new() };
+    let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
+    let workers = join_all(Vec::from_iter(lanes.map(|lane| compactor.work(lane))));
+    futures::join!(compactor.look_for_work(), workers);
+}
+
+struct Compactor<'a> {
+    context: Context<'a>,
+    queue: Mutex<Queue>,
+    news: Notify,
+}
+
+#[derive(Clone, Copy)]
+enum Lane {
+    Small,
+    Large,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By lane. The one that has waited longest is the last.
+    waiting: [Vec<Job>; 2],
+    running: BTreeSet<Job>,
+    due: BTreeMap<Job, Due>,
+}
+
+struct Due {
+    /// Since when it has made no progress.
+    since: Instant,
+    last_rest: Duration,
+    rests_until: Instant,
+    trouble: Option<String>,
+}
+
+impl Compactor<'_> {
+    async fn look_for_work(&self) {
+        let (mut backlogs, mut raised) = (Backlogs::default(), None);
+        loop {
+            sleep(self.context.config.interval).await;
+            let (due, unread) = self.find_due(&mut backlogs).await;
+            backlogs.forget_unused();
+            self.context.stopwatches().forget_gone(&self.context.broker.catalog());
+            let trouble = self.enqueue(due).or(unread);
+            if trouble != raised {
+                self.context.broker.alarm(TASK, trouble.clone());
+                raised = trouble;
+            }
+        }
+    }
+
+    /// This broker's jobs that are due, and why any partition could not be looked at.
+    async fn find_due(&self, backlogs: &mut Backlogs) -> (Vec<(Job, Lane)>, Option<String>) {
+        let broker = self.context.broker;
+        let (catalog, mut due, mut trouble) = (broker.catalog(), Vec::new(), None);
+        let may_run = catalog.may_compact() && broker.has_the_bucket();
+        let Some(now) = broker.wall().filter(|_| may_run) else { return (due, None) };
+        let (mut dirty_bytes, mut due_partitions) = (0, 0);
+        for (job, partitions) in Job::share_of(&catalog, broker.id(), &broker.compactors()) {
+            let (mut bytes, due_before) = (0, due_partitions);
+            for partition in partitions {
+                match backlogs.standing(&self.context, &catalog, partition, now).await {
+                    Ok(Standing { backlog, is_due }) => {
+                        bytes += backlog.clean_bytes + backlog.cleanable_bytes;
+                        dirty_bytes += backlog.cleanable_bytes;
+                        due_partitions += u64::from(is_due);
+                    }
+                    Err(why) => {
+                        trouble =
+                            self.context.explain(&catalog, partition, why.into()).await.or(trouble)
+                    }
+                }
+            }
+            if due_partitions > due_before {
+                due.push((job, if bytes > SMALL_JOB_BYTES { Lane::Large } else { Lane::Small }));
+            }
+        }
+        let mut stats = self.context.stats();
+        (stats.dirty_bytes, stats.due_partitions) = (dirty_bytes, due_partitions);
+        (due, trouble)
+    }
+
+    /// Returns the trouble of some job that is still due.
+    fn enqueue(&self, mut jobs: Vec<(Job, Lane)>) -> Option<String> {
+        let (queue, now) = (&mut *self.queue(), Instant::now());
+        let mut earlier = std::mem::take(&mut queue.due);
+        for &(job, _) in &jobs {
+            let new =
+                Due { since: now, last_rest: Duration::ZERO, rests_until: now, trouble: None };
+            queue.due.insert(job, earlier.remove(&job).unwrap_or(new));
+        }
+        jobs.retain(|(job, _)| queue.due[job].rests_until <= now && !queue.running.contains(job));
+        jobs.sort_by_key(|(job, _)| queue.due[job].since);
+        queue.waiting = Default::default();
+        for &(job, lane) in jobs.iter().rev() {
+            queue.waiting[lane as usize].push(job);
+        }
+        if !jobs.is_empty() {
+            self.news.notify_waiters();
+        }
+        let oldest = queue.due.values().map(|it| it.since).min();
+        let behind = oldest.map_or(Duration::ZERO, |since| now - since);
+        self.context.stats().behind = behind;
+        let hours = behind.as_secs() / 3600;
+        queue.due.values().find_map(|it| it.trouble.clone()).or_else(|| {
+            let cure =
+                "look for an open transaction with `weir transaction list --open`, or add brokers";
+            (hours > 0).then(|| format!("a partition has been due for over {hours} h; {cure}"))
+        })
+    }
+
+    async fn work(&self, lane: Lane) {
+        // Together they stay within the whole.
+        let memory_bytes = match lane {
+            Lane::Large => self.context.config.memory_bytes / 4 * 3,
+            Lane::Small => self.context.config.memory_bytes / 4 / SMALL_JOBS_AT_ONCE,
+        };
+        loop {
+            let Some(job) = self.take(lane) else {
+                self.news.notified().await;
+                continue;
+            };
+            let began = Instant::now();
+            let ending = run::run(&self.context, job, memory_bytes).await;
+            let queue = &mut *self.queue();
+            queue.running.remove(&job);
+            if let Some(due) = queue.due.get_mut(&job) {
+                if ending.made_progress && ending.trouble.is_none() {
+                    (due.since, due.last_rest) = (Instant::now(), Duration::ZERO);
+                } else {
+                    // One long try may only have waited out a fault, so it takes several to earn a long rest.
+                    let limit = self.context.config.interval.max(2 * due.last_rest);
+                    due.last_rest = limit.min(began.elapsed() * REST_PER_WORK).min(LONGEST_REST);
+                    due.rests_until = Instant::now() + due.last_rest;
+                }
+                due.trouble = ending.trouble;
+            }
+            // Its keys may have filled the memory. If not, it finds itself no longer due.
+            if ending.made_progress && matches!(lane, Lane::Large) {
+                queue.waiting[lane as usize].insert(0, job);
+            }
+        }
+    }
+
+    fn take(&self, lane: Lane) -> Option<Job> {
+        let queue = &mut *self.queue();
+        queue.waiting[lane as usize].pop().inspect(|&job| assert!(queue.running.insert(job)))
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder panics")
+    }
+}

@@ -1,0 +1,335 @@
+//! One job: it cleans each of its partitions, reads the results back, and has the catalog record them.
+//!
+//! Invariants:
+//! - It goes by one *archived* catalog, so no revival or restore can take back what it has read.
+//! - A prefix is proposed only after it has been read back through its own index, and found to cover its input.
+//!   Its objects must also have been found beside the archive, since the originals are deleted for them.
+//! - Tombstones begin to age only after their prefix is recorded. So no pause shortens `delete.retention.ms`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::time::Instant;
+use weir_catalog::Catalog;
+use weir_cleaner::{Check, Filter, Outcome, Round, Survey};
+use weir_index::{
+    Attempt, BucketError, Extent, History, ObjectKey, Prefix, PrefixName, ReadFailure, Table,
+};
+use weir_types::{Offset, PartitionId, Timestamp};
+
+use super::backlog::{Backlogs, policy_of};
+use super::context::{Context, Trouble};
+use super::holes::pass_any_hole;
+use super::job::Job;
+use super::reader::{Reader, check_follows};
+use super::writer::Writer;
+use crate::maintenance::find;
+
+/// The first extents of a survey are kept for the filter, in up to this share of the job's memory.
+const SHARE_FOR_EXTENTS: usize = 8;
+/// A round that is interrupted keeps nothing. So a survey ends after this long, once it has read as much as the
+/// old prefix holds, and a long backlog is compacted in steps.
+const USUAL_SURVEY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Ending {
+    pub made_progress: bool,
+    pub trouble: Option<String>,
+}
+
+pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) -> Ending {
+    store_ages(context, job).await;
+    let mut ending = Ending::default();
+    let catalog = context.broker.archived_catalog().await;
+    let Some(now) = context.broker.wall() else { return ending };
+    let run = Run {
+        context,
+        catalog: &catalog,
+        now,
+        memory_bytes,
+        cleaned: Vec::new(),
+        uploaded: Vec::new(),
+        expired_below: BTreeMap::new(),
+    };
+    if let Err((partition, trouble)) = run.compact(job, &mut ending).await {
+        ending.trouble = context.explain(&catalog, partition, trouble).await.or(ending.trouble);
+    }
+    ending
+}
+
+/// For all of the job's partitions at once, so that they share a command.
+async fn store_ages(context: &Context<'_>, job: Job) {
+    let catalog = context.broker.catalog();
+    let partitions = job.partitions(&catalog);
+    if partitions.iter().any(|&it| context.stopwatches().should_store(&catalog, it)) {
+        let aged = partitions.into_iter().map(|partition| Prefix {
+            tombstones: context.stopwatches().tombstones(&catalog, partition).0,
+            ..catalog.history().next_prefix(partition)
+        });
+        record(context, &catalog, aged.filter(|it| !it.tombstones.is_empty()).collect()).await;
+    }
+}
+
+async fn record(context: &Context<'_>, catalog: &Catalog, prefixes: Vec<Prefix>) -> bool {
+    let revisions = Vec::from_iter(prefixes.iter().map(|it| (it.partition, it.revision)));
+    let Some(command) = catalog.record_prefixes(prefixes) else { return false };
+    let is_recorded = context.broker.has_the_bucket()
+        && matches!(context.broker.propose(command).await, Some(Ok(_)));
+    // If they waited for the next turn, a partition that is compacted on every turn would hardly age.
+    for (partition, revision) in revisions.into_iter().filter(|_| is_recorded) {
+        context.stopwatches().watch(catalog, partition, revision);
+    }
+    is_recorded
+}
+
+struct Run<'a> {
+    context: &'a Context<'a>,
+    catalog: &'a Catalog,
+    now: Timestamp,
+    /// What the keys of those in `cleaned` have left, since they stay until all are read back.
+    memory_bytes: usize,
+    /// Those that share an object have no table yet.
+    cleaned: Vec<(Prefix, Check)>,
+    uploaded: Vec<ObjectKey>,
+    /// Each of those has lost its tombstones below this.
+    expired_below: BTreeMap<PartitionId, Offset>,
+}
+
+impl<'a> Run<'a> {
+    async fn compact(
+        mut self,
+        job: Job,
+        ending: &mut Ending,
+    ) -> Result<(), (PartitionId, Trouble)> {
+        let Self { context, catalog, now, .. } = self;
+        // The one object of the small prefixes.
+        let mut shared = None;
+        let (mut backlogs, mut partitions) = (Backlogs::default(), job.partitions(catalog));
+        for &partition in &partitions {
+            let result = match backlogs.standing(context, catalog, partition, now).await {
+                Ok(standing) if standing.is_due => self.clean(partition, false, &mut shared).await,
+                standing => standing.map(drop).map_err(Trouble::from),
+            };
+            self.note(partition, result, ending).await?;
+        }
+        let cleaned = Vec::from_iter(self.cleaned.iter().map(|(it, _)| it.partition));
+        let Some(&first) = cleaned.first() else { return Ok(()) };
+        let object_of = |it: &PartitionId| catalog.history().prefix(*it).and_then(Prefix::name);
+        let replaced = Vec::from_iter(cleaned.iter().filter_map(object_of));
+        partitions.retain(|it| {
+            !cleaned.contains(it) && object_of(it).is_some_and(|it| replaced.contains(&it))
+        });
+        for neighbour in partitions {
+            let result = self.clean(neighbour, true, &mut shared).await;
+            self.note(neighbour, result, ending).await?;
+        }
+
+        let checked = self.check(shared).await.map_err(|trouble| (first, trouble))?;
+        let found = find(context.bucket, context.broker, std::mem::take(&mut self.uploaded));
+        if !found.await.map_err(|trouble| (first, trouble))? {
+            return Ok(());
+        }
+        let (mut prefixes, outcomes): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
+        for (prefix, outcome) in prefixes.iter_mut().zip(&outcomes) {
+            let mut tombstones = context.stopwatches().tombstones(catalog, prefix.partition);
+            tombstones.advance(self.expired_below[&prefix.partition], outcome.new_tombstones_below);
+            prefix.tombstones = tombstones.0;
+        }
+        if record(context, catalog, prefixes).await {
+            ending.made_progress = true;
+            let mut stats = context.stats();
+            stats.rounds += outcomes.len() as u64;
+            stats.removed_records +=
+                outcomes.iter().map(|it| it.records_read - it.records_kept).sum::<u64>();
+        }
+        Ok(())
+    }
+
+    /// A damaged partition holds up no other. But a bucket that fails would fail them all, and so ends the job.
+    async fn note(
+        &self,
+        partition: PartitionId,
+        result: Result<(), Trouble>,
+        ending: &mut Ending,
+    ) -> Result<(), (PartitionId, Trouble)> {
+        let Err(trouble) = result else { return Ok(()) };
+        if trouble.is::<BucketError>()
+            || matches!(trouble.downcast_ref(), Some(ReadFailure::Bucket(..)))
+        {
+            return Err((partition, trouble));
+        }
+        ending.trouble =
+            self.context.explain(self.catalog, partition, trouble).await.or(ending.trouble.take());
+        Ok(())
+    }
+
+    /// Unless it `must_move` to a new object, a prefix that would stay the same is left alone.
+    async fn clean(
+        &mut self,
+        partition: PartitionId,
+        must_move: bool,
+        shared: &mut Option<Writer<'a>>,
+    ) -> Result<(), Trouble> {
+        let mut prefix = self.catalog.history().next_prefix(partition);
+        let must_move = must_move || self.catalog.history().is_left_behind(&prefix);
+        let round = self.round(&prefix);
+        let (filter, surveyed) = self.survey(&prefix, round).await?;
+        let has_released = prefix.base() < round.start.min(prefix.end);
+        let grows = filter.end() > round.dirty_from.max(round.start);
+        if !(must_move || has_released || grows || round.expired_below > Offset(0)) {
+            return Ok(());
+        }
+        let end = filter.end();
+        prefix.neighbours = 0;
+        let check;
+        (prefix.table, check) =
+            self.rewrite(&prefix, round.start, filter, surveyed, shared).await?;
+        self.memory_bytes = self.memory_bytes.saturating_sub(check.memory_bytes());
+        self.expired_below.insert(partition, round.expired_below);
+        self.cleaned.push((Prefix { end, written_at: self.now, ..prefix }, check));
+        Ok(())
+    }
+
+    /// If the topic is no longer compacted, the round only drops what has been released.
+    fn round(&self, old: &Prefix) -> Round {
+        let Self { catalog, now, memory_bytes, .. } = *self;
+        let policy = policy_of(catalog, old.partition);
+        let sealed_end = catalog.history().sealed_end(old.partition);
+        let tombstones = self.context.stopwatches().tombstones(catalog, old.partition);
+        let expired = policy.map(|it| tombstones.expired_below(&it));
+        Round {
+            start: catalog.start(old.partition).expect("it is of the job").min(sealed_end),
+            dirty_from: old.end,
+            limit: policy.map_or(old.end, |_| sealed_end),
+            expired_below: expired.unwrap_or_default(),
+            policy: policy.unwrap_or_default(),
+            now,
+            memory_bytes: memory_bytes - memory_bytes / SHARE_FOR_EXTENTS,
+            secret: self.context.draw(),
+        }
+    }
+
+    /// Also returns the first of the extents that it has read.
+    async fn survey(
+        &self,
+        old: &Prefix,
+        round: Round,
+    ) -> Result<(Filter, Vec<(Extent, Bytes)>), Trouble> {
+        let (partition, old_bytes, began) = (old.partition, old.bytes(), Instant::now());
+        let mut reader = self.reader(partition, round.dirty_from.max(round.start)..round.limit);
+        let (mut survey, mut kept, mut bytes) = (Survey::new(round), Vec::new(), 0);
+        while let Some((extent, batches)) = reader.next().await? {
+            let is_done = survey.read(&batches, extent.arrival)?.is_break();
+            bytes += batches.len() + size_of::<Extent>();
+            if bytes <= self.memory_bytes / SHARE_FOR_EXTENTS {
+                kept.push((extent, batches));
+            }
+            if began.elapsed() > USUAL_SURVEY && bytes as u64 > old_bytes {
+                survey.close();
+            }
+            let bucket = self.context.bucket;
+            if is_done
+                || !pass_any_hole(bucket, self.catalog, partition, extent.end, &mut survey).await?
+            {
+                break;
+            }
+        }
+        Ok((survey.finish(), kept))
+    }
+
+    async fn rewrite(
+        &mut self,
+        old: &Prefix,
+        start: Offset,
+        mut filter: Filter,
+        surveyed: Vec<(Extent, Bytes)>,
+        shared: &mut Option<Writer<'a>>,
+    ) -> Result<(Table, Check), Trouble> {
+        let (context, partition) = (self.context, old.partition);
+        let name = PrefixName {
+            cluster: self.catalog.cluster(),
+            generation: self.catalog.generation(),
+            partition,
+            revision: old.revision,
+            attempt: Attempt(u64::from_le_bytes(context.draw())),
+        };
+        let rest = surveyed.last().map_or(old.end.max(start), |(last, _)| last.end)..filter.end();
+        let (mut compacted, mut rest) =
+            (self.reader(partition, start..old.end), self.reader(partition, rest));
+        let mut reached = start;
+        let (mut surveyed, mut own) = (surveyed.into_iter(), Writer::new(context, name));
+        while let Some((extent, batches)) =
+            match compacted.next().await?.or_else(|| surveyed.next()) {
+                None => rest.next().await?,
+                next => next,
+            }
+        {
+            check_follows(
+                self.catalog,
+                std::mem::replace(&mut reached, extent.end),
+                Some(&extent),
+            )?;
+            for full in filter.clean(&batches, extent.arrival)? {
+                own.push(partition, full);
+                own.put_if_full().await?;
+            }
+        }
+        let (last, check) = filter.finish()?;
+        let is_small =
+            matches!(&last[..], [only] if only.batches.len() as u64 <= context.config.shared_bytes);
+        let writer = match own.is_empty() && is_small {
+            true => shared.get_or_insert_with(|| Writer::new(context, name)),
+            false => &mut own,
+        };
+        last.into_iter().for_each(|extent| writer.push(partition, extent));
+        Ok((own.finish_one(&mut self.uploaded).await?, check))
+    }
+
+    async fn check(
+        &mut self,
+        shared: Option<Writer<'a>>,
+    ) -> Result<Vec<(Prefix, Outcome)>, Trouble> {
+        if let Some(shared) = shared {
+            let shared = shared.finish(&mut self.uploaded).await?;
+            for (prefix, _) in self.cleaned.iter_mut().filter(|(it, _)| it.name().is_none()) {
+                let own = Table::new(
+                    shared.objects().to_vec(),
+                    shared.extents_of(prefix.partition).collect(),
+                );
+                prefix.table = own.expect("it is part of a table");
+                prefix.neighbours = shared.extents().count() as u32 - 1;
+            }
+        }
+        let mut history = History::clone(self.catalog.history());
+        for (prefix, _) in &self.cleaned {
+            history.compact(vec![prefix.clone()])?;
+        }
+        let mut checks = Vec::new();
+        for (prefix, check) in std::mem::take(&mut self.cleaned) {
+            checks.push(self.read_back(&history, prefix, check));
+        }
+        try_join_all(checks).await
+    }
+
+    async fn read_back(
+        &self,
+        history: &History,
+        prefix: Prefix,
+        mut check: Check,
+    ) -> Result<(Prefix, Outcome), Trouble> {
+        let offsets = self.catalog.start(prefix.partition).expect("it is of the job")..prefix.end;
+        let mut reader =
+            Reader::new(self.context, (self.catalog, history), prefix.partition, offsets);
+        while let Some((_, batches)) = reader.next().await? {
+            check.read(&batches)?;
+        }
+        Ok((prefix, check.finish()?))
+    }
+
+    fn reader(&self, partition: PartitionId, offsets: Range<Offset>) -> Reader<'a> {
+        Reader::new(self.context, (self.catalog, self.catalog.history()), partition, offsets)
+    }
+}
