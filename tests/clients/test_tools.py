@@ -72,12 +72,13 @@ def test_log_dirs_gives_the_size_of_what_was_written(topic):
 
 
 @pytest.mark.weir_only
-def test_tools_are_told_why_a_deadline_for_compaction_is_refused(topic):
+def test_tools_are_told_why_a_deadline_for_compaction_is_refused(start_cluster):
+    topic = Topic(start_cluster("--set=tuning.newest_version=6", brokers=1, shards=1).bootstrap).create()
     for line in (
         "topics --create --topic TOPIC-compact --config cleanup.policy=compact --config max.compaction.lag.ms=1000",
         "configs --topic TOPIC --alter --add-config cleanup.policy=compact,max.compaction.lag.ms=1000",
     ):
-        assert "Weir never compacts" in tool(topic, line, succeeds=False)
+        assert "until `weir upgrade finish`" in tool(topic, line, succeeds=False)
 
 
 @pytest.mark.weir_only
