@@ -5,6 +5,7 @@
 //!
 //! The models share no code with the broker. Whoever changes a rule there must change it here.
 
+pub mod compaction;
 pub mod copying;
 pub mod identity;
 pub mod moving;

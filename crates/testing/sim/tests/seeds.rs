@@ -79,6 +79,44 @@ fn every_transaction_is_read_wholly_or_not_at_all() {
     assert!(work.iter().chain(&reads).all(|&done| done > seeds * 5), "little was tried: {it:?}");
 }
 
+fn check_tables(seeds: u64, flags: &str, plan: fn(u64) -> Plan) -> Counts {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    run_many(0..seeds, available_parallelism().map_or(1, usize::from), plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let failures = failures.join("\n");
+    assert!(failures.is_empty(), "`weir-sim replay {flags} SEED` shows each:\n{failures}");
+    assert!(counts.tables_compacted_midway > seeds * 2, "little was tried: {counts:?}");
+    counts
+}
+
+#[test]
+fn every_reader_of_a_compacted_topic_ends_with_the_latest_values() {
+    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Compaction);
+    let counts = check_tables(SEEDS / 5, "--reshaping --wild compaction", plan);
+    assert!(counts.partitions_moved > SEEDS / 5, "little was moved: {counts:?}");
+}
+
+#[test]
+fn no_disaster_costs_a_compacted_topic_a_sealed_value() {
+    let plan = |seed| Plan::of(seed).backed_up().twisted(Twist::Compaction).twisted(Twist::Wrecks);
+    check_tables(SEEDS / 20, "--backed-up --wild compaction,wrecks", plan);
+}
+
+#[test]
+fn a_compacted_topic_that_is_brought_back_has_its_latest_values() {
+    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Compaction).twisted(Twist::Undelete);
+    let counts = check_tables(SEEDS / 20, "--reshaping --wild compaction,undelete", plan);
+    assert!(counts.tables_undeleted > SEEDS / 20, "little was undeleted: {counts:?}");
+}
+
+#[test]
+fn compaction_goes_on_through_rolling_restarts_over_a_slow_bucket() {
+    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Compaction).twisted(Twist::SlowBucket);
+    check_tables(SEEDS / 50, "--reshaping --wild compaction,slow-bucket", plan);
+}
+
 fn with_disasters(seed: u64) -> Plan {
     let twists = [Twist::Transactions, Twist::Undelete, Twist::Revivals];
     twists.into_iter().fold(Plan::reshaping(seed), Plan::twisted)

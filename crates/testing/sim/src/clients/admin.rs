@@ -16,6 +16,8 @@ use crate::world::{Cluster, Process, World};
 const FIRST_TOPIC: &str = "kept";
 /// Only `kafka::transactions` writes and reads it, and it has an oracle of its own.
 pub const TRANSACTIONAL_TOPIC: &str = "payments";
+/// Likewise for `kafka::tables`.
+pub const COMPACTED_TOPIC: &str = "whereabouts";
 /// Topics whose names begin so are created and deleted all the time.
 pub const PASSING_TOPIC: &str = "passing";
 const MOST_TOPICS: usize = 4;
@@ -27,7 +29,7 @@ pub fn is_kept(topic: &Topic) -> bool {
 
 /// The topics that any client may use.
 pub fn common_topics(catalog: &Catalog) -> impl Iterator<Item = &Topic> {
-    catalog.topics().filter(|topic| topic.name != TRANSACTIONAL_TOPIC)
+    catalog.topics().filter(|topic| ![TRANSACTIONAL_TOPIC, COMPACTED_TOPIC].contains(&&*topic.name))
 }
 
 pub async fn run(world: Rc<World>) {

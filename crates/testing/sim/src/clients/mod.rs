@@ -67,6 +67,7 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         .chain([outsider])
         .chain(consumers)
         .chain(kafka)
+        .chain(world.plan.compacts.then(|| kafka::tables::start(world)))
         .chain(world.plan.has_transactions.then(|| kafka::transactions::start(world)))
         .collect()
 }

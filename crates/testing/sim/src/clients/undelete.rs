@@ -119,7 +119,7 @@ async fn bring_group_back(world: &Rc<World>, group: &str) -> Option<()> {
     None
 }
 
-async fn change(world: &Rc<World>, command: Command) -> Option<()> {
+pub(super) async fn change(world: &Rc<World>, command: Command) -> Option<()> {
     dated_command(world, &*any_broker(world, &world.cluster())?, command).await?.ok().map(drop)
 }
 

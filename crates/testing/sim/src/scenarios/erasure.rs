@@ -12,8 +12,9 @@ pub async fn check_released_records_are_erased(world: &World) {
     let catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
     let trims = catalog.cluster_version().trims_extents();
     let is_released = |it: Extent| {
-        let start = catalog.start(it.partition);
-        start.is_none_or(|start| it.end <= start || (trims && it.straddles(start)))
+        let start = catalog.uncompacted_start(it.partition);
+        !it.is_compacted()
+            && start.is_none_or(|start| it.end <= start || (trims && it.straddles(start)))
     };
     let count = || stored_extents(world, &catalog).filter(|&it| is_released(it)).count();
     // Erasure keeps to a rate, so thousands of ranges take minutes. It must never stand still.

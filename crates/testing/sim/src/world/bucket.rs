@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_bucket::{Bucket, Faults, Listed, MemoryBucket};
-use weir_index::{BucketError, OBJECTS};
+use weir_index::{BucketError, OBJECTS, PREFIXES};
 use weir_types::crc32c;
 
 pub const ARCHIVE: &str = "archive/";
@@ -57,9 +57,10 @@ pub fn healthy() -> Faults {
 #[async_trait]
 impl Bucket for WatchedBucket {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
-        let matters = key.starts_with(OBJECTS) || key.starts_with(ARCHIVE);
+        let is_object = key.starts_with(OBJECTS) || key.starts_with(PREFIXES);
+        let matters = is_object || key.starts_with(ARCHIVE);
         assert!(!(self.is_wrong && matters), "I13: {key} goes to the wrong bucket");
-        if key.starts_with(OBJECTS) {
+        if is_object {
             let checksum = crc32c(&parts.concat());
             let first = *self.checksums.lock().unwrap().entry(key.into()).or_insert(checksum);
             assert_eq!(first, checksum, "I6: two different objects were both named {key}");

@@ -58,6 +58,10 @@ pub struct Counts {
     /// Partitions that a consumer group gave to a member.
     pub partitions_granted: u64,
     pub groups_on_added_shards: u64,
+    pub tables_rebuilt: u64,
+    /// Those of them whose partition was compacted while it was being read.
+    pub tables_compacted_midway: u64,
+    pub tables_undeleted: u64,
     pub kafka: KafkaCounts,
     pub transactions: TransactionCounts,
 }
@@ -150,6 +154,9 @@ impl AddAssign for Counts {
         self.offsets_expired += more.offsets_expired;
         self.partitions_granted += more.partitions_granted;
         self.groups_on_added_shards += more.groups_on_added_shards;
+        self.tables_rebuilt += more.tables_rebuilt;
+        self.tables_compacted_midway += more.tables_compacted_midway;
+        self.tables_undeleted += more.tables_undeleted;
         self.kafka += more.kafka;
         self.transactions += more.transactions;
     }

@@ -1,4 +1,4 @@
-//! Runs the catalog's maintenance for as long as a process leads the catalog.
+//! Runs the catalog's maintenance for as long as a process leads the catalog, and its share of compaction.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
+use weir_archive::{
+    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain,
+};
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
 use weir_node::job::SegmentEnd;
 use weir_node::{Event, Reply, Request, View};
-use weir_types::{CatalogVersion, Timestamp};
+use weir_types::{BrokerId, CatalogVersion, Timestamp};
 
 use super::node_client::NodeClient;
 use super::{Machine, World};
@@ -45,8 +47,24 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
     }
 }
 
+pub fn run_compactor(
+    world: &World,
+    machine: &Machine,
+    node_client: Arc<NodeClient>,
+) -> impl Future<Output = ()> + use<> {
+    let config = CompactionConfig {
+        interval: world.dice.millis(100..=1000),
+        memory_bytes: world.dice.pick(&[8 << 10, 64 << 20]),
+        shared_bytes: world.dice.pick(&[0, 2000, 256 << 10]),
+        seed: std::array::from_fn(|_| world.dice.number() as u8),
+        ..CompactionConfig::default()
+    };
+    let broker = ThisBroker { me: machine.id, node_client, raised: Mutex::default() };
+    compact(machine.bucket(world), Arc::new(broker), config, Arc::default())
+}
+
 struct ThisBroker {
-    me: weir_types::BrokerId,
+    me: BrokerId,
     node_client: Arc<NodeClient>,
     raised: Mutex<BTreeSet<&'static str>>,
 }
@@ -85,5 +103,21 @@ impl LocalBroker for ThisBroker {
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
         self.raised.lock().unwrap().insert(task);
         self.node_client.tell(Event::Alarm(task, trouble));
+    }
+}
+
+impl CompactingBroker for ThisBroker {
+    fn id(&self) -> BrokerId {
+        self.me
+    }
+
+    /// One broker takes every job for its own, so that compactors race all the time.
+    fn compactors(&self) -> Vec<BrokerId> {
+        let view = self.node_client.view();
+        view.compactors().filter(|&it| it == self.me || self.me != BrokerId(1)).collect()
+    }
+
+    fn has_the_bucket(&self) -> bool {
+        self.node_client.view().may_compact()
     }
 }

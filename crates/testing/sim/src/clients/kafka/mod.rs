@@ -5,6 +5,7 @@ mod committer;
 mod connection;
 mod consumer;
 mod producer;
+pub mod tables;
 pub mod transactions;
 
 use std::rc::Rc;
