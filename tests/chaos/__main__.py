@@ -56,6 +56,8 @@ def parse():
     whole.add_argument("--sarama", action="store_true", help="with sarama's idempotent producer too; not with --secure")
     whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
     whole.add_argument("--transactions", action="store_true", help="with transactional producers, zombies and committed readers")
+    whole.add_argument("--compaction", action="store_true", help="with a compacted topic, and readers that rebuild its table")
+    whole.add_argument("--rows-expire", type=int, default=0, metavar="SECONDS", help="the topic of --compaction has this retention too")
     whole.add_argument("--zones", type=int, default=0, help="the brokers share so many racks, as gathering leads needs")
     whole.add_argument("--flood", action="store_true", help="with heavy writers that pipeline, one under a quota; not with --secure")
     whole.add_argument("--rewinds", action="store_true", help="with operators who rewind groups; not with --secure")
@@ -97,6 +99,8 @@ def run_command(options):
         sys.exit("scripts/chaos: the programs on sarama and KafkaJS cannot log in, so leave out --secure")
     if options.secure and (options.flood or options.rewinds):
         sys.exit("scripts/chaos: the clients of --flood and --rewinds cannot log in, so leave out --secure")
+    if options.rows_expire and not options.compaction:
+        sys.exit("scripts/chaos: --rows-expire needs --compaction")
     if options.machines:
         machines.enter()
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()

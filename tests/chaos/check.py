@@ -9,7 +9,7 @@ import itertools
 import math
 from functools import partial
 
-from chaos import check_freight, check_rewinds, check_status, check_transactions  # noqa: F401 (they add claims)
+from chaos import check_freight, check_rewinds, check_status, check_tables, check_transactions  # noqa: F401 (they add claims)
 from chaos.batches import check_answers, check_groups, check_records  # noqa: F401 (so do these)
 from chaos.check_groups import POLICY_VIOLATION
 from chaos.facts import CLAIMS, Floor, claim

@@ -12,6 +12,9 @@ CAPPED, CAPPED_BATCHES = "capped/0", 20
 # One whose start only DeleteRecords moves.
 TRIMMED = "trimmed/0"
 
+# `delete.retention.ms` of the compacted topic.
+TOMBSTONE_SECONDS = 20
+
 # The topic of the high load, which freight.py records apart. A record takes about this much of a log.
 FREIGHT, FREIGHT_PARTITIONS, FREIGHT_BYTES = "freight", 360, 150
 

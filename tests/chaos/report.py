@@ -63,6 +63,8 @@ def records_summary(history):
     yield from freight_summary(history)
     if outcomes := collections.Counter(event["outcome"] for event in history.of("transaction")):
         yield f"  transactions: {tally(outcomes)}"
+    if rows := sum(len(event["rows"]) for event in history.of("rows")):
+        yield f"  a compacted topic: {rows} records written, and its table rebuilt {sum(it['is_whole'] for it in history.of('table'))} times"
     for op in filter(history.by_op.get, RETRIABLE):
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"

@@ -2,8 +2,9 @@
 
 import dataclasses
 import time
+from functools import partial
 
-from chaos import crowd, flooders, leavers, one_by_one, rewinders, transactions
+from chaos import crowd, flooders, leavers, one_by_one, rewinders, tables, transactions
 from chaos.disasters import lose_a_majority, lose_every_broker
 from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
@@ -38,6 +39,8 @@ class Options:
     sarama: bool = False
     kafkajs: bool = False
     transactions: bool = False
+    compaction: bool = False
+    rows_expire: int = 0
     zones: int = 0
     flood: bool = False
     rewinds: bool = False
@@ -49,6 +52,7 @@ class Options:
             (self.sarama, "sarama", one_by_one.sarama),
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
             (self.transactions, "transactions", transactions.clients),
+            (self.compaction, "tables", partial(tables.clients, retention_seconds=self.rows_expire)),
             (self.flood, "flooders", flooders.clients),
             (self.rewinds, "rewinders", rewinders.clients),
         ]
@@ -60,6 +64,9 @@ def run(folder, port, options):
     recorder, settings, brokers = Recorder(folder / "history", "nemesis"), dict(options.settings), options.brokers
     if options.transactions:
         settings["producers.transactions"] = True
+    if options.compaction:
+        # So that old prefixes are deleted within the run, and under their readers.
+        settings = {"tuning.chore_interval": "500ms", "backup.window": "0s"} | settings
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
     with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR, options.zones) as stage:
         # Beyond three, the last broker is a stranger until it joins under load. Zones begin alike.
@@ -93,5 +100,7 @@ def run(folder, port, options):
             lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.era)
             if options.rewinds:
                 rewinders.sweep(stage.target, recorder)
+            if options.compaction:
+                tables.sweep(stage.target, recorder, "table-restored")
         stage.verify()
         stage.record_bucket()

@@ -22,6 +22,7 @@ RUNS = {
     "pinned": Options(minutes=1, seed=1, faults=PINNED, era=2),
     "freight": Options(minutes=1, seed=1, rate=2000),
     "transactions": Options(minutes=1, seed=1, faults=PINNED, transactions=True),
+    "compaction": Options(minutes=1, seed=1, faults=PINNED, era=2, compaction=True),
 }
 
 

@@ -102,7 +102,29 @@ def moved(*turns):
     return [look(at, turn) if isinstance(turn, list) else step(at, *turn) for at, turn in enumerate([[8, 8], *turns], 10)]
 
 
+def rows(outcome="committed", **written):
+    return event("rows", 10, outcome=outcome, rows={row.replace("_", "-"): ["k", offset] for row, offset in written.items()})
+
+
+def rebuilt(at, *last, transactional=(), wrong=(), is_clean=True):
+    read = event("table", at, table={"k": last} if last else {}, transactional=transactional, wrong=wrong, is_whole=True)
+    return [read, event("tables_settled", at, is_clean=is_clean)]
+
+
 BROKEN = {
+    "a_rebuilt_table_has_the_latest_value_of_every_key": {
+        "a key is lost": [rows(a=0), *rebuilt(50)],
+        "a key expires early": [event("rows_expire", 1, seconds=60), rows(a=0), *rebuilt(50)],
+        "a value is stale": [rows(a=0, b=1), *rebuilt(50, 0, "a")],
+        "a deleted value is back": [rows(a=0, b_tombstone=1), *rebuilt(50, 0, "a")],
+        "a tombstone goes early": [rows(a=0, b_tombstone=1), *rebuilt(15)],
+    },
+    "compaction_alters_and_revives_no_record": {
+        "at another offset": [rows(a=0), *rebuilt(50, 1, "a")],
+        "with another value": [rows(a=0), *rebuilt(50, 0, "a", wrong=["a"])],
+        "aborted": [rows("aborted", a=0), rows(b=1), *rebuilt(50, 1, "b", transactional=["a"])],
+    },
+    "compaction_comes_to_rest_with_only_the_latest_values": {"old values stay": [rows(a=0), *rebuilt(50, 0, "a", is_clean=False)]},
     "offsets_go_back_only_as_asked_wholly_and_once": {
         "a commit lowers them": moved(("commit", 3, "done"), [3, 3]),
         "a late commit lowers them": moved(("commit", 3, "unknown"), [8, 8], [3, 3]),

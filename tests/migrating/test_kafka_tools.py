@@ -9,9 +9,11 @@ from collections import Counter
 from pathlib import Path
 
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
 
-from cluster import ROOT, SMALL_LOG, claim_ports, http, wait_until
+from cluster import ROOT, SMALL_LOG, WEIR, Cluster, claim_ports, http, wait_until
+from kits.older_clusters import finish, roll
+from kits.previous_release import PREVIOUS, needs_previous
 from kits.topics import create
 
 KAFKA = ROOT / "scripts/kafka"
@@ -216,6 +218,57 @@ def test_streams_repartitions_counts_in_windows_and_restores_from_its_changelog(
         # Each run has an empty folder for its state.
         with java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / f"state-{run}"):
             wait_until(lambda: counts() == expected, f"the counts of run {run}", PATIENCE_S)
+
+
+@needs_previous
+def test_streams_and_connect_restore_from_topics_that_are_compacted_after_an_upgrade(tmp_path, ports):
+    quick = SMALL_LOG | {"seal.interval": "500ms", "tuning.chore_interval": "200ms", "backup.window": "0s"}
+    source, lines, now = tmp_path / "in", [], int(time.time() * 1000)
+    with Cluster(tmp_path / "weir", settings=quick, binary=PREVIOUS) as cluster:
+        cluster.start().wait_in_sync()
+        weir, url = Broker(cluster.bootstrap), f"http://127.0.0.1:{next(ports)}"
+        for topic in ["scans", "counts", "lines"]:
+            weir.create(topic)
+        worker = {"bootstrap.servers": weir.bootstrap, "group.id": "connect", "listeners": url, "offset.flush.interval.ms": 500}
+        worker |= {f"{kind}.storage.topic": f"connect-{kind}" for kind in ["config", "offset", "status"]}
+        worker |= {f"{part}.converter": "org.apache.kafka.connect.storage.StringConverter" for part in ["key", "value"]}
+        connect = ["org.apache.kafka.connect.cli.ConnectDistributed", properties(tmp_path / "worker.properties", worker)]
+        values = lambda topic: [value for records in weir.read(topic).values() for _, value, _ in records]
+        keys = lambda topic: [key for records in weir.read(topic).values() for key, _, _ in records]
+
+        def add_connector():
+            with contextlib.suppress(OSError):
+                return http(f"{url}/connectors/in/config", "PUT", {"connector.class": "FileStreamSource", "file": str(source), "topic": "lines"})
+
+        def counts():
+            return {hub: int(count) for records in weir.read("counts").values() for hub, count, _ in records}
+
+        def work(run):
+            """Each program has nothing but its topics to tell it how far it had come."""
+            weir.write("scans", ((f"parcel {n}", f"hub {n % 10}") for n in range(1000)), timestamp=now)
+            lines.extend(f"scan {run} {n}" for n in range(500))
+            source.write_text("".join(f"{line}\n" for line in lines))
+            streams = [Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / f"state-{run}", "statestore.cache.max.bytes=0"]
+            with java(*streams), java(*connect):
+                wait_until(lambda: run > 1 or add_connector(), "Connect", PATIENCE_S)
+                wait_until(lambda: counts() == {f"hub {n}".encode(): 100 * run for n in range(10)}, "the counts", PATIENCE_S)
+                wait_until(lambda: len(values("lines")) >= len(lines), "the lines", PATIENCE_S)
+            assert sorted(values("lines")) == sorted(line.encode() for line in lines)
+
+        work(1)
+        roll(cluster, str(WEIR))
+        finish(cluster, 7)
+        work(2)
+        tables = [it for it in weir.admin.list_topics(timeout=60).topics if "compact" in weir.settings_of(it)["cleanup.policy"]]
+        (changelog,) = [it for it in tables if it.endswith("-changelog")]
+        assert len(tables) == 4 and len(keys(changelog)) == 2000, "they keep every record until they are given a deadline"
+        for topic in tables:
+            deadline = ConfigEntry("max.compaction.lag.ms", "1", incremental_operation=AlterConfigOpType.SET)
+            (altered,) = weir.admin.incremental_alter_configs([ConfigResource("topic", topic, incremental_configs=[deadline])]).values()
+            altered.result()
+        for topic in tables:
+            wait_until(lambda: max(Counter(keys(topic)).values()) == 1, f"{topic} to be compacted", PATIENCE_S)
+        work(3)
 
 
 def test_a_spring_listener_seeks_back_reads_it_all_again_and_goes_on(start_cluster):
