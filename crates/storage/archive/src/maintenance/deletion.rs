@@ -120,7 +120,7 @@ async fn step(
     let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
     let finished = if scope == Scope::All { Step::Finished } else { Step::More(Scope::All) };
-    let mut found = match found.await {
+    let found = match found.await {
         Ok(Some(found)) => found,
         // A step with every topic comes last, and meets whatever one without did.
         Err(failure) if scope == Scope::All => return Err(failure.into()),
@@ -129,14 +129,20 @@ async fn step(
     // While records keep expiring, the start has left such an extent by now, and a later sweep takes it whole.
     let stays =
         |it: &&Extent| archived.uncompacted_start(it.partition).is_some_and(|start| start < it.end);
-    if let Some(left) = &mut found.swept.left
-        && archived.cluster_version().trims_extents()
-    {
+    let mut trimming = found.swept.clone();
+    if let Some(left) = &mut trimming.left {
         let ranges = found.straddled.iter().filter(stays).map(|it| it.object.range);
         ranges.for_each(|range| left.add(range.from, range.to));
     }
     maintenance.delete(archived, &found.doomed, pace).await?;
-    Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {
+    let trims = |catalog: &Catalog| catalog.cluster_version().trims_extents();
+    let swept = if trims(archived) { trimming.clone() } else { found.swept };
+    let mut answer = maintenance.broker.propose(Command::Swept(swept)).await;
+    // The upgrade plans a pass only for the sweeps that were recorded before it.
+    if !trims(archived) && trims(&maintenance.broker.catalog()) {
+        answer = maintenance.broker.propose(Command::Swept(trimming)).await;
+    }
+    Ok(match answer {
         Some(Ok(_)) if !found.more => match found.obstacle {
             Some(failure) if scope == Scope::All => return Err(failure.into()),
             _ => finished,

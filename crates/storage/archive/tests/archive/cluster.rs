@@ -51,6 +51,8 @@ pub struct Cluster {
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
     pub stale_view: Option<Arc<Catalog>>,
+    /// The upgrade is finished just before the next sweep is recorded.
+    pub upgrades_before_a_sweep: Arc<std::sync::atomic::AtomicBool>,
 }
 
 /// Dropping it is a crash.
@@ -115,6 +117,7 @@ impl Cluster {
             batches_per_run: 1,
             records_skip: 0,
             key_count: None,
+            upgrades_before_a_sweep: Arc::default(),
             records_are_late_by: Duration::ZERO,
             clock_is_off_by_ms: 0,
             doubt: 0.0,
@@ -304,6 +307,11 @@ impl LocalBroker for Cluster {
 
     async fn propose(&self, command: Command) -> Option<Result<Outcome, Rejection>> {
         sleep(Duration::from_millis(2)).await;
+        if matches!(&command, Command::Swept(it) if !it.reached.is_empty())
+            && self.upgrades_before_a_sweep.swap(false, std::sync::atomic::Ordering::Relaxed)
+        {
+            self.apply(Command::Upgrade { to: ClusterVersion::NEWEST }).unwrap();
+        }
         let luck: f64 = self.random.lock().unwrap().random();
         let result = (luck >= self.doubt / 2.0).then(|| self.apply(command));
         result.filter(|_| luck >= self.doubt && self.stale_view.is_none())

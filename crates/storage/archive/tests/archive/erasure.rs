@@ -404,6 +404,22 @@ async fn the_records_just_below_a_start_leave_at_every_level_from_version_7_on()
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_records_just_below_a_start_leave_though_the_upgrade_overtakes_their_sweep() {
+    let (mut cluster, [_, trimmed]) = with_long_extents(ClusterVersion::SIXTH).await;
+    cluster.config.backup_window = Duration::ZERO;
+    for broker in (0..3).map(weir_types::BrokerId) {
+        let info = weir_catalog::BrokerInfo { knows: ClusterVersion::NEWEST, ..Default::default() };
+        cluster.apply(Command::Register { broker, info }).unwrap();
+    }
+    let _maintenance = cluster.maintenance();
+    cluster.apply(Command::RaiseStart(vec![(trimmed, Offset(15))])).unwrap();
+    cluster.upgrades_before_a_sweep.store(true, std::sync::atomic::Ordering::Relaxed);
+    sleep(3 * WINDOW).await;
+    assert_eq!(cluster.now().cluster_version(), ClusterVersion::SEVENTH);
+    assert_eq!(leaked(&cluster).len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_start_that_keeps_moving_has_nothing_copied() {
     let (cluster, partitions) = with_long_extents(ClusterVersion::NEWEST).await;
     let _maintenance = cluster.maintenance();
