@@ -207,3 +207,8 @@ So the refusal was right, but the status advised everything except a purge. It n
 **`--reshaping --survivors --wild transactions 7100236` at dcf86e30** never got a log below half full. Sealing had not stopped: the oldest record was 1.9 s old, and the shard took 150 KB/s at 71% full.
 One of the catalog's voters had a full disk and another had no free space, and the catalog's commits came in bursts, with gaps of 150 to 300 ms. The shard records one seal at a time, and got about 10 through in a second.
 The plan cuts ranges at 4 KiB, where the settings allow no less than 64 KiB. Neither the broker nor the oracle was changed, so such a seed can fail again.
+
+About 1,000 fresh seeds over all the plans then found two more:
+
+- `--rotting 9400031`: trimmed records never left the bucket. A sweep that was made at cluster version 6 was recorded just after the upgrade, and so too late for the pass that the upgrade plans. Such a sweep is now recorded again, with the extents that it ends in. That is still missed if the catalog's leader fails in that moment.
+- `--lasting --wild watch 9400179`: a new group was refused for good. One broker was paused and the other two clocks were a year apart, so no deleted topic was purged. There too the operator now follows the status's advice.

@@ -94,7 +94,11 @@ pub async fn commit_in_every_partition(world: &Rc<World>) {
             let offset = world.oracle.borrow().records.reached(id);
             let broker = coordinator(world, group)?;
             let reply = commit_offset(world, &broker, group, None, id, offset);
-            matches!(reply.await?, GroupReply::Each(results) if results[0].is_ok()).then_some(())
+            let is_ok = matches!(reply.await?, GroupReply::Each(results) if results[0].is_ok());
+            if !is_ok {
+                super::undelete::purge_topics_if_advised(world).await;
+            }
+            is_ok.then_some(())
         };
         world.eventually(&format!("{group} commits in {id}"), is_taken).await;
     }))

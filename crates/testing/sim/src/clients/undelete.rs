@@ -14,7 +14,7 @@ use super::admin::{PASSING_TOPIC, create, dated_command};
 use super::member::{ask, coordinator, send};
 use super::producer::{write_by_old_name, write_one};
 use super::{any_broker, next_turn, patiently};
-use crate::world::World;
+use crate::world::{Process, World};
 
 const TOPIC: &str = "mistaken";
 const GROUP: &str = "mistaken";
@@ -57,6 +57,22 @@ pub async fn bring_topics_back(world: &Rc<World>) -> Option<()> {
 /// It does what the status then advises. `Some` once no topic is left to purge.
 pub async fn free_room_for_groups(world: &Rc<World>) -> Option<()> {
     join_all(world.groups_of_blunders.take().iter().map(|it| delete_group(world, it))).await;
+    purge_unwanted_topics(world).await
+}
+
+/// While the clocks that are up disagree, no topic is purged by itself.
+pub async fn purge_topics_if_advised(world: &Rc<World>) {
+    let advises = |process: Rc<Process>| {
+        let view = process.node_client.view();
+        let mut troubles = view.brokers.values().flat_map(|it| &it.troubles);
+        troubles.any(|it| it.contains("purge the deleted topics"))
+    };
+    if world.cluster().serving().any(advises) {
+        purge_unwanted_topics(world).await;
+    }
+}
+
+async fn purge_unwanted_topics(world: &Rc<World>) -> Option<()> {
     let catalog = world.cluster().catalog()?;
     let unwanted = catalog.stored_topics().filter(|it| it.name.starts_with(PASSING_TOPIC));
     let deletions = Vec::from_iter(unwanted.filter_map(|it| it.deletion()));
