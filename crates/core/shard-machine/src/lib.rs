@@ -290,6 +290,7 @@ impl Machine for ShardMachine {
         }
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
+            (ShardEvent::Tick(pace), Some(replica)) => replica.tick(now, pace),
             (ShardEvent::ProduceInTransaction(produce), _) => {
                 let (from, produce, since) = *produce;
                 self.produce_in_transaction(now, from, produce, since)

@@ -24,6 +24,7 @@ use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
 use crate::descriptors::{for_clients, for_small_gets, threads_within_limit};
 use crate::driver::{Driver, Outlets};
+use crate::entry_ticks::EntryTicks;
 use crate::log_thread::LogThread;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
@@ -131,6 +132,7 @@ struct Broker<'a> {
     accounts: Accounts,
     connections: ConnectionCounts,
     expiries: Expiries,
+    ticks: Arc<EntryTicks>,
     /// `None` on an open cluster.
     security: Option<Arc<Security>>,
 }
@@ -150,6 +152,7 @@ impl<'a> Broker<'a> {
         let security = settings.logins(pools.logins.handle(), &node)?;
         Ok(Self {
             expiries: Expiries::default(),
+            ticks: Arc::new(EntryTicks::new(config.entry_pace)),
             security,
             settings,
             config,
@@ -183,6 +186,7 @@ impl<'a> Broker<'a> {
                 ..wire_config(settings)
             },
             nap: settings.tuning.client_nap,
+            ticks: self.ticks.clone(),
         };
         pools
             .background
@@ -289,6 +293,7 @@ impl<'a> Broker<'a> {
             links: Links::default(),
             views,
             threads: Arc::new(ShardThreads::start(first.clone(), count)?),
+            ticks: self.ticks.clone(),
             reader: log.reader(),
             bucket: self.bucket.clone(),
             bucket_jobs: Default::default(),

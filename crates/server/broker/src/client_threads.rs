@@ -21,6 +21,7 @@ use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, Wire, WireConfig};
 use crate::awake_time::AwakeTime;
 use crate::connection_counts::Counted;
 use crate::connection_slots::ConnectionSlot;
+use crate::entry_ticks::EntryTicks;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
@@ -39,6 +40,7 @@ pub(crate) struct ClientThreads {
     pub cold: ColdReader,
     pub wire: WireConfig,
     pub nap: Duration,
+    pub ticks: Arc<EntryTicks>,
 }
 
 /// A connection that has logged in, between two threads.
@@ -73,7 +75,7 @@ impl ClientThreads {
     pub fn spawn(&self, of_each_role: usize) -> io::Result<Arc<Dealer>> {
         let (admin, requests) = mpsc::unbounded_channel();
         let name = "admin-requests".into();
-        self.spawn_one(name, Routes::default(), Arc::default(), async move |wire, _| {
+        self.spawn_one(name, Routes::default(), Arc::default(), None, async move |wire, _| {
             weir_process::lower_thread_priority(OTHERS_NICER);
             answer_forwarded(wire, requests).await;
         })?;
@@ -88,7 +90,7 @@ impl ClientThreads {
 
             let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
             let (name, at) = (format!("producers-{number}"), here(Role::Producer));
-            self.spawn_one(name, both_routes, at.awake(), |wire, pauses| {
+            self.spawn_one(name, both_routes, at.awake(), Some(number), |wire, pauses| {
                 at.serve_all(wire, pauses, producing)
             })?;
 
@@ -107,11 +109,19 @@ impl ClientThreads {
         name: String,
         routes: Routes,
         awake: Arc<AwakeTime>,
+        among_producers: Option<usize>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>, Rc<ShortPauses>) + Send + 'static,
     ) -> io::Result<()> {
-        let Self { node, cold, wire, nap } = self.clone();
+        let Self { node, cold, wire, nap, ticks } = self.clone();
         let (router, answers) = node.add_router();
-        let coalescing = PollCoalescing { nap, answers: answers.clone(), awake };
+        let coalescing = PollCoalescing {
+            nap,
+            answers: answers.clone(),
+            awake,
+            ticks,
+            among_producers,
+            node: node.clone(),
+        };
         threads::dedicated(name, Some(coalescing), move || {
             let pauses = Rc::new(ShortPauses::new());
             let client = NodeClient::open(node, cold, router, answers, pauses.clone());

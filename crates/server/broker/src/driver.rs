@@ -14,6 +14,7 @@ use weir_types::{Moment, ShardId};
 use weir_wal::LogReader;
 
 use crate::clock;
+use crate::entry_ticks::EntryTicks;
 use crate::log_thread::Flushes;
 use crate::node_handle::{Inbox, Input, NodeHandle};
 use crate::peers::Links;
@@ -22,6 +23,8 @@ use crate::shard_threads::ShardThreads;
 
 /// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+/// A paced shard has turns often enough that its other timers need no wake-ups of their own.
+const WAIT_FOR_A_TICK: Duration = Duration::from_millis(2);
 
 /// Where the contents of the outboxes go.
 pub(crate) struct Outlets {
@@ -29,6 +32,7 @@ pub(crate) struct Outlets {
     pub links: Links,
     pub views: watch::Sender<Arc<View>>,
     pub threads: Arc<ShardThreads>,
+    pub ticks: Arc<EntryTicks>,
     pub reader: LogReader,
     pub bucket: Arc<dyn Bucket>,
     pub bucket_jobs: BucketJobs,
@@ -94,9 +98,14 @@ impl<E: Send + 'static> Driver<E> {
             }
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
+            self.inbox.promise_a_look((paced_until > now).then(|| clock.instant(paced_until)));
             if paced_until > now {
-                self.inbox.promise_a_look(clock.instant(paced_until));
-                wake = wake.min(paced_until);
+                self.outlets
+                    .ticks
+                    .note_paced_shard(now, paced_until, || self.outlets.threads.awake_for());
+                if wake > now {
+                    wake = paced_until.min(wake + WAIT_FOR_A_TICK);
+                }
             }
             // The thread's other tasks and sockets are served only while this task waits.
             if wake <= now || !self.inbox.is_empty() {

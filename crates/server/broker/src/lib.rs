@@ -37,6 +37,7 @@ mod connection_slots;
 mod costly_sum;
 mod descriptors;
 mod driver;
+mod entry_ticks;
 mod founding;
 mod last_heard;
 mod log_thread;

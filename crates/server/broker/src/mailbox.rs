@@ -60,8 +60,13 @@ impl<T> Mailbox<T> {
         self.post([item]);
     }
 
-    pub fn promise_a_look(&self, at: Instant) {
-        self.lock().promised_look = Some(at);
+    pub fn has_promised_a_look(&self) -> bool {
+        self.lock().promised_look.is_some()
+    }
+
+    /// The promise stands until the next, or `None`. The receiver must then see whether the mailbox is empty.
+    pub fn promise_a_look(&self, at: Option<Instant>) {
+        self.lock().promised_look = at;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -94,7 +99,7 @@ impl<T> Mailbox<T> {
     /// Swaps the contents for `empty`, whose memory is then used again.
     pub fn take(&self, empty: &mut Vec<T>) {
         let mut contents = self.lock();
-        (contents.receiver, contents.promised_look) = (None, None);
+        contents.receiver = None;
         std::mem::swap(&mut contents.items, empty);
     }
 
@@ -131,7 +136,7 @@ mod tests {
             ("after it", None, 1),
             ("as it is due", Some(Duration::ZERO), 2),
         ] {
-            look_in.inspect(|&wait| mailbox.promise_a_look(Instant::now() + wait));
+            mailbox.promise_a_look(look_in.map(|wait| Instant::now() + wait));
             let arrival = std::pin::pin!(mailbox.arrival());
             assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
             mailbox.post_for_next_look(item);

@@ -121,6 +121,12 @@ impl NodeHandle {
         read(&self.mailboxes.shards).values().for_each(|inbox| inbox.post([input()]));
     }
 
+    pub fn tick_paced_shards(&self, pace: Duration) {
+        for inbox in read(&self.mailboxes.shards).values().filter(|it| it.has_promised_a_look()) {
+            inbox.post([Input::Event(ShardEvent::Tick(pace))]);
+        }
+    }
+
     pub fn answer(&self, router: RouterId, answers: Answers) {
         read(&self.mailboxes.routers)[usize::from(router.0)].post([answers]);
     }

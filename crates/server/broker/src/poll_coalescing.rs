@@ -4,7 +4,8 @@
 //! pays for it too. So a busy thread takes a short sleep, which no client interrupts, before it looks
 //! at its sockets again, and then finds dozens of requests. Network cards do the same with their
 //! interrupts. A quiet thread never does this, so a lone producer does not wait. A shard's answers
-//! do end the sleep, since they come dozens at a time anyway.
+//! do end the sleep, since they come dozens at a time anyway. While a shard is paced, the sleep
+//! keeps to the `entry_ticks`.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use std::time::{Duration, Instant};
 use weir_node::Answers;
 
 use crate::awake_time::AwakeTime;
+use crate::entry_ticks::EntryTicks;
 use crate::mailbox::Mailbox;
+use crate::node_handle::NodeHandle;
 
 /// A sleep must gather this many requests, on average, to be worth its delay.
 const WORTHWHILE: f32 = 1.0;
@@ -30,6 +33,10 @@ pub(crate) struct PollCoalescing {
     pub nap: Duration,
     pub answers: Arc<Mailbox<Answers>>,
     pub awake: Arc<AwakeTime>,
+    pub ticks: Arc<EntryTicks>,
+    /// The thread's number, if it is a producers' thread.
+    pub among_producers: Option<usize>,
+    pub node: NodeHandle,
 }
 
 pub(crate) fn count_request() {
@@ -40,8 +47,19 @@ impl PollCoalescing {
     /// Call when the thread has nothing left to do, before it waits for its sockets.
     pub fn sleep(&self) {
         self.awake.falls_asleep();
-        if REQUESTS.get() >= WORTHWHILE * AVERAGED_OVER {
-            self.answers.nap(self.nap.saturating_sub(WOKE_AT.get().elapsed()));
+        let is_busy = REQUESTS.get() >= WORTHWHILE * AVERAGED_OVER;
+        let (clock, woke_at) = (self.node.clock, WOKE_AT.get());
+        let (now, looked) = (clock.now(), clock.moment(woke_at));
+        let next = match self.among_producers {
+            Some(thread) => self.ticks.for_producers(thread, now, looked, is_busy),
+            None => self.ticks.for_consumers(now, looked),
+        };
+        if let Some(pace) = next.tells_the_shards {
+            self.node.tick_paced_shards(pace);
+        }
+        if is_busy {
+            let until = next.looks_at.map_or(woke_at + self.nap, |at| clock.instant(at));
+            self.answers.nap(until.saturating_duration_since(Instant::now()));
         }
     }
 

@@ -17,9 +17,9 @@ use crate::mailbox::Mailbox;
 
 /// A message takes three: a socket is read, a shard has its turn, and a socket is written.
 const PASSES_BETWEEN_LOOKS: usize = 4;
-/// A *round* is all that a thread does between two looks at its sockets. An entry waits for four, so
-/// longer ones than this delay its acknowledgement by more than the pace does.
-const LONG_ROUND: Duration = Duration::from_micros(500);
+/// A *round* is all that a thread does between two looks at its sockets. A tick's work comes all at once, so
+/// only a round that outlasts the usual pace shows a queue.
+const LONG_ROUND: Duration = Duration::from_micros(1500);
 
 #[derive(Default)]
 pub(crate) struct RunQueue {

@@ -20,8 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// These are shares of a thread's time. How busy it is says little by itself, because a busier thread
 /// does more in each round. So it must also spend this much in long rounds.
 const SPREAD_ABOVE: f64 = 0.85;
-const BACKED_UP_ABOVE: f64 = 0.3;
-const GATHER_BELOW: f64 = 0.8;
+const BACKED_UP_ABOVE: f64 = 0.6;
+/// Together they take much less than this sum, since they no longer wake each other.
+const GATHER_BELOW: f64 = 0.92;
 /// A task that came back in every lull would let the work pile up again before each of its moves.
 const LOOKS_BEFORE_GATHERING: u32 = 20;
 /// A move must relieve its thread by this much, and leave the new one that much less busy than the old.
@@ -71,6 +72,11 @@ impl ShardThreads {
             thread.handle().spawn(async move { queues[number].run().await });
         }
         Ok(Self { threads, queues, tasks: Mutex::default() })
+    }
+
+    /// Summed over the threads.
+    pub fn awake_for(&self) -> Duration {
+        self.threads.iter().map(|it| it.awake().total()).sum()
     }
 
     /// For what never moves, and never ends.
@@ -169,15 +175,15 @@ mod tests {
     #[test]
     fn a_small_load_stays_on_one_thread_and_comes_back_to_it() {
         assert_eq!(moved(0.1, &[0.95, 0.0], &[(0, 0.3), (0, 0.2)]), None);
-        assert_eq!(moved(0.5, &[0.5, 0.0], &[(0, 0.3), (0, 0.2)]), None);
+        assert_eq!(moved(0.7, &[0.5, 0.0], &[(0, 0.3), (0, 0.2)]), None);
         assert_eq!(moved(0.1, &[0.2, 0.2], &[(0, 0.1), (1, 0.2)]), Some((1, 0)));
         assert_eq!(moved(0.1, &[0.6, 0.4], &[(0, 0.1), (1, 0.4)]), None);
     }
 
     #[test]
     fn a_thread_on_which_work_queues_gives_its_busiest_task_to_the_idlest() {
-        assert_eq!(moved(0.5, &[0.9, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
-        assert_eq!(moved(0.5, &[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
+        assert_eq!(moved(0.7, &[0.9, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
+        assert_eq!(moved(0.7, &[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
     }
 
     #[test]

@@ -19,6 +19,8 @@ use crate::quotas::{Grant, SpaceRequest};
 use crate::{Done, FlushId, PeerMessage, Refusal, WriteTimes};
 
 pub enum ShardEvent {
+    /// The requests that came before a tick of this pace have all been passed on. It need never come.
+    Tick(std::time::Duration),
     // From a router.
     Produce(Produce),
     ProduceInTransaction(Box<(Transactor, Produce, WriteTimes)>),

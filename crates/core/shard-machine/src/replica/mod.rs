@@ -10,6 +10,7 @@ mod draining;
 mod following;
 mod in_flight;
 pub(crate) mod lost_checkpoint;
+mod pace;
 mod proposing;
 mod restoring;
 mod transactions;
@@ -30,6 +31,7 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, Shard
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::{CheckpointDownload, OwnDigest};
+use self::pace::Pace;
 use self::restoring::Restoring;
 use crate::follower::ShardFollower;
 use crate::leader::sealing::{has_diverged, lost_entry};
@@ -50,6 +52,7 @@ pub(crate) struct ShardReplica {
     unrest: weir_group::Unrest,
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
+    pace: Pace,
     shard: Shard,
     /// The last entry that `shard` has followed.
     applied: LogIndex,
@@ -91,6 +94,7 @@ impl ShardReplica {
             has_news: false,
             unrest: Default::default(),
             next_entry_at: Moment::START,
+            pace: Pace::default(),
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             applied: LogIndex(0),

@@ -65,6 +65,11 @@ impl ShardReplica {
         }
     }
 
+    /// See [`ShardEvent::Tick`](weir_machine::ShardEvent::Tick).
+    pub fn tick(&mut self, now: Moment, pace: Duration) {
+        self.pace.tick(now, pace, &mut self.next_entry_at);
+    }
+
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
         // These were queued before this replica had applied that far.
         if self.shard.may_have_renamed_since(turn.catalog.version()) {
@@ -127,8 +132,8 @@ impl ShardReplica {
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
-            self.next_entry_at =
-                if is_shared { turn.now.next_tick(turn.config.entry_pace) } else { turn.now };
+            let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
+            self.next_entry_at = if is_shared { paced } else { turn.now };
 
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {
