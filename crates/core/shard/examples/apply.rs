@@ -26,13 +26,16 @@ fn main() {
             entries.iter().for_each(|entry| shards.iter_mut().for_each(|it| apply(it, entry)));
             began.elapsed() / batches
         };
+        let young = (0..5).map(|_| per_batch(&mut shards)).sum::<Duration>() / 5;
         let steady = (0..10).map(|_| per_batch(&mut shards)).min().expect("there are 10");
         let usual = checkpoint(&mut shards[0]);
         shards.iter_mut().for_each(|it| apply(it, &Bytes::new()));
         let first = per_batch(&mut shards);
         let later = (0..5).map(|_| per_batch(&mut shards)).min().expect("there are 5");
         println!("{} shards of {} pairs", shards.len(), producers * PARTITIONS);
-        println!("  {steady:?} a batch; under a new leader {first:?}, then {later:?}\n  {usual}");
+        println!(
+            "  {steady:?} a batch, {young:?} in the first five; under a new leader {first:?}, then {later:?}\n  {usual}"
+        );
     }
 }
 

@@ -99,6 +99,8 @@ impl Packer {
             }
         }
         self.last_time = header.max_timestamp;
+        let ahead = self.entry.spare_capacity_mut().get(READ_AHEAD..READ_AHEAD + records.len());
+        weir_types::prefetch(ahead.unwrap_or_default());
         self.entry.extend_from_slice(records);
     }
 
@@ -197,6 +199,12 @@ pub(crate) struct RowReader<'a> {
 impl RowReader<'_> {
     pub fn is_done(&self) -> bool {
         self.table.is_empty() && self.records_left == 0
+    }
+
+    /// The next few dozen rows, and as many again.
+    #[inline]
+    pub fn prefetch(&self) {
+        weir_types::prefetch_start(self.table, READ_AHEAD);
     }
 
     /// `None` if there is no next row, or it is malformed.

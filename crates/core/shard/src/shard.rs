@@ -280,14 +280,15 @@ impl Shard {
     ) -> Result<(), Undecodable> {
         let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
         let mut outcomes = [AppendOutcome::Refused(Refusal::NotLeader); LOOKED_UP_TOGETHER];
+        let mut guesses = Default::default();
         while !rows.is_done() {
+            rows.prefetch();
             while batches.len() < LOOKED_UP_TOGETHER && !rows.is_done() {
                 batches.push(rows.next().ok_or(Undecodable::Malformed)?);
             }
-            self.ledger.warm_up(&batches);
-            for (row, outcome) in batches.iter().zip(&mut outcomes) {
-                *outcome =
-                    self.ledger.append(row.partition, &row.header, row.fingerprint, row.user);
+            self.ledger.warm_up(&batches, &mut guesses);
+            for ((row, &guess), outcome) in batches.iter().zip(&guesses).zip(&mut outcomes) {
+                *outcome = self.ledger.append_row(row, guess);
                 if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;

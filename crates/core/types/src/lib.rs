@@ -51,7 +51,7 @@ pub use keyed_map::KeyedMap;
 pub use limit::{Demand, Limit};
 pub use log_digest::LogDigest;
 pub use marker::{MarkerTag, marker_before};
-pub use prefetch::{prefetch, prefetch_after, prefetch_whole};
+pub use prefetch::{prefetch, prefetch_after, prefetch_at, prefetch_start, prefetch_whole};
 pub use producer_id::Pipelining;
 pub use record::{Record, RecordTime};
 pub use since::Since;

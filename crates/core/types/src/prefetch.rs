@@ -15,6 +15,12 @@ pub fn prefetch<T>(memory: &[T]) {
     lines(memory.as_ptr().addr(), size_of_val(memory).min(MOST_BYTES));
 }
 
+/// Up to so many of its first bytes, which will be read in no order, or between other work.
+#[inline]
+pub fn prefetch_start<T>(memory: &[T], bytes: usize) {
+    lines(memory.as_ptr().addr(), size_of_val(memory).min(bytes));
+}
+
 /// Where so many more items would go, if they were appended to `filled`.
 #[inline]
 pub fn prefetch_after<T>(filled: &[T], items: usize) {
@@ -25,6 +31,12 @@ pub fn prefetch_after<T>(filled: &[T], items: usize) {
 #[inline]
 pub fn prefetch_whole<T: ?Sized>(value: &T) {
     lines(std::ptr::from_ref(value).addr(), size_of_val(value));
+}
+
+/// For memory to which no reference can be had without reading it.
+#[inline]
+pub fn prefetch_at<T>(start: *const T, bytes: usize) {
+    lines(start.addr(), bytes);
 }
 
 #[inline(always)]

@@ -11,6 +11,7 @@ mod partition_map;
 mod sweep;
 mod topics;
 mod transactions;
+mod warming;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,16 +20,16 @@ use bytes::Bytes;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedArrivals, UnarchivedTopics};
 use weir_group::Groups;
 use weir_transaction::Transactions;
-use weir_types::prefetch_whole;
 use weir_types::{
-    CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
-    TopicId, UNSEALED_OFFSET_LIMIT, UserKey, format,
+    CatalogVersion, LogDigest, LogIndex, Offset, PartitionId, Sequence, TopicId,
+    UNSEALED_OFFSET_LIMIT, format,
 };
 
 use self::allowance::Allowance;
 use self::partition::{Partition, Span, Spans};
 use self::partition_map::PartitionMap;
 use self::sweep::Sweep;
+use self::warming::Guess;
 use crate::packing::Row;
 use crate::producers::producer::Content;
 use crate::producers::{SequenceCheck, Uptime};
@@ -111,57 +112,19 @@ impl Ledger {
         self.partitions.get(&id).map(|partition| partition.open)
     }
 
-    /// Brings what these batches will need into the processor's cache, and changes nothing.
-    ///
-    /// One append waits for memory five times in a row. In these short loops nothing depends on the
-    /// step before, so the processor waits for many batches at once.
-    pub fn warm_up(&self, batches: &[Row]) {
-        let mut partitions = [None; LOOKED_UP_TOGETHER];
-        for (row, partition) in batches.iter().zip(&mut partitions) {
-            *partition = self.partitions.get(&row.partition);
+    #[inline(always)]
+    pub fn append_row(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
+        if row.header.is_transactional() {
+            return self.append_in_transaction(row, guess);
         }
-        let mut found = [None; LOOKED_UP_TOGETHER];
-        for ((row, partition), found) in batches.iter().zip(partitions).zip(&mut found) {
-            partition.inspect(|it| prefetch_whole(*it));
-            let producer = row.header.sequence().map(|it| it.producer);
-            *found = partition.map(|it| &it.producers.table).zip(producer);
-        }
-        let tables = || found[..batches.len()].iter().flatten();
-        tables().for_each(|(table, _)| table.prefetch_directory());
-        tables().for_each(|(table, _)| table.prefetch_list_of_pages());
-        let mut pages = [None; LOOKED_UP_TOGETHER];
-        for (&(table, producer), page) in tables().zip(&mut pages) {
-            *page = table.page_of(producer).inspect(|it| it.prefetch()).zip(Some(producer));
-        }
-        for (page, producer) in pages[..batches.len()].iter().flatten() {
-            page.prefetch_row(*producer);
-        }
-    }
-
-    #[inline]
-    pub fn append(
-        &mut self,
-        id: PartitionId,
-        batch: &Header,
-        fingerprint: Option<Fingerprint>,
-        user: UserKey,
-    ) -> AppendOutcome {
-        if batch.is_transactional() {
-            return self.append_in_transaction(id, batch, fingerprint, user);
-        }
-        self.append_records(id, batch, fingerprint, user)
+        self.append_records(row, guess)
     }
 
     #[inline(always)]
-    fn append_records(
-        &mut self,
-        id: PartitionId,
-        batch: &Header,
-        fingerprint: Option<Fingerprint>,
-        user: UserKey,
-    ) -> AppendOutcome {
+    fn append_records(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
+        let &Row { partition: id, header: ref batch, fingerprint, user } = row;
         let is_deleted = self.is_deleted(id.topic);
-        let Some(partition) = self.partitions.get_mut(&id) else {
+        let Some(partition) = self.partitions.get_mut_near(&id, guess.partition) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
             let refusal = if is_alive { Refusal::NotLeader } else { Refusal::UnknownPartition };
@@ -187,7 +150,8 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         let content = Content::new(count, fingerprint, batch.append_time());
-        let continues = |it| partition.producers.continue_steadily((it, content), base, clock);
+        let continues =
+            |it| partition.producers.continue_steadily((it, content), guess.row, base, clock);
         if !batch.sequence().is_none_or(continues) {
             match partition.admit(batch, (fingerprint, user), clock, census, self.is_at_version_7) {
                 SequenceCheck::New => {}

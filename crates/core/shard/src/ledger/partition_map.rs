@@ -8,7 +8,7 @@
 use rustc_hash::FxHashMap;
 // See `producers::table`.
 use triomphe::Arc;
-use weir_types::PartitionId;
+use weir_types::{PartitionId, prefetch_at, prefetch_whole};
 
 use super::partition::Partition;
 
@@ -33,8 +33,34 @@ impl PartitionMap {
 
     #[inline]
     pub fn get(&self, id: &PartitionId) -> Option<&Partition> {
-        let place = *self.places.get(id)? as usize;
-        self.pages[place / IN_A_PAGE][place % IN_A_PAGE].as_ref().map(|(_, it)| it)
+        self.at(self.place_of(id)?)
+    }
+
+    #[inline(always)]
+    pub fn place_of(&self, id: &PartitionId) -> Option<u32> {
+        self.places.get(id).copied()
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, place: u32) {
+        if let Some(page) = self.pages.get(place as usize / IN_A_PAGE) {
+            // A write first reads the count of references.
+            prefetch_at(page.heap_ptr(), 1);
+            prefetch_whole(&page[place as usize % IN_A_PAGE]);
+        }
+    }
+
+    #[inline(always)]
+    pub fn at(&self, place: u32) -> Option<&Partition> {
+        self.slot_at(place)?.as_ref().map(|(_, it)| it)
+    }
+
+    /// Like `get_mut`, but quicker if the partition is at that place.
+    #[inline(always)]
+    pub fn get_mut_near(&mut self, id: &PartitionId, guess: u32) -> Option<&mut Partition> {
+        let is_there = matches!(self.slot_at(guess), Some(Some((there, _))) if there == id);
+        let place = if is_there { guess } else { self.place_of(id)? };
+        self.slot(place).as_mut().map(|(_, it)| it)
     }
 
     #[inline]
@@ -80,6 +106,11 @@ impl PartitionMap {
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Partition> {
         self.iter_mut().map(|(_, it)| it)
+    }
+
+    #[inline(always)]
+    fn slot_at(&self, place: u32) -> Option<&Slot> {
+        Some(&self.pages.get(place as usize / IN_A_PAGE)?[place as usize % IN_A_PAGE])
     }
 
     #[inline(always)]

@@ -8,7 +8,9 @@ mod table;
 
 use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};
-use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
+use weir_types::{
+    BatchBuilder, Fingerprint, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT, UserKey,
+};
 
 use super::*;
 use crate::{StandIn, Uptime};
@@ -79,6 +81,18 @@ fn offsets_come_back_with_their_topic_whether_the_ledger_or_its_leader_set_them_
             }
             assert_eq!(ledger.groups.count(), groups);
         }
+    }
+}
+
+impl Ledger {
+    fn append(
+        &mut self,
+        partition: PartitionId,
+        &header: &weir_types::Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
+        self.append_row(&Row { partition, header, fingerprint, user }, Guess::default())
     }
 }
 

@@ -8,10 +8,11 @@ use weir_catalog::MoveRole;
 use weir_transaction::{Changes, MovedParts, Outcome, Participant, Partitions};
 use weir_types::{
     Decision, Fingerprint, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
-    TransactionRefusal, UserKey, format,
+    TransactionRefusal, format,
 };
 
-use super::Ledger;
+use super::{Guess, Ledger};
+use crate::packing::Row;
 use crate::{AppendOutcome, Appended, Disaster, MoveStage, Refusal};
 
 /// The leader lets no batch through whose part is not on its way, so a retry will find out more.
@@ -20,13 +21,8 @@ const NO_PART: AppendOutcome =
 
 impl Ledger {
     #[inline(never)]
-    pub(super) fn append_in_transaction(
-        &mut self,
-        id: PartitionId,
-        batch: &Header,
-        fingerprint: Option<Fingerprint>,
-        user: UserKey,
-    ) -> AppendOutcome {
+    pub(super) fn append_in_transaction(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
+        let &Row { partition: id, header: ref batch, fingerprint, .. } = row;
         let Some(sequence) = batch.sequence() else { return NO_PART };
         let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
         if batch.is_marker() {
@@ -49,7 +45,7 @@ impl Ledger {
                 let is_the_first = part.is_some_and(|it| it.first.is_none());
                 partition.producers.is_doubted_in_vain(sequence, is_the_first, self.clock)
             });
-        let outcome = self.append_records(id, batch, fingerprint, user);
+        let outcome = self.append_records(row, guess);
         if let AppendOutcome::Appended(at, _) = outcome {
             self.transactions.parts.wrote(id, instance.producer, at.base);
             if is_doubted_in_vain {

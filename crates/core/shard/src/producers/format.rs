@@ -13,7 +13,7 @@ use crate::gaps::attempts::Gap;
 use crate::producers::census::Census;
 use crate::producers::moving::Chunk;
 use crate::producers::producer::{Content, Producer, REMEMBERED};
-use crate::producers::row::{MOST_LEADERS, Row, flag};
+use crate::producers::row::{MOST_LEADERS, Row, Words, flag};
 use crate::producers::table::Table;
 use crate::producers::{Producers, Uptime};
 
@@ -29,12 +29,17 @@ const HAS_TIMES: u64 = 32;
 /// Since cluster version 7.
 const HAS_STORED_AHEAD: u64 = 64;
 
+const USUAL_ROW_BYTES: usize = 48;
+/// More than [`RowWriter::put_words`] can write for a usual row, with a word to spare.
+const SCRATCH_BYTES: usize = 128;
+
 pub(crate) fn pack_table(producers: &Producers, horizon: Uptime) -> proto::ProducerTable {
     let &Producers { ref table, leader_began, known_from, round, rewritten, awaited_chunks } =
         producers;
     let mut writer = RowWriter::default();
+    writer.out.reserve(table.row_count() * USUAL_ROW_BYTES);
     let rows = table.rows().filter(|row| row.changed() >= horizon);
-    rows.for_each(|row| writer.put(row.id(), &row.to_row()));
+    rows.for_each(|row| writer.put_words(row));
     proto::ProducerTable {
         rows: writer.finish(),
         leader_start_offset: leader_began.map(|(end, _)| end.0),
@@ -128,6 +133,37 @@ impl RowWriter {
         known.iter().chain(earlier).for_each(|producer| self.put_producer(producer, changed));
     }
 
+    /// Writes the same bytes as `put`. Every replica writes all its rows at each cut, so a usual one is not unpacked.
+    #[inline]
+    fn put_words(&mut self, row: Words) {
+        let Some(known) = row.usual().filter(|_| row.user() == self.last.user) else {
+            return self.put(row.id(), &row.to_row());
+        };
+        let (last, batches) = (&mut self.last, known.batches());
+        let start = self.out.len();
+        self.out.extend_from_slice(&[0; SCRATCH_BYTES]);
+        let mut out = Scratch { bytes: &mut self.out[start..], len: 0 };
+        out.put(row.id().0 - last.id);
+        out.put_byte(KNOWN);
+        out.put_signed(row.changed().0.wrapping_sub(last.changed).cast_signed().into());
+        out.put_byte(batches.len() as u64 | flag(known.epoch != 0, HAS_EPOCH));
+        if known.epoch != 0 {
+            out.put_signed(known.epoch.into());
+        }
+        out.put(known.next.cast_unsigned().into());
+        out.put_signed(known.base.0.wrapping_sub(last.base).cast_signed());
+        let mut end = out.len;
+        for (count, fingerprint, step) in batches {
+            out.put(count.into());
+            out.put_word(fingerprint.into(), size_of::<u32>());
+            // The oldest has no step.
+            end = out.len;
+            out.put(step.into());
+        }
+        self.out.truncate(start + end);
+        (last.id, last.changed, last.base) = (row.id().0, row.changed().0, known.base.0);
+    }
+
     fn put_producer(&mut self, producer: &Producer, changed: Uptime) {
         let (Self { out, last }, &Producer { epoch, overlaps_for, last_seen, next, base, .. }) =
             (self, producer);
@@ -173,6 +209,44 @@ impl RowWriter {
 
     pub fn finish(self) -> Bytes {
         self.out.into_boxed_slice().into()
+    }
+}
+
+/// Writes varints with no branch on their lengths, which in rows are too irregular for the processor to predict.
+struct Scratch<'a> {
+    bytes: &'a mut [u8],
+    len: usize,
+}
+
+impl Scratch<'_> {
+    #[inline(always)]
+    fn put(&mut self, mut value: u64) {
+        const GOES_ON: u64 = 0x8080_8080;
+        let sevens =
+            |it: u64| it & 0x7f | it << 1 & 0x7f00 | it << 2 & 0x7f_0000 | it << 3 & 0x7f00_0000;
+        while value >> 28 != 0 {
+            self.put_word(sevens(value) | GOES_ON, 4);
+            value >>= 28;
+        }
+        let last = (sevens(value) | 1).ilog2() / 8;
+        self.put_word(sevens(value) | GOES_ON >> (32 - 8 * last), last as usize + 1);
+    }
+
+    #[inline(always)]
+    fn put_signed(&mut self, value: i64) {
+        self.put(((value << 1) ^ (value >> 63)) as u64);
+    }
+
+    #[inline(always)]
+    fn put_byte(&mut self, byte: u64) {
+        self.put_word(byte, 1);
+    }
+
+    /// Keeps only the first `len` of its bytes.
+    #[inline(always)]
+    fn put_word(&mut self, word: u64, len: usize) {
+        self.bytes[self.len..self.len + 8].copy_from_slice(&word.to_le_bytes());
+        self.len += len;
     }
 }
 
@@ -249,4 +323,50 @@ pub(crate) fn unsigned<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
 #[inline(always)]
 pub(crate) fn signed<T: TryFrom<i64>>(bytes: &mut &[u8]) -> Option<T> {
     take_signed(bytes)?.try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_row_is_written_the_same_whether_or_not_it_is_unpacked() {
+        let mut dice = StdRng::seed_from_u64(1);
+        // Numbers of every length, up to so many bits.
+        let mut up_to = |bits: u32| dice.random::<u64>() >> dice.random_range(64 - bits..64);
+        let mut usual = 0;
+        for _ in 0..2000 {
+            let (mut direct, mut unpacked, mut id) =
+                (RowWriter::default(), RowWriter::default(), 0);
+            for _ in 0..4 {
+                id += up_to(62);
+                let (changed, mut batches) =
+                    (Uptime(up_to(32) as u32), [Content::default(); REMEMBERED]);
+                for batch in &mut batches[..=up_to(8) as usize % REMEMBERED] {
+                    batch.count = up_to(10) as u32 + 1;
+                    batch.fingerprint = NonZeroU32::new(up_to(32) as u32).map(Fingerprint);
+                }
+                let known = Some(Producer {
+                    epoch: up_to(16) as i16,
+                    overlaps_for: (up_to(16) >> 15) as u16,
+                    last_seen: changed,
+                    next: up_to(31) as i32,
+                    stored_ahead: (up_to(16) >> 15) as u32,
+                    batches,
+                    base: Offset(up_to(64)),
+                    steps_back: std::array::from_fn(|_| up_to(23) as u32),
+                });
+                let user = UserKey::from_bits((up_to(16) >> 15) as u32);
+                let row = Row { user, changed, known, ..Row::default() };
+                let words = row.to_words(ProducerId(id));
+                usual += usize::from(Words(&words).usual().is_some());
+                direct.put_words(Words(&words));
+                unpacked.put(ProducerId(id), &row);
+            }
+            assert_eq!(direct.finish(), unpacked.finish());
+        }
+        assert!((6000..7900).contains(&usual), "{usual}");
+    }
 }

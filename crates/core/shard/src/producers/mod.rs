@@ -9,6 +9,7 @@
 //! | module | holds |
 //! |---|---|
 //! | `table` | the rows, in pages |
+//! | `page` | one page |
 //! | `row` | one row, and its form in memory |
 //! | `producer` | a producer's last five batches under one leader |
 //! | `rules` | how a row judges a batch |
@@ -25,6 +26,7 @@ pub(crate) mod census;
 mod disasters;
 pub(crate) mod format;
 pub(crate) mod moving;
+mod page;
 pub(crate) mod producer;
 mod reuse;
 pub(crate) mod row;
@@ -40,7 +42,7 @@ use self::census::Census;
 use self::producer::Content;
 use self::row::{Row, Steady, Words};
 use self::rules::{Circumstances, Terms};
-use self::table::Table;
+use self::table::{RowGuess, Table};
 use crate::Refusal;
 pub(crate) use crate::uptime::Uptime;
 
@@ -90,6 +92,7 @@ impl Producers {
     pub fn continue_steadily(
         &mut self,
         (batch, content): (Sequence, Content),
+        guess: RowGuess,
         base: Offset,
         clock: Clock,
     ) -> bool {
@@ -99,8 +102,9 @@ impl Producers {
             changed: clock.horizon,
             earlier: clock.earliest_retry(),
         };
-        let Some(words) = self.table.get_mut(batch.producer) else { return false };
-        row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
+        let (id, batch) = (batch.producer, (batch, at.remembered(content)));
+        let remember = |words: &mut _| row::continue_in_place(words, steady, batch, base, at.now);
+        self.table.change(id, guess, remember) == Some(true)
     }
 
     /// Judges a batch and, if it is new, remembers that it went to `base`.
@@ -112,6 +116,11 @@ impl Producers {
         census: &mut Census,
         terms: Terms,
     ) -> SequenceCheck {
+        if let Some(place) = self.table.find(batch.producer)
+            && self.continue_steadily((batch, content), place, base, clock)
+        {
+            return SequenceCheck::New;
+        }
         let at = Circumstances { terms, ..self.circumstances(base, clock.now) };
         // Each user who bears an old id goes on from where that id stood, and leaves its row as it is.
         let old_id = batch.producer.before_adoption();

@@ -4,11 +4,11 @@
 //! |---|---|
 //! | 1 | the producer's id |
 //! | 1 | when the row last changed, its user, and which of the following it has |
-//! | 2, and 1 for each batch | its last batches. Unusual ones take twice as many words. |
+//! | 2, and 1 for each batch | its last batches. Unusual ones take twice as many words. From the second on, there is room for five. |
 //! | 4 | its attempts at a batch that skips ahead |
 //! | as many again for each, and 1 | its last batches under earlier leaders, and the time of the oldest |
 //!
-//! So a producer that has written one batch takes 40 bytes, and one that writes steadily takes 72.
+//! So a producer that has written one batch takes 40 bytes, and one that has written more takes 72.
 
 use std::num::NonZeroU32;
 
@@ -23,6 +23,8 @@ use crate::gaps::wrapped;
 
 /// A row keeps the batches of no more earlier leaders than this.
 pub(crate) const MOST_LEADERS: usize = 32;
+/// What a row takes once its producer has written twice, unless it has something rare.
+pub(super) const USUAL_BYTES: usize = (4 + REMEMBERED) * size_of::<u64>();
 
 const KNOWN: u64 = 1 << 56;
 const HAS_GAP: u64 = 1 << 57;
@@ -30,8 +32,11 @@ const HAS_EARLIER: u64 = 1 << 58;
 /// Some batches under an earlier leader have no time of their own, because it is the row's.
 const SHARES_TIME: u64 = 1 << 59;
 
+/// Where in a row its known producer has the following.
+const KNOWN_HEAD: usize = 3;
 /// These share a word with a producer's next sequence number and its epoch.
 const BATCH_COUNT_AT: u32 = 48;
+const BATCH_COUNT: u64 = 0b111 << BATCH_COUNT_AT;
 /// Each batch takes two words.
 const WIDE: u64 = 1 << 51;
 /// A word with `last_seen` and `overlaps_for` comes before the batches.
@@ -97,7 +102,10 @@ impl Row {
             | flag(!self.earlier.is_empty(), HAS_EARLIER)
             | flag(self.earlier.iter().any(|it| it.last_seen == self.changed), SHARES_TIME);
         let mut out = Buffer::from_slice(&[id.0, join(self.changed.0, self.user.bits()) | flags]);
-        self.known.iter().for_each(|producer| put_producer(producer, self.changed, &mut out));
+        if let Some(producer) = &self.known {
+            put_producer(producer, self.changed, &mut out);
+            out.resize(out.len() + unused_words(out[KNOWN_HEAD]), 0);
+        }
         if let Some((round, gap)) = self.gap {
             let Gap { epoch, lowest, attempts, short_returns, latest, end, found } = gap;
             let [a, b] = epoch.to_le_bytes();
@@ -143,9 +151,26 @@ impl Words<'_> {
         oldest.is_none_or(|it| self.0.last() == Some(&it))
     }
 
+    /// `None` unless it is of a known producer, and has nothing rare.
+    #[inline(always)]
+    pub fn usual(&self) -> Option<Usual<'_>> {
+        let &[_, head, base, producer, ref batches @ ..] = self.0 else { return None };
+        let is_usual = head & (KNOWN | HAS_GAP | HAS_EARLIER) == KNOWN
+            && producer & (WIDE | HAS_TIMES | HAS_STORED_AHEAD) == 0;
+        is_usual.then(|| Usual {
+            epoch: split(producer).1 as i16,
+            next: producer as i32,
+            base: Offset(base),
+            batches: &batches[..batch_count(producer)],
+        })
+    }
+
     pub fn to_row(self) -> Row {
         let (changed, flags, rest) = (self.changed(), self.0[1], &mut &self.0[2..]);
         let known = (flags & KNOWN != 0).then(|| take_producer(rest, changed));
+        if known.is_some() {
+            *rest = &rest[unused_words(self.0[KNOWN_HEAD])..];
+        }
         let gap = (flags & HAS_GAP != 0).then(|| {
             let (end, (lowest, latest)) = (Offset(take(rest)), split(take(rest)));
             let (lowest, latest) = (lowest.cast_signed(), latest.cast_signed());
@@ -159,6 +184,25 @@ impl Words<'_> {
     }
 }
 
+/// The known producer of a row, read where it lies.
+pub(crate) struct Usual<'a> {
+    pub epoch: i16,
+    pub next: i32,
+    pub base: Offset,
+    batches: &'a [u64],
+}
+
+impl Usual<'_> {
+    /// Newest first: each one's count of records, the bits of its fingerprint, and its step.
+    #[inline(always)]
+    pub fn batches(&self) -> impl ExactSizeIterator<Item = (u32, u32, u32)> {
+        self.batches.iter().map(|&word| {
+            let (fingerprint, rest) = split(word);
+            (rest & ((1 << COUNT_BITS) - 1), fingerprint, rest >> COUNT_BITS)
+        })
+    }
+}
+
 /// What a row must meet to take a batch without being unpacked.
 pub(super) struct Steady {
     /// Its last batch lies here or later.
@@ -169,7 +213,7 @@ pub(super) struct Steady {
     pub earlier: Uptime,
 }
 
-/// Remembers a batch that continues five others, as nearly all do. Returns false, and changes nothing,
+/// Remembers a batch that continues two others or more, as nearly all do. Returns false, and changes nothing,
 /// if anything else is to be done.
 #[inline(always)]
 pub(super) fn continue_in_place(
@@ -180,10 +224,13 @@ pub(super) fn continue_in_place(
     now: Uptime,
 ) -> bool {
     let [_, head, last_base, producer, rest @ ..] = words else { return false };
-    let expected = join(batch.first.cast_unsigned(), batch.epoch.cast_unsigned().into())
-        | (REMEMBERED as u64) << BATCH_COUNT_AT;
+    let expected = join(batch.first.cast_unsigned(), batch.epoch.cast_unsigned().into());
+    // Unpacking also tidies what is kept of earlier leaders. Version 6 does that below five batches,
+    // and every replica must do it at the same batch (I1).
+    let fewest = if *head & HAS_EARLIER == 0 { 2 } else { REMEMBERED };
     let is_steady = *head & (KNOWN | HAS_GAP) == KNOWN
-        && *producer & !WIDE == expected
+        && *producer & !(WIDE | BATCH_COUNT) == expected
+        && batch_count(*producer) >= fewest
         && *last_base >= steady.base.0
         && *head as u32 >= steady.changed.0
         && (*head & SHARES_TIME == 0 || *head as u32 == now.0)
@@ -201,9 +248,23 @@ pub(super) fn continue_in_place(
         return false;
     }
     let next = wrapped(batch.first.wrapping_add_unsigned(content.count));
+    *producer += flag(batch_count(*producer) < REMEMBERED, 1 << BATCH_COUNT_AT);
     *producer = join(next.cast_unsigned(), split(*producer).1);
     (*head, *last_base) = (join(now.0, split(*head).1), base.0);
     true
+}
+
+#[inline]
+fn batch_count(head: u64) -> usize {
+    ((head & BATCH_COUNT) >> BATCH_COUNT_AT) as usize
+}
+
+/// What a known producer keeps free for its next batches. A row that grows moves half of its page.
+fn unused_words(head: u64) -> usize {
+    match batch_count(head) {
+        ..=1 => 0,
+        count => (REMEMBERED - count) * if head & WIDE == 0 { 1 } else { 2 },
+    }
 }
 
 fn put_producer(producer: &Producer, changed: Uptime, out: &mut Buffer) {
@@ -239,7 +300,7 @@ fn take_producer(words: &mut &[u64], changed: Uptime) -> Producer {
         if head & HAS_TIMES != 0 { split(take(words)) } else { (changed.0, 0) };
     let stored_ahead = if head & HAS_STORED_AHEAD != 0 { take(words) as u32 } else { 0 };
     let (mut batches, mut steps) = ([Content::default(); REMEMBERED], [0; REMEMBERED]);
-    for at in 0..(head >> BATCH_COUNT_AT & 0b111) as usize {
+    for at in 0..batch_count(head) {
         let (fingerprint, rest) = split(take(words));
         let (count, (step, append_time)) = match head & WIDE {
             0 => (rest & ((1 << COUNT_BITS) - 1), (rest >> COUNT_BITS, 0)),
@@ -288,4 +349,39 @@ fn join(low: u32, high: u32) -> u64 {
 #[inline]
 fn split(word: u64) -> (u32, u32) {
     (word as u32, (word >> 32) as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_row_takes_batches_in_place_just_as_it_would_unpacked() {
+        let (mut dice, id, now) = (StdRng::seed_from_u64(1), ProducerId(7), Uptime(9));
+        for (records, earlier) in [(3, 0), (3, 2), (5000, 0), (5000, 2)] {
+            let mut content = || Content::new(records, Some(Fingerprint(dice.random())), None);
+            let batch =
+                |number: u32| Sequence { producer: id, epoch: 2, first: (number * records) as i32 };
+            let first = Producer::new(batch(0), content(), Offset(0), now);
+            let in_place_from = if earlier == 0 { 2 } else { REMEMBERED as u32 };
+            let earlier = vec![first.clone(); earlier];
+            let mut row = Row { changed: now, known: Some(first), earlier, ..Row::default() };
+            let mut words = row.to_words(id);
+            for number in 1..9 {
+                let (content, base) = (content(), Offset(u64::from(number * number * records)));
+                row.known.as_mut().unwrap().remember(content, base, now);
+                let steady = Steady { base: Offset(0), changed: now, earlier: now };
+                let is_in_place =
+                    continue_in_place(&mut words, steady, (batch(number), content), base, now);
+                assert_eq!(is_in_place, number >= in_place_from);
+                if !is_in_place {
+                    words = row.to_words(id);
+                }
+                assert_eq!(format!("{:?}", Words(&words).to_row()), format!("{row:?}"));
+                assert_eq!(words.len(), row.to_words(id).len());
+            }
+        }
+    }
 }

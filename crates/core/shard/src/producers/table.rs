@@ -6,114 +6,128 @@
 //!
 //! Invariant: the ids rise through the pages, and no page is empty.
 
-use smallvec::SmallVec;
 // The standard library's makes sure of being alone with a locked instruction, which waits for every earlier store.
 use triomphe::Arc;
-use weir_types::ProducerId;
+use weir_types::{ProducerId, prefetch, prefetch_whole};
 
 use super::Uptime;
 use super::census::Census;
+use super::page::{Page, ROWS_IN_A_PAGE};
 use super::row::Words;
-use weir_types::{prefetch, prefetch_whole};
-
-const ROWS_IN_A_PAGE: usize = 32;
-/// A page grows by so many words more than it needs, and not by doubling.
-const SPARE_WORDS: usize = 12;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Table(Arc<Directory>);
-
-#[derive(Clone, Debug, Default)]
-struct Directory {
-    /// For each page, the lowest id that belongs in it. The first page also takes all below that.
-    pages: SmallVec<[(ProducerId, Arc<Page>); 1]>,
-    rows: usize,
+pub(crate) struct Table {
+    /// It has room for more than `page_count`, so that few new pages need a new list.
+    list: Option<Arc<[Listed]>>,
+    page_count: u32,
+    row_count: u32,
 }
 
-/// The fields are in this order so that a search of a few rows reads only its start.
 #[derive(Clone, Debug)]
-#[repr(C)]
-pub(crate) struct Page {
-    words: Vec<u64>,
-    /// No row was last changed before this.
-    oldest: Uptime,
-    len: u8,
-    /// A byte of each row's id, so that a search reads only the row that it wants.
-    tags: [u8; ROWS_IN_A_PAGE],
-    /// Where each row begins, and where the last one ends.
-    starts: [u16; ROWS_IN_A_PAGE + 1],
+struct Listed {
+    /// The lowest id that belongs in the page. The first page also takes all below that.
+    first: ProducerId,
+    page: Option<Page>,
+}
+
+/// Where a row probably is. A wrong guess costs only time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowGuess {
+    page: u32,
+    row: u8,
+}
+
+impl RowGuess {
+    #[inline(always)]
+    pub fn prefetch_in(&mut self, page: &Page, id: ProducerId) {
+        for at in page.tagged_like(id) {
+            self.row = at as u8;
+            page.prefetch_row(at);
+        }
+    }
 }
 
 impl Table {
     pub fn row_count(&self) -> usize {
-        self.0.rows
+        self.row_count as usize
     }
 
-    #[inline]
-    pub fn page_of(&self, id: ProducerId) -> Option<&Page> {
-        self.0.pages.get(self.0.place_of(id)).map(|(_, page)| &**page)
-    }
-
-    #[inline]
-    pub fn prefetch_directory(&self) {
-        prefetch_whole(&*self.0);
-    }
-
-    #[inline]
-    pub fn prefetch_list_of_pages(&self) {
-        if self.0.pages.spilled() {
-            prefetch(&self.0.pages);
+    #[inline(always)]
+    pub fn prefetch_list(&self) {
+        match self.pages() {
+            [only] => prefetch_whole(only),
+            pages => prefetch(pages),
         }
+    }
+
+    #[inline(always)]
+    pub fn guess_page(&self, id: ProducerId, guess: &mut RowGuess) -> Option<&Page> {
+        let place = self.place_of(id);
+        guess.page = place as u32;
+        self.page(place)
     }
 
     #[inline]
     pub fn get(&self, id: ProducerId) -> Option<Words<'_>> {
-        let page = self.page_of(id)?;
+        let page = self.page(self.place_of(id))?;
         Some(page.row(page.find(id)?))
     }
 
-    /// For a change that keeps the row's id, its user and its length.
+    pub fn find(&self, id: ProducerId) -> Option<RowGuess> {
+        let place = self.place_of(id);
+        Some(RowGuess { page: place as u32, row: self.page(place)?.find(id)? as u8 })
+    }
+
+    /// For a change that keeps the row's id, its user and its length. `None` unless the guessed page has it.
     #[inline(always)]
-    pub fn get_mut(&mut self, id: ProducerId) -> Option<&mut [u64]> {
-        let place = self.0.place_of(id);
-        let at = self.0.pages.get(place)?.1.find(id)?;
-        let page = Arc::make_mut(&mut Arc::make_mut(&mut self.0).pages[place].1);
-        let span = page.span(at);
-        Some(&mut page.words[span])
+    pub fn change<T>(
+        &mut self,
+        id: ProducerId,
+        guess: RowGuess,
+        change: impl FnOnce(&mut [u64]) -> T,
+    ) -> Option<T> {
+        let (place, at) = (guess.page as usize, guess.row.into());
+        let page = self.page(place)?;
+        let at = if at < page.len() && page.row(at).id() == id { at } else { page.find(id)? };
+        Some(self.page_mut(place).change_row(at, change))
     }
 
     /// Adds a row, or replaces the one with its id.
     pub fn put(&mut self, row: Words, census: &mut Census) {
-        let (id, directory) = (row.id(), Arc::make_mut(&mut self.0));
+        let id = row.id();
         census.add(row);
-        directory.rows += 1;
-        if directory.pages.is_empty() {
-            return directory.insert(0, Page::of([row]));
+        self.row_count += 1;
+        if self.page_count == 0 {
+            return self.insert(0, Page::of([row]));
         }
-        let place = directory.place_of(id);
-        let is_last = place + 1 == directory.pages.len();
-        let page = Arc::make_mut(&mut directory.pages[place].1);
+        let place = self.place_of(id);
+        let is_last = place + 1 == self.pages().len();
+        let page = self.page_mut(place);
         if let Some(at) = page.find(id) {
             census.remove(page.row(at));
-            directory.rows -= 1;
             page.replace(at, row);
+            self.row_count -= 1;
         } else if page.len() < ROWS_IN_A_PAGE {
             page.insert(row);
         } else if is_last && page.row(ROWS_IN_A_PAGE - 1).id() < id {
             // Ids are given out in rising order, which would leave every page half empty.
-            directory.insert(place + 1, Page::of([row]));
+            self.insert(place + 1, Page::of([row]));
         } else {
             let mut upper = Page::of(page.rows().skip(ROWS_IN_A_PAGE / 2));
             *page = Page::of(page.rows().take(ROWS_IN_A_PAGE / 2));
             if id < upper.row(0).id() { page } else { &mut upper }.insert(row);
-            directory.insert(place + 1, upper);
+            self.insert(place + 1, upper);
         }
     }
 
     /// Those with this id and higher ones.
     pub fn rows_from(&self, first: ProducerId) -> impl Iterator<Item = Words<'_>> {
-        let pages = self.0.pages.iter().skip(self.0.place_of(first));
-        pages.flat_map(|(_, page)| page.rows()).skip_while(move |row| row.id() < first)
+        let pages = (self.place_of(first)..).map_while(|place| {
+            self.page(place + 2).inspect(|it| it.prefetch());
+            self.page(place + 1).inspect(|it| it.prefetch_rows());
+            self.page(place)
+        });
+        pages.flat_map(Page::rows).skip_while(move |row| row.id() < first)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Words<'_>> {
@@ -128,146 +142,81 @@ impl Table {
         horizon: Uptime,
         census: &mut Census,
     ) -> Option<ProducerId> {
-        let place = self.0.place_of(from);
-        let next = self.0.pages.get(place + 1).map(|&(first, _)| first);
-        if self.0.pages.get(place)?.1.oldest >= horizon {
+        let place = self.place_of(from);
+        let (page, next) = (self.page(place)?, self.pages().get(place + 1).map(|it| it.first));
+        if page.oldest() >= horizon {
             return next;
         }
-        let Directory { pages, rows } = Arc::make_mut(&mut self.0);
         let is_old = |row: &Words| row.changed() < horizon;
-        let page = &pages[place].1;
         page.rows().filter(is_old).for_each(|row| census.remove(row));
         let left = Page::of(page.rows().filter(|row| !is_old(row)));
-        *rows -= page.len() - left.len();
-        if let Some((_, before)) = pages[..place].last_mut()
+        self.row_count -= (page.len() - left.len()) as u32;
+        if let Some(before) = place.checked_sub(1).map(|it| self.page_mut(it))
             && before.len() + left.len() <= ROWS_IN_A_PAGE * 3 / 4
         {
-            *before = Arc::new(Page::of(before.rows().chain(left.rows())));
+            *before = Page::of(before.rows().chain(left.rows()));
         } else if left.len() > 0 {
-            pages[place].1 = Arc::new(left);
+            *self.page_mut(place) = left;
             return next;
         }
-        pages.remove(place);
+        let later = &mut self.list_mut(self.pages().len())[place..];
+        later[0].page = None;
+        later.rotate_left(1);
+        self.page_count -= 1;
         next
     }
-}
 
-impl Directory {
+    #[inline(always)]
+    fn pages(&self) -> &[Listed] {
+        self.list.as_deref().map_or(&[], |list| &list[..self.page_count as usize])
+    }
+
+    #[inline(always)]
+    fn page(&self, place: usize) -> Option<&Page> {
+        self.list.as_deref()?.get(place)?.page.as_ref()
+    }
+
+    #[inline(always)]
+    fn page_mut(&mut self, place: usize) -> &mut Page {
+        self.list_mut(place + 1)[place].page.as_mut().expect("the table has that page")
+    }
+
     #[inline(always)]
     fn place_of(&self, id: ProducerId) -> usize {
-        self.pages.get(1..).map_or(0, |rest| rest.partition_point(|&(first, _)| first <= id))
+        self.pages().get(1..).map_or(0, |rest| rest.partition_point(|it| it.first <= id))
+    }
+
+    /// The first `len` places of the list, which is first copied if it is shared or too short.
+    #[inline(always)]
+    fn list_mut(&mut self, len: usize) -> &mut [Listed] {
+        if !self.list.as_ref().is_some_and(|list| list.is_unique() && list.len() >= len) {
+            self.copy_list(len);
+        }
+        &mut self.list.as_mut().and_then(Arc::get_mut).expect("it is not shared")[..len]
+    }
+
+    #[cold]
+    fn copy_list(&mut self, len: usize) {
+        const UNUSED: Listed = Listed { first: ProducerId(0), page: None };
+        let pages = self.pages();
+        // Each count of references would otherwise wait for memory by itself.
+        pages.iter().flat_map(|it| &it.page).for_each(Page::prefetch);
+        let places = 0..len.max(pages.len()).next_power_of_two();
+        self.list = Some(places.map(|it| pages.get(it).cloned().unwrap_or(UNUSED)).collect());
     }
 
     fn insert(&mut self, place: usize, page: Page) {
+        let list = self.list_mut(self.pages().len() + 1);
         // The first page may have taken ids below its own first, which may now be in the new one.
-        self.pages.first_mut().into_iter().for_each(|(first, _)| *first = ProducerId(0));
-        self.pages.insert(place, (page.row(0).id(), Arc::new(page)));
+        list[0].first = ProducerId(0);
+        list[place..].rotate_right(1);
+        list[place] = Listed { first: page.row(0).id(), page: Some(page) };
         debug_assert!(
-            self.pages[place.saturating_sub(1)..].iter().take(3).is_sorted_by(|a, b| a.0 < b.0),
+            list[place.saturating_sub(1)..].iter().take(3).is_sorted_by(|a, b| a.first < b.first),
             "the ids rise through the pages"
         );
+        self.page_count += 1;
     }
-}
-
-impl Page {
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch_whole(self);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_row(&self, id: ProducerId) {
-        if let Some(at) = self.tagged_like(id).next() {
-            prefetch(self.row(at).0);
-        }
-    }
-
-    /// The rows must be in order.
-    fn of<'a>(rows: impl IntoIterator<Item = Words<'a>, IntoIter: Clone>) -> Self {
-        let rows = rows.into_iter();
-        let words = Vec::with_capacity(rows.clone().map(|row| row.0.len()).sum());
-        let mut page =
-            Self { tags: [0; _], starts: [0; _], len: 0, oldest: Uptime(u32::MAX), words };
-        rows.for_each(|row| page.insert(row));
-        page
-    }
-
-    fn len(&self) -> usize {
-        self.len.into()
-    }
-
-    #[inline]
-    fn span(&self, at: usize) -> std::ops::Range<usize> {
-        self.starts[at].into()..self.starts[at + 1].into()
-    }
-
-    #[inline]
-    fn row(&self, at: usize) -> Words<'_> {
-        Words(&self.words[self.span(at)])
-    }
-
-    fn rows(&self) -> impl Iterator<Item = Words<'_>> + Clone {
-        (0..self.len()).map(|at| self.row(at))
-    }
-
-    /// Eight tags are compared at a time, without a branch. It may name a few more rows than have the tag.
-    #[inline(always)]
-    fn tagged_like(&self, id: ProducerId) -> impl Iterator<Item = usize> {
-        const ONES: u64 = u64::from_le_bytes([1; 8]);
-        let bits = |eight: [u8; 8]| {
-            let unlike = u64::from_le_bytes(eight) ^ (ONES * u64::from(tag(id)));
-            let zero_bytes = (unlike.wrapping_sub(ONES) & !unlike) >> 7 & ONES;
-            zero_bytes.wrapping_mul(0x0102_0408_1020_4080) >> 56
-        };
-        let all = self.tags.as_chunks().0.iter().rev().fold(0, |all, &it| all << 8 | bits(it));
-        let mut like = all & ((1 << self.len) - 1);
-        std::iter::from_fn(move || {
-            let at = (like != 0).then(|| like.trailing_zeros() as usize);
-            like &= like.wrapping_sub(1);
-            at
-        })
-    }
-
-    #[inline(always)]
-    fn find(&self, id: ProducerId) -> Option<usize> {
-        self.tagged_like(id).find(|&at| self.row(at).id() == id)
-    }
-
-    fn insert(&mut self, row: Words) {
-        let len = self.len();
-        let at = len - (0..len).rev().take_while(|&at| self.row(at).id() > row.id()).count();
-        debug_assert!(at == 0 || self.row(at - 1).id() < row.id(), "a producer has one row");
-        self.tags.copy_within(at..len, at + 1);
-        self.starts.copy_within(at..=len, at + 1);
-        (self.tags[at], self.len) = (tag(row.id()), self.len + 1);
-        self.replace(at, row);
-    }
-
-    fn replace(&mut self, at: usize, row: Words) {
-        let (span, len, before) = (self.span(at), self.len(), self.words.len());
-        let (after, end) = (before - span.len() + row.0.len(), span.start + row.0.len());
-        assert!(u16::try_from(after).is_ok(), "a row remembers only so many leaders");
-        if after > self.words.capacity() {
-            self.words.reserve_exact(after - before + SPARE_WORDS);
-        }
-        self.words.resize(before.max(after), 0);
-        self.words.copy_within(span.end..before, end);
-        self.words[span.start..end].copy_from_slice(row.0);
-        if after < before {
-            self.words.truncate(after);
-            self.words.shrink_to(after + SPARE_WORDS);
-        }
-        for start in &mut self.starts[at + 1..=len] {
-            *start = (usize::from(*start) + end - span.end) as u16;
-        }
-        self.oldest = self.oldest.min(row.changed());
-    }
-}
-
-/// Fibonacci hashing. Whoever chooses ids with one tag makes a search read one page.
-#[inline]
-fn tag(id: ProducerId) -> u8 {
-    (id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
 }
 
 #[cfg(test)]
@@ -298,7 +247,7 @@ mod tests {
                 }
                 map.retain(|_, row| row[1] >= horizon);
                 assert_eq!((census.rows(), table.row_count()), (map.len(), map.len()));
-                assert!(table.0.pages.len() <= map.len() / 12 + 1, "thin pages are merged");
+                assert!(table.pages().len() <= map.len() / 12 + 1, "thin pages are merged");
             }
         }
         for (table, map) in copies {
@@ -307,5 +256,19 @@ mod tests {
                 table.rows_from(ProducerId(900)).map(|it| it.0).eq(map.range(900..).map(|it| it.1))
             );
         }
+    }
+
+    #[test]
+    fn a_change_reaches_only_its_own_row_whatever_the_guess_and_spares_a_copy() {
+        let mut table = Table::default();
+        (0..100).for_each(|id| table.put(Words(&[id, 0, 0]), &mut Census::default()));
+        let (copy, mut changes) = (table.clone(), 0);
+        for (page, row) in (0..6).flat_map(|page| (0..40).map(move |row| (page, row))) {
+            let changed = table.change(ProducerId(50), RowGuess { page, row }, |it| it[2] += 1);
+            changes += u64::from(changed.is_some());
+        }
+        assert_eq!(changes, 40);
+        assert!(table.rows().all(|it| it.0[2] == if it.0[0] == 50 { changes } else { 0 }));
+        assert!(copy.rows().all(|it| it.0[2] == 0));
     }
 }

@@ -38,7 +38,12 @@ impl Partition {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let sent = (batch, content, UserKey::default());
         let terms = Terms { is_at_version_7: !self.is_assigned, ..self.terms };
-        let check = match self.producers.continue_steadily((batch, content), self.end, self.clock) {
+        let check = match self.producers.continue_steadily(
+            (batch, content),
+            Default::default(),
+            self.end,
+            self.clock,
+        ) {
             true => New,
             false => self.producers.admit(sent, self.end, self.clock, &mut self.census, terms),
         };

@@ -55,6 +55,7 @@ impl Contents {
         for (row, run) in batches.iter().zip(&mut runs) {
             *run = self.runs.get(&row.partition).inspect(|it| prefetch_whole(*it));
         }
+        runs[..batches.len()].iter().flatten().for_each(|it| it.prefetch_ends());
         for (row, run) in batches.iter().zip(runs) {
             run.inspect(|it| it.prefetch_room(row.header.size()));
         }

@@ -10,11 +10,11 @@ use bytes::{Bytes, BytesMut};
 use weir_index::Chunk;
 use weir_types::{
     ArrivalTime, BatchView, LeaderEpoch, Limit, Offset, Since, Stripped, Timestamp, batches,
+    prefetch_after, prefetch_at, prefetch_whole,
 };
 
 use super::stock::Stock;
 use crate::Slices;
-use weir_types::prefetch_after;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
@@ -25,6 +25,8 @@ pub(crate) struct Run {
     full: Vec<Chunk>,
     full_bytes: usize,
     growing: BytesMut,
+    /// The first offset of that chunk, unless it is empty.
+    growing_base: Offset,
     /// Each batch of the growing chunk: the offset after it, and where it begins.
     rows: Vec<(Offset, usize)>,
     /// The same for the last full chunk, where a consumer at the tail often still is.
@@ -53,7 +55,10 @@ impl Run {
         let (size, mut taken) = (batch.header.size(), 0);
         if self.growing.capacity() - self.growing.len() < size {
             self.finish_chunk();
-            self.offsets.start = self.full.first().map_or(base, |chunk| chunk.base);
+            if self.full.is_empty() {
+                self.offsets.start = base;
+            }
+            self.growing_base = base;
             let wanted = (self.full_bytes / 2).clamp(*CHUNK_SIZES.start(), *CHUNK_SIZES.end());
             // A multiple of this batch's size wastes least if the next ones are like it.
             taken = (wanted / size).max(1) * size;
@@ -68,16 +73,24 @@ impl Run {
         taken as u64
     }
 
-    /// Where the next batch and its row will go.
+    /// One line of each of its buffers, which is little enough for many runs' addresses to be translated at once.
+    #[inline(always)]
+    pub fn prefetch_ends(&self) {
+        prefetch_after(&self.growing, 1);
+        prefetch_at(self.rows.as_ptr_range().end, 1);
+    }
+
+    /// Where the next batch will go.
     #[inline]
     pub fn prefetch_room(&self, size: usize) {
         prefetch_after(&self.growing, size);
-        prefetch_after(&self.rows, 1);
     }
 
     pub fn finish_chunk(&mut self) {
-        let Some(first) = BatchView::first_of(&self.growing) else { return };
-        let (base, end) = (first.base_offset(), self.offsets.end);
+        if self.growing.is_empty() {
+            return;
+        }
+        let (base, end) = (self.growing_base, self.offsets.end);
         let max_timestamp = self.newest.take().unwrap_or(Timestamp::MIN);
         let bytes = std::mem::take(&mut self.growing).freeze();
         std::mem::swap(&mut self.rows, &mut self.earlier_rows);
@@ -196,11 +209,11 @@ impl Run {
     }
 
     fn full_from(&self, offset: Offset) -> &[Chunk] {
-        match self.full.last() {
-            // Nearly every read is at the tail, and need not search.
-            Some(last) if last.end <= offset => &[],
-            _ => &self.full[self.full.partition_point(|chunk| chunk.end <= offset)..],
+        // Nearly every read is at the tail, and need not look at them.
+        if !self.growing.is_empty() && self.growing_base <= offset {
+            return &[];
         }
+        &self.full[self.full.partition_point(|chunk| chunk.end <= offset)..]
     }
 
     fn growing_from(&self, offset: Offset) -> &[u8] {
@@ -238,6 +251,9 @@ impl Scraps {
         if self.0.capacity() < bytes.len() {
             self.0 = BytesMut::with_capacity(Self::BLOCK);
         }
+        // The reference count waits for the stores of the copy, so those must not miss.
+        let ahead = self.0.spare_capacity_mut().get(Self::LARGEST..Self::LARGEST + bytes.len());
+        prefetch_whole(ahead.unwrap_or_default());
         self.0.extend_from_slice(bytes);
         self.0.split().freeze()
     }

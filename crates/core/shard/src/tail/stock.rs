@@ -16,6 +16,8 @@ const SLAB_BYTES: usize = 4 << 20;
 const MOST_SPARE: usize = 4;
 /// Enough for a cut to copy the largest table of producers.
 const MOST_HEADROOM: usize = 16;
+/// To touch all of that costs more than to fill a slab with records, and these use up little of it.
+const SLABS_FOR_A_HEADROOM: u64 = 4;
 const SMALLEST_PAGE: usize = 4096;
 
 /// Empty, with every page of its capacity in place.
@@ -50,6 +52,7 @@ pub(crate) struct Stock {
     carving: BytesMut,
     spare: Vec<Slab>,
     has_ordered: bool,
+    delivered: u64,
 }
 
 impl Stock {
@@ -76,12 +79,16 @@ impl Stock {
         }
         let orders = !self.has_ordered && self.spare.len() < wanted.min(MOST_SPARE);
         self.has_ordered |= orders;
-        orders.then_some(SlabOrder { headroom: wanted.min(MOST_HEADROOM) })
+        let renews_headroom = self.delivered.is_multiple_of(SLABS_FOR_A_HEADROOM);
+        orders.then_some(SlabOrder {
+            headroom: if renews_headroom { wanted.min(MOST_HEADROOM) } else { 0 },
+        })
     }
 
     pub fn deliver(&mut self, slab: Slab) {
         self.spare.push(slab);
         self.has_ordered = false;
+        self.delivered += 1;
     }
 }
 
