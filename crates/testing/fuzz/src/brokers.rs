@@ -147,7 +147,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         retry_window: weir_node::RETRY_WINDOW,
         memory: weir_node::ShardMemory(1 << 20),
         scrub_rate: 0,
-        compresses_log: true,
+        compresses_log: None,
     };
     (Lockstep::new(Moment::START, config, recovered), log)
 }

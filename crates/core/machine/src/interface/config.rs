@@ -20,8 +20,8 @@ pub struct NodeConfig {
     pub memory: ShardMemory,
     /// How many bytes of the log are read each second in search of damage.
     pub scrub_rate: u64,
-    /// Whether the shards that this broker leads compress their entries.
-    pub compresses_log: bool,
+    /// Whether the shards that this broker leads compress their entries. `None` leaves it to each.
+    pub compresses_log: Option<bool>,
     pub seal: SealRules,
     pub timing: Timing,
     /// A peer that takes no longer over a round trip and a write never limps, however quick the rest.

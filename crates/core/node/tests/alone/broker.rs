@@ -215,7 +215,7 @@ impl Broker {
             max_producers: None,
             retry_window: weir_node::RETRY_WINDOW,
             scrub_rate: 0,
-            compresses_log: true,
+            compresses_log: None,
         };
         Self {
             disk,

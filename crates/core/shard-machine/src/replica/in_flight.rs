@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::{EntryRecords, Window, WindowShare};
+use weir_shard::{CompressionNeed, EntryRecords, Window, WindowShare};
 use weir_types::{Moment, Position};
 
 use crate::leader::traffic::TrafficGauge;
@@ -19,6 +19,7 @@ pub(crate) struct InFlight {
     /// In the log's order.
     entries: VecDeque<OwnEntry>,
     pub window: Window,
+    pub compression: CompressionNeed,
 }
 
 pub(crate) struct OwnEntry {
@@ -63,6 +64,7 @@ impl InFlight {
             self.entries.back().is_none_or(|last| last.position < own.position),
             "in the log's order"
         );
+        self.compression.proposed(own.proposed.at, own.bytes);
         self.entries.push_back(own);
     }
 

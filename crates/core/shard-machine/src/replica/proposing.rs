@@ -37,6 +37,9 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 const ENTRIES_IN_FLIGHT: usize = 32;
 /// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
+/// Beyond either of these the bucket is behind, and compression makes the log last longer.
+const USUAL_UNSEALED_RANGES: usize = 3;
+const USUAL_FULLNESS: f64 = 0.25;
 /// A log that has kept a batch waiting for so long, and committed none, takes no writes.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A sweep of the producers' table then takes a tenth of the thread at most.
@@ -78,6 +81,7 @@ impl ShardReplica {
         }
         self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
+            let format = EntryFormat { may_compress: self.should_compress(turn) };
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
@@ -92,7 +96,6 @@ impl ShardReplica {
                 turn.out.answer(slot, Err(Refusal::LogFull));
                 continue;
             }
-            let format = EntryFormat { may_compress: turn.config.compresses_log };
             let promised = self.in_flight.new_rows();
             let mut admission = leader.producers.admission(turn, &self.shard, &self.raft, promised);
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
@@ -189,6 +192,19 @@ impl ShardReplica {
 
     pub fn has_enough_voters(&self, turn: &Turn) -> bool {
         weir_machine::voters::are_enough_for_writes(&self.raft, turn.catalog)
+    }
+
+    fn should_compress(&mut self, turn: &Turn) -> bool {
+        turn.config.compresses_log.unwrap_or_else(|| {
+            // Clouds charge for each byte between zones, and far more than it costs to compress it.
+            let own_rack = turn.view.rack(turn.config.me);
+            let spans_racks =
+                self.raft.membership().voters.iter().any(|&it| turn.view.rack(it) != own_rack);
+            let has_backlog = self.shard.unsealed().len() > USUAL_UNSEALED_RANGES
+                || self.raft.fullness() > USUAL_FULLNESS;
+            let waited = self.in_flight.proposed_at().map_or(Duration::ZERO, |at| turn.now - at);
+            spans_racks || has_backlog || self.in_flight.compression.is_needed(turn.now, waited)
+        })
     }
 
     fn may_propose(&self, now: Moment) -> bool {

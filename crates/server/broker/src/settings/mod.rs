@@ -104,8 +104,10 @@ pub struct LogSettings {
     pub mark_dir: Option<PathBuf>,
     /// How much of the log is read each second in search of damage. 0 turns that off.
     pub scrub_rate: ByteSize,
-    /// A leader compresses the records that it writes and replicates. The bucket's are compressed regardless.
-    pub compress: bool,
+    /// Whether a leader compresses the records that it writes and replicates. By default it does, except in a shard
+    /// that takes over 16 MB/s, lies within one rack, and whose disks, links and bucket keep up. Set it to `true` if you
+    /// pay for traffic between brokers that have no `rack`. The bucket's records are compressed regardless.
+    pub compress: Option<bool>,
     /// A record that has left the log is written over on the disk within this time. An idle broker that has
     /// dropped any writes two or three segments of filler in each half of it.
     #[serde(with = "duration")]
@@ -257,7 +259,8 @@ pub struct Tuning {
     /// A busy client thread waits this long between looks at its sockets, unless it has answers to send.
     #[serde(with = "duration")]
     pub client_nap: Duration,
-    /// A broker's busy shards propose their entries together, this often.
+    /// A broker's busy shards propose their entries together, this often. The wait is half as
+    /// long again while their threads are busy.
     #[serde(with = "duration")]
     pub entry_pace: Duration,
     /// How often each of a few dozen busy consumers is answered. Fewer are answered sooner, and one
@@ -284,7 +287,7 @@ impl Default for LogSettings {
             capacity: ByteSize::gb(64),
             mark_dir: None,
             scrub_rate: ByteSize::mib(1),
-            compress: true,
+            compress: None,
             overwrite_within: Duration::from_secs(3600),
         }
     }
