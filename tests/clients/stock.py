@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -94,7 +95,7 @@ class Program:
     def listen(self):
         for line in self.process.stdout:
             if line.startswith('{"'):
-                self.heard.append(json.loads(line))
+                self.heard.append(json.loads(line) | {"heard_at": time.monotonic()})
             else:
                 print(f"{self.name}: {line}", end="")  # A library's log.
 

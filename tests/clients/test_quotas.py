@@ -8,6 +8,7 @@ import pytest
 from confluent_kafka import Producer
 
 import raw_kafka
+from beside import heavy_user, light_users, send_for
 from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
@@ -207,3 +208,10 @@ def test_kafka_go_has_its_turns_under_a_quota_that_it_shares(start_cluster, wait
             return min(sum(it.partition == index for it in records_of(consumer)) for index in range(4))
 
         wait_until(lambda: fewest_turns() >= 2, "two turns for each of kafka-go's partitions", 120)
+
+
+@pytest.mark.parametrize("heavy", ["backfill", "tiny"])
+def test_stock_clients_that_overtake_a_heavy_user_lose_repeat_and_reorder_nothing(start_cluster, heavy):
+    cluster = start_cluster(shards=1)
+    with light_users(cluster) as users, heavy_user(cluster, heavy, "--scale=0.002", "--warmup=1s", "--duration=3s"):
+        send_for(users, 2)

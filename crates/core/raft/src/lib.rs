@@ -48,6 +48,7 @@ pub use config::{Memory, Quota, ReplicaConfig, Timing, Usage};
 pub use effect::{Effect, ReadId, WriteId};
 pub use leader::NotLeader;
 pub use message::{Lane, Message, ReadRound};
+pub use raft_core::PromptRead;
 pub use raft_event::{RaftEvent, TransferReason};
 pub use replica::{DamageNews, Remains, Replica};
 pub use trouble::{DISK_STALLED, DamagedPart, Trouble};

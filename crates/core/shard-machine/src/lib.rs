@@ -414,7 +414,7 @@ impl Machine for ShardMachine {
     }
 
     fn paced_until(&self) -> Moment {
-        self.placement.replica.as_ref().map_or(Moment::START, |it| it.next_entry_at)
+        self.placement.replica.as_ref().map_or(Moment::START, |it| it.paced_until())
     }
 
     fn sample(&mut self) -> Sample {

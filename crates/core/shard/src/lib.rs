@@ -56,8 +56,8 @@ pub use admission::{Admission, RETRY_WINDOW, TableLimits, Timekeeper, room_for_a
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
-pub use delta::delta_of;
 pub use compression_need::CompressionNeed;
+pub use delta::delta_of;
 pub use disaster::Disaster;
 pub use gaps::excuses::{Excuses, RefusedBatch};
 pub use gaps::precedes;

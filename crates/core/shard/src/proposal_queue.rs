@@ -5,7 +5,7 @@
 //! while some wait for a row in the producers' table.
 //!
 //! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
-//! and of the log's room (docs/design/fairness.md).
+//! and of the log's room (kafka/README.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +32,7 @@ const BATCH_WEIGHT: usize = 400;
 const ENTRY_BYTES: usize = 1 << 20;
 /// In batches.
 const PREFETCH_AHEAD: usize = 6;
+const FREED_TOGETHER: usize = 32;
 
 /// A log that is all sealed still holds a few small entries.
 const NEARLY_EMPTY: f64 = 0.03;
@@ -342,6 +343,14 @@ impl<T> ProposalQueue<T> {
         self.bytes - self.giving_way.saturating_sub(window) >= ENTRY_BYTES
     }
 
+    /// Likewise, of the part of it that gives way.
+    pub fn fills_the_window(&self, now: Moment) -> bool {
+        let weight = || self.giving_way + self.queue.len() * BATCH_WEIGHT;
+        self.giving_way > 0
+            && now >= self.heavy.slowed_until
+            && (1..=weight()).contains(&self.window)
+    }
+
     /// Of the batch whose turn it is.
     pub fn slowed_until(&self) -> Moment {
         match self.queue.next().is_some_and(|it| it.flow().is_light()) {
@@ -401,6 +410,8 @@ impl<T> ProposalQueue<T> {
         let mut slots = Vec::with_capacity(self.queue.len().min(expected / first_size));
         let (mut size, mut behind_refusals, mut over_share) = (0, Vec::new(), Vec::new());
         let (mut heavy_size, mut weight) = (0, 0);
+        // To let go of a batch takes a locked instruction, which would wait until its copy had been stored.
+        let mut copied = Vec::with_capacity(FREED_TOGETHER);
         while let Some(next) = self.queue.pop_next_if(|next| {
             size + next.size() <= most
                 && (next.flow().is_light() || heavy_size + next.size() <= most_heavy)
@@ -420,6 +431,10 @@ impl<T> ProposalQueue<T> {
             } else {
                 packer.push(next.partition, &next.batch);
                 slots.push(next.slot);
+                copied.push(next.batch);
+                if copied.len() == FREED_TOGETHER {
+                    copied.clear();
+                }
             }
         }
         self.refused.has_forgotten &= slots.is_empty();

@@ -9,18 +9,27 @@ use std::time::Duration;
 
 use weir_types::Moment;
 
-const SLACK: Duration = Duration::from_micros(1250);
-/// Entries leave on ticks, so a long pipeline needs this much slack to stay full.
+const SLACK: Duration = Duration::from_micros(700);
+/// A long pipeline's entries leave on ticks, so it needs this much slack to stay full.
 const TWO_TICKS: Duration = Duration::from_millis(2);
-const LEAST: f64 = (192 << 10) as f64;
+/// If a commit takes longer, a whole window that went at once after a probe would make too long a queue.
+const UNPACED_UP_TO: Duration = Duration::from_millis(2);
+const LEAST: f64 = (96 << 10) as f64;
+/// The least while the shard keeps up, when a slow commit is more likely a stall than a flood.
+const AMPLE: f64 = (1 << 20) as f64;
+/// A queue is a flood's only if it stands for this long, as in CoDel (RFC 8289).
+const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(100);
 const MOST: f64 = (16 << 20) as f64;
-/// Entries of this part of the window keep every stage at work on one. They keep to the shard's pace, or a
-/// whole window would go at once after each probe.
+/// Entries of this part of the window keep every stage at work on one.
 const ENTRIES_IN_A_WINDOW: f64 = 3.0;
 /// An entry of up to this weight, or of one batch, shows what a commit takes at the least.
 const PROBE: usize = 32 << 10;
-/// If no entry has gone alone for this long, one is made to. That costs two commits' time.
+/// If no entry has gone alone for this long, some are made to.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// The first still waits while the leader applies what came before it, and the second while the followers do.
+const PROBES_IN_A_ROW: u32 = 3;
+/// Slow commits are probed less often, so that probes take no more than a few percent of the time.
+const COMMITS_BETWEEN_PROBES: u32 = 100;
 const RISE_IN_A_SECOND: f64 = 0.125;
 
 /// It counts only the weight of batches that give way.
@@ -31,6 +40,9 @@ pub struct Window {
     /// even such an entry, and would then be allowed to slow it more.
     base: Option<Duration>,
     probe_at: Moment,
+    /// How many have committed since then.
+    probes: u32,
+    keeps_up_until: Moment,
 }
 
 /// One entry's place in the window.
@@ -42,7 +54,14 @@ pub struct WindowShare {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: f64::from(1 << 20), in_flight: 0, base: None, probe_at: Moment::START }
+        Self {
+            size: AMPLE,
+            in_flight: 0,
+            base: None,
+            probe_at: Moment::START,
+            probes: 0,
+            keeps_up_until: Moment::START,
+        }
     }
 }
 
@@ -58,12 +77,35 @@ impl Window {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.in_flight > 0
+    }
+
+    /// Whether it is in use, and a queue stands behind it.
+    pub fn holds_a_flood(&self, now: Moment) -> bool {
+        self.is_in_use() && now >= self.keeps_up_until
+    }
+
+    /// Whether an entry that takes all the [`room`](Self::room) goes before the shard's next tick. Otherwise
+    /// each must hold a whole tick's work for the slowest stage, and a light batch waits for that at every stage.
+    pub fn is_unpaced(&self) -> bool {
+        self.base.is_none_or(|base| base <= UNPACED_UP_TO)
+    }
+
     /// Of an entry of `bytes`, of which `weight` gives way.
     pub fn proposed(&mut self, now: Moment, bytes: usize, weight: usize) -> WindowShare {
         let is_small = bytes.max(weight) <= PROBE;
         let is_probe = self.in_flight == 0 && (is_small || (weight > 0 && now >= self.probe_at));
         self.in_flight += weight;
         WindowShare { weight, is_probe }
+    }
+
+    /// An entry took the last batch that gives way. A load that leaves no queue is neither stopped for
+    /// probes nor narrowed, because that would only make one.
+    pub fn caught_up(&mut self, now: Moment) {
+        self.keeps_up_until = now + QUEUE_STANDS_AFTER;
+        self.size = self.size.max(AMPLE);
+        (self.probe_at, self.probes) = (self.probe_at.max(self.keeps_up_until), 0);
     }
 
     pub fn lost(&mut self, share: WindowShare) {
@@ -75,11 +117,7 @@ impl Window {
         let Some(base) = self.base.or(share.is_probe.then_some(took)) else { return };
         // One with others behind it may have been sent and written together with them.
         if share.is_probe && self.in_flight == 0 {
-            // `probe_at` is one period after the last probe.
-            let passed = (now + PROBE_EVERY - self.probe_at).min(PROBE_EVERY);
-            let rise = (base + SLACK).mul_f64(passed.as_secs_f64() * RISE_IN_A_SECOND);
-            self.base = Some(took.min(base + rise));
-            self.probe_at = now + PROBE_EVERY;
+            self.probed(now, base, took);
         }
         let part = share.weight as f64 / self.size;
         // An entry that was far from full has neither made a queue, nor shown that a full one would not.
@@ -87,7 +125,25 @@ impl Window {
             let target = base + (base * 2 / 3).clamp(SLACK, TWO_TICKS).max(base / 4);
             let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
             self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
-            self.size = self.size.clamp(LEAST, MOST);
+            let least = if now < self.keeps_up_until { AMPLE } else { LEAST };
+            self.size = self.size.clamp(least, MOST);
+        }
+    }
+
+    fn probed(&mut self, now: Moment, base: Duration, took: Duration) {
+        // `probe_at` is at least one period after the last probe.
+        let passed = (now + PROBE_EVERY - self.probe_at).min(PROBE_EVERY);
+        let rise = (base + SLACK).mul_f64(passed.as_secs_f64() * RISE_IN_A_SECOND);
+        let (most, is_due) =
+            (if self.probes == 0 { base + rise } else { base }, now >= self.probe_at);
+        // One that went alone by chance, and was slow, must not stand in for a row of them.
+        if !is_due && took > most {
+            return;
+        }
+        self.base = Some(took.min(most));
+        self.probes = (self.probes + u32::from(is_due)) % PROBES_IN_A_ROW;
+        if self.probes == 0 {
+            self.probe_at = now + PROBE_EVERY.max(took.min(most) * COMMITS_BETWEEN_PROBES);
         }
     }
 }
@@ -111,16 +167,58 @@ mod tests {
             {
                 window.committed(now, share, committed - proposed);
             }
-            if let weight @ 1.. = window.room(now) {
+            let mut is_tick = (now - Moment::START).as_micros().is_multiple_of(1000);
+            while let weight @ 1.. = window.room(now)
+                && (std::mem::take(&mut is_tick) || window.is_unpaced())
+            {
                 free_at = free_at.max(now) + Duration::from_secs_f64(weight as f64 / rate);
                 flying.push_back((window.proposed(now, weight, weight), now, free_at + trip));
                 if now > Moment::START + settled {
                     (sent, longest) = (sent + weight, longest.max(free_at - now));
                 }
             }
-            now = now + Duration::from_millis(1);
+            now = now + Duration::from_micros(100);
         }
         (sent as f64 / (end - settled).as_secs_f64() / rate, longest)
+    }
+
+    #[test]
+    fn probes_that_wait_for_earlier_entries_to_be_applied_do_not_raise_the_least_time() {
+        let (mut window, mut now) = (Window::default(), Moment::START);
+        for _ in 0..20 {
+            for took in [3000, 2000, 200].map(Duration::from_micros) {
+                assert_eq!(window.room(now), PROBE);
+                let share = window.proposed(now, PROBE, PROBE);
+                now = now + took;
+                window.committed(now, share, took);
+            }
+            let light = window.proposed(now + PROBE_EVERY / 2, 200, 0);
+            window.committed(now + PROBE_EVERY / 2, light, Duration::from_millis(3));
+            assert!(window.room(now) > PROBE && window.base == Some(Duration::from_micros(200)));
+            now = now + PROBE_EVERY;
+        }
+    }
+
+    #[test]
+    fn slow_commits_hold_back_a_load_only_once_its_queue_stands() {
+        let (mut window, mut now) = (Window::default(), Moment::START);
+        let probe = window.proposed(now, PROBE, PROBE);
+        window.committed(now, probe, Duration::from_micros(200));
+        window.caught_up(now);
+        let (ample, slow) = (window.room(now), Duration::from_millis(10));
+        assert!(ample > 256 << 10);
+        for keeps_up in [true, false] {
+            for _ in 0..350 {
+                assert!(!keeps_up || window.room(now) == ample);
+                let share = window.proposed(now, window.room(now), window.room(now));
+                if keeps_up {
+                    window.caught_up(now);
+                }
+                now = now + slow;
+                window.committed(now, share, slow);
+            }
+        }
+        assert!(window.size <= LEAST);
     }
 
     #[test]

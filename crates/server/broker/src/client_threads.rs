@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use weir_cold::ColdReader;
-use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, Wire, WireConfig};
+use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, ThreadWish, Wire, WireConfig};
 
 use crate::awake_time::AwakeTime;
 use crate::connection_counts::Counted;
@@ -95,8 +95,13 @@ impl ClientThreads {
             })?;
 
             let (name, at) = (format!("consumers-{number}"), here(Role::Consumer));
-            self.spawn_one(name, routes.clone(), at.awake(), async move |wire, pauses| {
-                weir_process::lower_thread_priority(OTHERS_NICER);
+            self.spawn_one(name, routes.clone(), at.awake(), None, async move |wire, pauses| {
+                // Light users go apart to the last one, which others need only under a high load.
+                if number > 1 && number == of_each_role - 1 {
+                    weir_process::ask_for_short_turns();
+                } else {
+                    weir_process::lower_thread_priority(OTHERS_NICER);
+                }
                 spawn_local(answer_forwarded(wire.clone(), requests));
                 at.serve_all(wire, pauses, consuming).await;
             })?;
@@ -133,7 +138,8 @@ impl ClientThreads {
 impl Dealer {
     pub async fn deal(&self, connection: LoggedIn) {
         let Threads { in_use, doors } = self.threads_for(connection.arrival.role());
-        let _ = doors[in_use.thread_for(connection.arrival.id())].send(connection).await;
+        let thread = in_use.choose(connection.arrival.id(), connection.arrival.wish().goes_apart);
+        let _ = doors[thread].send(connection).await;
     }
 
     pub async fn follow_the_load(self: Arc<Self>) {
@@ -180,9 +186,9 @@ impl Here {
         let LoggedIn { arrival, from, mut slot, counted } = connection;
         let id = arrival.id();
         let here = self.clone();
-        let belongs_here = move |role| {
+        let belongs_here = move |ThreadWish { role, goes_apart }| {
             here.in_use().spread_if_swamped(here.number);
-            role == here.role && here.in_use().thread_for(id) == here.number
+            role == here.role && here.in_use().choose(id, goes_apart) == here.number
         };
         // In a task of its own, so that its turns touch nothing of this one.
         let mut task = spawn_local(async move { arrival.serve(wire, &belongs_here).await });

@@ -18,6 +18,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Shares of a thread's time. They are low because a request waits for the rest of its thread's turn.
 const SPREAD_ABOVE: f64 = 0.65;
 const GATHER_BELOW: f64 = 0.5;
+/// Each further thread shortens the turns less, and costs as many wake-ups.
+/// One limit serves both ways, since fewer threads do the same work in less time.
+const FEW_THREADS: usize = 2;
+const FULL: f64 = 0.8;
 /// Fewer threads must have been enough at this many looks in a row.
 const CALM_LOOKS: u32 = 4;
 /// A thread that has not slept for this long has met a burst, which cannot wait for the next look.
@@ -34,7 +38,18 @@ impl ThreadsInUse {
         Self { count: 1.into(), awake: (0..threads).map(|_| Arc::default()).collect() }
     }
 
-    pub fn thread_for(&self, connection: ConnectionId) -> usize {
+    /// One that `goes_apart` gets the last thread, as long as the others leave that free. It then waits
+    /// neither for a heavy user's turn nor for a busy thread's nap.
+    pub fn choose(&self, connection: ConnectionId, goes_apart: bool) -> usize {
+        let last = self.awake.len() - 1;
+        if goes_apart && self.count.load(Relaxed) <= last {
+            last
+        } else {
+            self.thread_for(connection)
+        }
+    }
+
+    fn thread_for(&self, connection: ConnectionId) -> usize {
         connection.0 as usize % self.count.load(Relaxed)
     }
 
@@ -70,11 +85,13 @@ impl ThreadsInUse {
 
 /// `shares` says how busy each thread has been, in use or not.
 fn next_count(count: usize, shares: &[f64], calm_looks: &mut u32) -> usize {
-    if shares.iter().any(|&share| share > SPREAD_ABOVE) {
+    let limit = if count < FEW_THREADS { SPREAD_ABOVE } else { FULL };
+    if shares.iter().any(|&share| share > limit) {
         *calm_looks = 0;
         return shares.len().min(count + 1);
     }
-    let enough = (shares.iter().sum::<f64>() / GATHER_BELOW) as usize + 1;
+    let needed = |each: f64| (shares.iter().sum::<f64>() / each) as usize + 1;
+    let enough = needed(GATHER_BELOW).min(FEW_THREADS).max(needed(FULL));
     *calm_looks = if enough < count { *calm_looks + 1 } else { 0 };
     if *calm_looks >= CALM_LOOKS { enough } else { count }
 }
@@ -93,15 +110,26 @@ mod tests {
 
     #[test]
     fn a_busy_thread_gets_help_at_once_for_as_long_as_there_is_any() {
-        assert_eq!(counts(1, [[0.6, 0.0, 0.0], [0.7, 0.0, 0.0], [0.1, 0.7, 0.0]]), [1, 2, 3]);
+        let looks = [[0.6, 0.0, 0.0], [0.7, 0.0, 0.0], [0.1, 0.75, 0.0], [0.1, 0.9, 0.0]];
+        assert_eq!(counts(1, looks), [1, 2, 2, 3]);
+        assert_eq!(counts(3, [[0.5; 3]; 4]), [3, 3, 3, 2]);
         assert_eq!(counts(3, [[0.9, 0.0, 0.0]; 5]), [3; 5]);
     }
 
     #[test]
     fn a_small_load_gathers_once_it_has_stayed_small() {
-        let (small, large) = ([0.1; 3], [0.4; 3]);
+        let (small, large) = ([0.1; 3], [0.6; 3]);
         let looks = [small, small, small, large, small, small, small, small];
         assert_eq!(counts(3, looks), [3, 3, 3, 3, 3, 3, 3, 1]);
+    }
+
+    #[test]
+    fn a_light_connection_has_the_last_thread_until_the_others_need_it() {
+        let threads = ThreadsInUse::new(4);
+        for (count, light, heavy) in [(1, 3, 0), (3, 3, 2), (4, 1, 1)] {
+            threads.count.store(count, Relaxed);
+            assert_eq!([true, false].map(|it| threads.choose(ConnectionId(5), it)), [light, heavy]);
+        }
     }
 
     #[test]

@@ -217,6 +217,12 @@ impl Client {
         Ref::map(self.account.borrow(), |it| it.as_ref().expect("a request has chosen it"))
     }
 
+    /// `None` before its first request.
+    #[inline]
+    pub fn last_account(&self) -> Option<Ref<'_, Arc<Account>>> {
+        Ref::filter_map(self.account.borrow(), Option::as_ref).ok()
+    }
+
     /// Whose share of the cold reader it takes.
     pub fn sharer(&self) -> String {
         self.account().name.sharer().into()

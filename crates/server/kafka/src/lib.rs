@@ -83,7 +83,7 @@ use weir_types::BrokerId;
 pub use accounts::{Accounts, Name, Usage};
 pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
-pub use connection::{Arrival, Role};
+pub use connection::{Arrival, Role, ThreadWish};
 pub use fairness::{COLD_COPIES_PART, Fairness};
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
@@ -204,7 +204,8 @@ impl<B: Backend> Wire<B> {
         let (security, view) = (self.config.security.as_deref(), || self.backend.view());
         let arrival = log_in(security, view, &|| (), stream, connection, peer, listener).await?;
         // It moves once if it comes to consume, as it would in a broker.
-        let Some(consumer) = arrival.serve(self.clone(), &|role| role == Role::Producer).await?
+        let Some(consumer) =
+            arrival.serve(self.clone(), &|wish| wish.role == Role::Producer).await?
         else {
             return Ok(());
         };

@@ -84,6 +84,10 @@ impl Query {
         self.keeps_up() && (now < self.paced_until() || !self.expects_records())
     }
 
+    pub fn is_an_unpaced_tail(&self) -> bool {
+        matches!(self, Self::Fetch(fetch, _) if fetch.expects_records && fetch.pace.ticks == 0)
+    }
+
     pub fn expects_records(&self) -> bool {
         matches!(self, Self::Fetch(fetch, _) if fetch.expects_records)
     }

@@ -25,7 +25,7 @@ use self::replication::Replication;
 use self::transfer::LeadershipTransfer;
 use crate::config::LEADER_BACKLOG_BYTES;
 use crate::raft_core::RaftCore;
-use crate::{RaftEvent, ReadRound, TransferReason};
+use crate::{PromptRead, RaftEvent, ReadRound, TransferReason};
 
 /// Each seal empties the log for a moment. A lead that went back to a short disk then would soon leave it again.
 const FULLNESS_COUNTS_FOR: Duration = Duration::from_secs(30);
@@ -259,12 +259,29 @@ impl LeaderState {
         raft.read_index.end_entry_rounds(applied);
         self.end_heartbeat_round(raft);
         if raft.read_index.start_heartbeat_round(applied) {
-            let voters: Vec<_> = self.followers().voters(raft).map(|(voter, _)| voter).collect();
-            for voter in voters {
-                self.replication.send_heartbeat(raft, voter);
-            }
+            self.send_round(raft);
             // A sole voter waits for nobody.
             self.end_heartbeat_round(raft);
+        }
+    }
+
+    pub fn start_prompt_read(&mut self, raft: &mut RaftCore) -> Option<PromptRead> {
+        let committed = Some(raft.store().committed()).filter(|it| it.term == raft.term())?;
+        let round = raft.read_index.start_prompt_round();
+        self.send_round(raft);
+        Some(PromptRead { round, committed })
+    }
+
+    pub fn may_answer(&self, raft: &RaftCore, read: PromptRead) -> bool {
+        read.committed.term == raft.term()
+            && read.committed.index <= raft.applied()
+            && self.followers().have_answered(raft, read.round)
+    }
+
+    fn send_round(&mut self, raft: &mut RaftCore) {
+        let voters: Vec<_> = self.followers().voters(raft).map(|(voter, _)| voter).collect();
+        for voter in voters {
+            self.replication.send_heartbeat(raft, voter);
         }
     }
 

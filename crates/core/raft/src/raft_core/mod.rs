@@ -43,6 +43,7 @@ use self::disks::Disks;
 use self::hint::CommitHint;
 use self::offers::Offers;
 use self::raft_rs::RaftRs;
+pub use self::read_index::PromptRead;
 use self::read_index::ReadIndex;
 use self::reads::DiskReads;
 use self::relapses::Relapses;

@@ -6,12 +6,22 @@
 //! One round serves all who ask before it starts. Under load it is the next entry: a quorum that
 //! commits it has confirmed the leader. Otherwise it is a heartbeat, one at a time. Only a leader
 //! ends rounds, but they are counted across terms.
+//!
+//! A [`PromptRead`] has a round of heartbeats to itself, and waits for no entry that is still in flight.
 
 use std::collections::VecDeque;
 
-use weir_types::LogIndex;
+use weir_types::{LogIndex, Position};
 
 use crate::ReadRound;
+
+/// See [`Replica::start_prompt_read`](crate::Replica::start_prompt_read).
+#[derive(Clone, Copy, Debug)]
+pub struct PromptRead {
+    pub(crate) round: ReadRound,
+    /// As of its start. It is of that leader's own term.
+    pub(crate) committed: Position,
+}
 
 #[derive(Default)]
 pub(crate) struct ReadIndex {
@@ -74,6 +84,12 @@ impl ReadIndex {
             self.by_heartbeat = Some(self.started);
         }
         is_due
+    }
+
+    /// It never counts as `confirmed`, so those who have asked wait for a later round.
+    pub fn start_prompt_round(&mut self) -> ReadRound {
+        self.started.0 += 1;
+        self.started
     }
 
     pub fn heartbeat_round(&self) -> Option<ReadRound> {

@@ -8,7 +8,7 @@ use weir_types::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
 use crate::raft_event::StepDownReason;
-use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};
+use crate::{NotLeader, PromptRead, Quota, RaftEvent, ReadRound, TransferReason};
 
 impl Replica {
     /// Adds one entry. Its fate is known from the position that is later applied at its index.
@@ -22,6 +22,11 @@ impl Replica {
         Ok(position)
     }
 
+    /// A poll that has handed over so many `bytes` of committed entries leaves the rest to the next.
+    pub fn limit_applying(&mut self, bytes: Option<u64>) {
+        self.raft.orders.applied_at_once = bytes;
+    }
+
     /// ReadIndex (thesis §6.4).
     ///
     /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this
@@ -29,6 +34,21 @@ impl Replica {
     pub fn request_read_index(&mut self) -> ReadRound {
         self.is_stirred = true;
         self.raft.request_read_index()
+    }
+
+    /// ReadIndex for a read that need see only what is committed. It costs a heartbeat to each voter.
+    ///
+    /// Only a leader that has committed an entry of its own term can start one.
+    pub fn start_prompt_read(&mut self) -> Option<PromptRead> {
+        let Role::Leader(leader) = &mut self.role else { return None };
+        self.is_stirred = true;
+        leader.start_prompt_read(&mut self.raft)
+    }
+
+    /// Whether a quorum has confirmed this leader since the read's start, and all that was committed
+    /// by then has been applied.
+    pub fn may_answer(&self, read: PromptRead) -> bool {
+        self.as_leader().is_some_and(|leader| leader.may_answer(&self.raft, read))
     }
 
     /// ReadIndex on a follower. Every broker must be at cluster version 2.

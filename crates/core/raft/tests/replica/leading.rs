@@ -38,6 +38,39 @@ fn a_paused_leader_is_replaced_within_half_a_second_and_is_never_confirmed_again
 }
 
 #[test]
+fn a_deposed_leader_answers_no_prompt_read() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        let earlier = cluster.replica(A).start_prompt_read().expect("it leads");
+        cluster.run_until(50, |cluster| cluster.replica(A).may_answer(earlier));
+        cluster.brokers[A].paused_until = u64::MAX;
+        cluster.run_until(500, has_new_leader);
+        cluster.commit(10);
+        cluster.brokers[A].paused_until = 0;
+        let read = cluster.replica(A).start_prompt_read().expect("it has heard nothing yet");
+        for _ in 0..500 {
+            assert!(!cluster.replica(A).may_answer(read));
+            cluster.run(1);
+        }
+    }
+}
+
+#[test]
+fn a_prompt_read_waits_for_no_entry_in_flight_and_confirms_no_read_that_must() {
+    let mut cluster = Cluster::of_three();
+    for follower in [B, C] {
+        cluster.brokers[follower].stalled_until = cluster.millis + 40;
+    }
+    let entry = cluster.propose(A, 10).unwrap();
+    let round = cluster.request_read_index(A);
+    let read = cluster.replica(A).start_prompt_read().expect("it leads");
+    assert!(!cluster.replica(A).may_answer(read));
+    cluster.run_until(20, |cluster| cluster.replica(A).may_answer(read));
+    assert!(!cluster.has_applied(A, entry) && cluster.replica(A).confirmed() < round);
+    cluster.run_until(100, |cluster| cluster.replica(A).confirmed() >= round);
+}
+
+#[test]
 fn a_leader_that_is_cut_off_steps_down() {
     let mut cluster = Cluster::of_three();
     cluster.isolate(A);

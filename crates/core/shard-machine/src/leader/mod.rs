@@ -175,6 +175,7 @@ impl ShardLeader {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
         let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
         self.tail.budget = replica.memory().applied - checkpoints - producers;
+        self.read_index.ask_promptly(replica);
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.end_reporter.poll(turn, self.id, shard);

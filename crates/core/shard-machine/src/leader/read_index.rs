@@ -2,16 +2,19 @@
 //!
 //! The commit of any entry that is proposed after a reader arrived is such a confirmation. So a
 //! reader waits a moment for the next entry, and only an idle shard spends a round of heartbeats.
+//!
+//! In a flood the next entry is behind a whole window of others. A consumer would then wait for two
+//! commits, its record's and its fetch's. So the few that have no pace get a round of heartbeats at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_group::GroupCall;
 use weir_machine::interface::message::EndsRequest;
-use weir_raft::{ReadRound, Replica};
+use weir_raft::{PromptRead, ReadRound, Replica};
 use weir_types::{BrokerId, Moment, Ticket};
 
-const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
+const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(3);
 
 pub(crate) enum Reader {
     /// A fetch or a lookup.
@@ -26,11 +29,23 @@ pub(crate) struct ReadIndexQueue {
     unasked: Vec<Reader>,
     ask_at: Moment,
     asked: VecDeque<(ReadRound, Vec<Reader>)>,
+    /// Likewise, for those who wait for no entry.
+    unasked_promptly: Vec<Reader>,
+    asked_promptly: VecDeque<(PromptRead, Vec<Reader>)>,
+    /// Some of those have been confirmed, and should be answered in this same turn.
+    pub has_let_in_promptly: bool,
 }
 
 impl ReadIndexQueue {
     pub fn new() -> Self {
-        Self { unasked: Vec::new(), ask_at: Moment::NEVER, asked: VecDeque::new() }
+        Self {
+            unasked: Vec::new(),
+            ask_at: Moment::NEVER,
+            asked: VecDeque::new(),
+            unasked_promptly: Vec::new(),
+            asked_promptly: VecDeque::new(),
+            has_let_in_promptly: false,
+        }
     }
 
     /// A reader `may_wait` if the shard is likely to propose an entry soon, or if it is in no hurry
@@ -39,6 +54,19 @@ impl ReadIndexQueue {
         let ask_by = if may_wait { now + WAIT_FOR_AN_ENTRY } else { now };
         self.ask_at = self.ask_at.min(ask_by);
         self.unasked.push(reader);
+    }
+
+    pub fn wait_for_no_entry(&mut self, reader: Reader) {
+        self.unasked_promptly.push(reader);
+    }
+
+    /// Call in each turn before it proposes, so that the heartbeats go ahead of its entries.
+    pub fn ask_promptly(&mut self, replica: &mut Replica) {
+        if !self.unasked_promptly.is_empty()
+            && let Some(read) = replica.start_prompt_read()
+        {
+            self.asked_promptly.push_back((read, std::mem::take(&mut self.unasked_promptly)));
+        }
     }
 
     pub fn ask_at(&self) -> Moment {
@@ -55,16 +83,25 @@ impl ReadIndexQueue {
 
     pub fn has_confirmed(&self, replica: &Replica) -> bool {
         self.asked.front().is_some_and(|(round, _)| *round <= replica.confirmed())
+            || self.asked_promptly.front().is_some_and(|(read, _)| replica.may_answer(*read))
     }
 
     pub fn take_confirmed(&mut self, replica: &Replica) -> impl Iterator<Item = Reader> {
         let confirmed = replica.confirmed();
-        let next = move || self.asked.pop_front_if(|(round, _)| *round <= confirmed);
-        std::iter::from_fn(next).flat_map(|(_, readers)| readers)
+        let next = move || match self.asked_promptly.pop_front_if(|it| replica.may_answer(it.0)) {
+            Some((_, readers)) => {
+                self.has_let_in_promptly = true;
+                Some(readers)
+            }
+            None => Some(self.asked.pop_front_if(|(round, _)| *round <= confirmed)?.1),
+        };
+        std::iter::from_fn(next).flatten()
     }
 
     /// All who are still waiting.
     pub fn abdicate(self) -> impl Iterator<Item = Reader> {
-        self.asked.into_iter().flat_map(|(_, readers)| readers).chain(self.unasked)
+        let prompt = self.asked_promptly.into_iter().flat_map(|(_, readers)| readers);
+        let others = self.asked.into_iter().flat_map(|(_, readers)| readers);
+        others.chain(self.unasked).chain(prompt).chain(self.unasked_promptly)
     }
 }

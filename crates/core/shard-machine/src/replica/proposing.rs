@@ -143,6 +143,9 @@ impl ShardReplica {
                 Ok(position) => {
                     self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
                     let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
+                    if weight > 0 && self.proposal_queue.is_empty() {
+                        self.in_flight.window.caught_up(turn.now);
+                    }
                     self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
                     self.in_flight.push(OwnEntry {
                         position,
@@ -209,7 +212,10 @@ impl ShardReplica {
 
     fn may_propose(&self, now: Moment) -> bool {
         !self.proposal_queue.is_empty()
-            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry(now))
+            && (now >= self.next_entry_at
+                || self.proposal_queue.fills_an_entry(now)
+                || (self.in_flight.window.is_unpaced()
+                    && self.proposal_queue.fills_the_window(now)))
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
     }

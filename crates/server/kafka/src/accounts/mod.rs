@@ -13,8 +13,8 @@ mod throttle;
 mod usage;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -38,6 +38,9 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// A light user is protected for so long after its last request, and an account is kept as long.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 
+/// In weight a second. Light users who together have no more than this fit on one thread with room to spare.
+const FITS_ON_A_THREAD: f64 = 5e6;
+
 /// One for all the threads of a broker.
 #[derive(Clone, Debug, Default)]
 pub struct Accounts(Arc<Shared>);
@@ -49,6 +52,8 @@ struct Shared {
     /// No client thread locks it.
     books: Mutex<Books>,
     threads: AtomicUsize,
+    /// By direction: somebody is heavy, and all the light fit on one thread.
+    light_go_apart: [AtomicBool; 2],
 }
 
 #[derive(Debug, Default)]
@@ -106,7 +111,11 @@ impl Accounts {
             }
             !is_closed
         });
-        let heavy = Arc::new(heavy_users(entries));
+        let (heavy, light_go_apart) = heavy_users(entries);
+        for (flag, go_apart) in self.0.light_go_apart.iter().zip(light_go_apart) {
+            flag.store(go_apart, Relaxed);
+        }
+        let heavy = Arc::new(heavy);
         let earlier = std::mem::replace(&mut self.directory().heavy, heavy.clone());
         if earlier != heavy {
             self.enter_the_new(entries, now);
@@ -139,6 +148,13 @@ impl Accounts {
 
     pub(crate) fn open(&self, name: Name) -> Arc<Account> {
         self.directory().open(name)
+    }
+
+    /// Whether this account is better served by a thread that has no heavy user.
+    #[inline]
+    pub(crate) fn goes_apart(&self, account: &Account, direction: Direction) -> bool {
+        self.0.light_go_apart[direction as usize].load(Relaxed)
+            && account.standing(direction) == Standing::Light
     }
 
     /// For a thread to count under.
@@ -193,8 +209,9 @@ fn take_report(quotas: impl Iterator<Item = Arc<quota::Quota>>) -> Vec<(QuotaKey
     due.iter().take(MOST_REPORTED).map(|(_, it)| it.take_report()).collect()
 }
 
-fn heavy_users(entries: &[Entry]) -> HeavyUsers {
-    let mut heavy = HeavyUsers::new();
+/// Also returns `light_go_apart`.
+fn heavy_users(entries: &[Entry]) -> (HeavyUsers, [bool; 2]) {
+    let (mut heavy, mut light_go_apart) = (HeavyUsers::new(), [false; 2]);
     for direction in [Direction::Writing, Direction::Reading] {
         let mut rates = HashMap::<_, f64>::new();
         for entry in entries.iter().filter(|it| it.active_at[direction as usize].is_some()) {
@@ -202,14 +219,41 @@ fn heavy_users(entries: &[Entry]) -> HeavyUsers {
         }
         let level = level::of(rates.values().copied());
         let has_light = rates.values().any(|&rate| rate <= level);
+        let light: f64 = rates.values().filter(|&&rate| rate <= level).sum();
         for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
+            light_go_apart[direction as usize] = has_light && light <= FITS_ON_A_THREAD;
             heavy.entry(name.into()).or_default()[direction as usize] =
                 if has_light { Standing::HeavyBesideLight } else { Standing::Heavy };
         }
     }
-    heavy
+    (heavy, light_go_apart)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it is locked")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn light_users_go_apart_only_beside_a_heavy_one_and_while_they_fit_on_a_thread() {
+        for (heavy_mb, light_mb, goes_apart) in [(0, 0, false), (500, 1, true), (500, 20, false)] {
+            let (accounts, limits) = (Accounts::default(), Arc::default());
+            let users = ["a", "b"].map(|id| {
+                accounts.open(Name { user: None, client_id: id.into(), is_anonymous: false })
+            });
+            for _ in 0..5 {
+                for (user, mb) in users.iter().zip([heavy_mb, light_mb]) {
+                    user.count(0, Usage { bytes_in: mb << 20, batches: 1, ..Usage::default() });
+                }
+                tokio::time::advance(Duration::from_secs(1)).await;
+                accounts.settle(&limits);
+            }
+            assert_eq!(accounts.goes_apart(&users[1], Direction::Writing), goes_apart);
+            assert!(!accounts.goes_apart(&users[1], Direction::Reading));
+            assert!(!accounts.goes_apart(&users[0], Direction::Writing));
+        }
+    }
 }

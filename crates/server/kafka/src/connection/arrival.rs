@@ -14,6 +14,7 @@ use weir_access::Principal;
 
 use super::Connection;
 use super::inbox::Inbox;
+use crate::accounts::Direction;
 use crate::api::Api;
 use crate::client::Client;
 use crate::last_heard::LastHeard;
@@ -28,6 +29,15 @@ pub struct Arrival<S> {
     inbox: Inbox,
     /// `None` until a request has shown it.
     role: Option<Role>,
+    goes_apart: bool,
+}
+
+/// What kind of thread a connection should be on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ThreadWish {
+    pub role: Role,
+    /// Its user is light beside a heavy one, so it should have a thread that is otherwise unused.
+    pub goes_apart: bool,
 }
 
 /// What a connection has come for. Its first produce or consumer's request settles that for good.
@@ -94,7 +104,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
     ) -> Self {
         let mut client = Box::new(Client::new(connection, peer, listener, pass, profile));
         client.producer.last_heard = last_heard;
-        Self { stream, client, inbox: Inbox::default(), role: None }
+        Self { stream, client, inbox: Inbox::default(), role: None, goes_apart: false }
     }
 
     pub fn id(&self) -> ConnectionId {
@@ -125,19 +135,34 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         self.role.unwrap_or(Role::Producer)
     }
 
+    pub fn wish(&self) -> ThreadWish {
+        ThreadWish { role: self.role(), goes_apart: self.goes_apart }
+    }
+
     /// Serves it until it hangs up (`None`) or has to be cut off. Before each request it asks whether it
     /// `belongs_here`. If not, it is given back once the earlier ones are answered, for another thread.
     pub async fn serve<B: Backend>(
         self,
         wire: Rc<Wire<B>>,
-        belongs_here: &dyn Fn(Role) -> bool,
+        belongs_here: &dyn Fn(ThreadWish) -> bool,
     ) -> Result<Option<Self>, Closed> {
-        let Self { stream, client, inbox, role } = self;
+        let Self { stream, client, inbox, role, .. } = self;
         let mut connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
         if !connection.run().await? {
             return Ok(None);
         }
         let (stream, inbox, role) = connection.leave();
-        Ok(Some(Self { stream, client, inbox, role }))
+        let goes_apart = goes_apart(&wire, &client, role);
+        Ok(Some(Self { stream, client, inbox, role, goes_apart }))
     }
+}
+
+#[inline]
+pub(super) fn goes_apart<B>(wire: &Wire<B>, client: &Client, role: Option<Role>) -> bool {
+    let direction = match role {
+        Some(Role::Producer) => Direction::Writing,
+        Some(Role::Consumer) => Direction::Reading,
+        None => return false,
+    };
+    client.last_account().is_some_and(|it| wire.config.accounts.goes_apart(&it, direction))
 }

@@ -32,7 +32,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
 use weir_types::prefetch_whole;
 
-pub use arrival::{Arrival, Role};
+pub use arrival::{Arrival, Role, ThreadWish};
 pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
@@ -87,7 +87,7 @@ struct Connection<'a, B: Backend, S> {
     /// It keeps each request with when that was read.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
-    belongs_here: &'a dyn Fn(Role) -> bool,
+    belongs_here: &'a dyn Fn(ThreadWish) -> bool,
     stranded: Stranded,
     unsent_offsets: UnsentOffsets,
     old_rules: OldRules,
@@ -115,7 +115,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         stream: S,
         inbox: Inbox,
         role: Option<Role>,
-        belongs_here: &'a dyn Fn(Role) -> bool,
+        belongs_here: &'a dyn Fn(ThreadWish) -> bool,
     ) -> Self {
         client.dating.arrive_at_a_thread();
         let user = client.user();
@@ -561,6 +561,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         // Another thread would not know of the pause through which a change may have lain here.
         // Produces and consumers' requests are the load, so those move all the same.
         let must_stay = api.role().is_none() && self.wire.backend.has_just_paused();
-        self.machine.stays_for(api, |role| (self.belongs_here)(role) || must_stay)
+        let goes_apart =
+            arrival::goes_apart(self.wire, self.client, self.machine.role().or(api.role()));
+        let belongs_here = |role| (self.belongs_here)(ThreadWish { role, goes_apart });
+        self.machine.stays_for(api, |role| belongs_here(role) || must_stay)
     }
 }

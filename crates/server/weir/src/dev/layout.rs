@@ -148,7 +148,7 @@ impl Layout {
         // From six on, a third of them lead, and the others leave most of their threads asleep.
         let busy = if self.brokers < 6 { self.brokers } else { self.brokers.div_ceil(3).max(3) };
         let cores_each = cores / usize::from(busy);
-        let client_threads = if cores_each < 3 { 1 } else { cores_each.div_ceil(6).clamp(2, 8) };
+        let client_threads = if cores_each < 3 { 1 } else { cores_each.div_ceil(3).clamp(2, 8) };
         let mut defaults = Overrides::default();
         defaults.set("log.capacity", "4GB")?;
         defaults.set("seal.interval", "5s")?;
