@@ -108,6 +108,12 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Duplicates from an out-of-order error after a refused batch](gaps-after-a-refusal.md).
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
+- [Shorter waits on busy brokers](shorter-waits-on-busy-brokers.md). A pace of 1.5 ms, more client threads, and a spare thread and a prompt read for light users.
+- [What a byte costs, with leads gathered](the-cost-of-a-byte.md). A guided build, a log that is compressed only where that pays, and the cliff at a second shard thread.
+- [One beat for requests and entries](one-beat-for-requests-and-entries.md). Client threads read their sockets on the tick, and a busy broker slows its pace.
+- [What the rows of keyed producers cost](the-cost-of-a-row.md). Fewer allocations on the way to a row, and why a pipeline of prefetches lost.
+- [Where a light batch waits beside a flood](where-a-light-batch-waits.md). Entries of a tick's work, probes that measured the flood, and turns that applied a whole window.
+- [A busy load is no flood](a-busy-load-is-no-flood.md). Beside a light producer, slow commits narrowed the window until a steady load queued.
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
 - [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.

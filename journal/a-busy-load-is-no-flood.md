@@ -1,0 +1,59 @@
+# A busy load is no flood
+
+**Problem.** Beside one light producer, `peak` [gives way](fair-shares.md), and real traffic always has a light producer.
+[One contended run](where-a-light-batch-waits.md#measured) had an ack p99 of 28 ms, against about 11 alone. Fairness may cost `peak` 3%.
+
+## Measured
+
+These are runs of 5 s of half of `peak`, on nine brokers and 16 shared cores, with and without `--beside neighbours/light`. The variants alternated.
+The machine was crowded, and more so in the last two rounds. *Intake* is the mean wait for an entry. No metric counts entries, so the log's writes stand in for them.
+
+| round | variant | ack p50, ms | p99 | cores | intake, ms | commit, ms | log writes a second |
+|---|---|---|---|---|---|---|---|
+| 1 | alone | 11.1 | 31 | 8.5 | 0.9 | 2.0 | |
+| 1 | beside | 7.4 | 26 | 9.0 | 1.1 | 1.0 | |
+| 2 | alone | 5.5 | 11 | 7.7 | 0.3 | 0.6 | |
+| 2 | beside | 6.0 | 19 | 8.3 | 0.6 | 0.7 | |
+| 3 | alone | 12.3 | 36 | 8.6 | 0.9 | 2.2 | 12,400 |
+| 3 | beside | 44.0 | 373 | 11.4 | 19.6 | 4.5 | 14,300 |
+| 3 | beside, with the chosen rule | 15.6 | 50 | 9.4 | 1.2 | 2.9 | 12,500 |
+| 4 | alone | 13.3 | 47 | 9.5 | 0.9 | 2.6 | 12,000 |
+| 4 | beside | 114.5 | 636 | 11.5 | 65.8 | 6.7 | 11,200 |
+| 4 | beside, with the chosen rule | 18.8 | 66 | 9.9 | | | |
+
+So the cost was real, and on a slow machine it was a collapse, with batches waiting at the shard for an entry.
+The window takes every slow commit for a queue of the heavy user's making, and shrinks. If commits are slow for another reason, it can shrink below what a steady load needs.
+The light producer gained nothing by that. Its p99 was 40 and 66 ms in rounds 3 and 4, and 26 and 36 with the chosen rule.
+
+## Each part by itself
+
+A temporary build switched parts off, for one run each. The p99 followed the machine's load, so the table gives the share of batches that waited over 7.5 ms for an entry. Alone, that was 0.07% and 0.13%.
+
+| beside a light producer | share |
+|---|---|
+| unchanged | 0.71% |
+| no probes | 0.64% |
+| no limit on the window | 0.28% |
+| no probes, and at least 1 MiB while the queue empties | 0.06% |
+| no probes, limit, short turns, unpaced entries or shared turn on client threads | 0.11% |
+
+The last three parts were not tried one by one.
+
+## Chosen
+
+**While a shard's queue has been emptied within the last 100 ms, its window is at least 1 MiB, and nothing is stopped for a probe.** A flood's queue stands, so it is held as before.
+The price is that a heavy user who keeps under 1 MiB in flight is not narrowed. On a link of 100 MB/s that could put 10 ms ahead of a light batch, which was not measured.
+
+These are runs of `weir bench neighbours --duration 3s` on the same crowded cores. They show no loss beyond their noise, which is several milliseconds.
+
+| heavy user | rule | light's ack p99, ms | the same alone | heavy's share of its rate alone |
+|---|---|---|---|---|
+| backfill | before | 3.9, 6.3, 9.3 | 2.3, 3.1, 2.9 | 101%, 85%, 97% |
+| backfill | chosen | 6.8, 7.0, 9.5 | 2.6, 3.2, 5.1 | 99%, 75%, 102% |
+| tiny records | before | 7.9 | 2.3 | 71% |
+| tiny records | chosen | 6.8 | 3.0 | 124% |
+
+## What is left
+
+**The target of 3% is not shown to be met.** With the rule, `peak` took 4% and 10% more cores than alone, which includes the light producer's own work, and its p99 was 40% higher.
+All of these figures, and the whole of `peak`, must be taken again on a quiet machine.
