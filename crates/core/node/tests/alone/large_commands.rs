@@ -47,14 +47,23 @@ async fn a_large_seal_that_found_no_room_is_taken_as_soon_as_there_is_some() {
         let catalog = |broker: &Broker| broker.view.as_ref().unwrap().catalog.clone();
         let partitions = Vec::from_iter(catalog(&broker).topic("wide").unwrap().partitions());
         let batch = BatchBuilder::default().record(Timestamp(1), b"").build();
-        let recorded = loop {
-            let before = catalog(&broker).recorded_end(SHARD);
-            let all = partitions.iter().map(|&id| (id, batch.clone())).collect();
-            broker.ask(Request::Produce(all)).await;
-            if catalog(&broker).recorded_end(SHARD) == before {
-                break before;
-            }
-        };
+        // Nothing is archived meanwhile, so these take the room.
+        for days in 1..=200 {
+            let changes = vec![("retention.ms".into(), Some((days * 86_400_000_u64).to_string()))];
+            let (name, replace, validate_only) = ("wide".into(), false, false);
+            broker.tell(Request::Catalog(Command::AlterTopic {
+                name,
+                changes,
+                replace,
+                validate_only,
+            }));
+            broker.turn().await;
+        }
+        let recorded = catalog(&broker).recorded_end(SHARD);
+        broker
+            .ask(Request::Produce(partitions.iter().map(|&id| (id, batch.clone())).collect()))
+            .await;
+        assert_eq!(catalog(&broker).recorded_end(SHARD), recorded);
         for _ in 0..turns_before_room {
             broker.turn().await;
         }
