@@ -81,3 +81,23 @@ Each new input of a transactional group copied every shard's list. These are now
 Three things still grow: a new input walks its shard's list, a group's setting copies up to 10,000 others, and a deletion beyond the 10,000 that are kept walks those.
 
 We left out the rule that a new segment of the archive puts off the look for a restore. It would also put off the look that a peer's word asks for.
+
+## Figures at cluster version 7
+
+These are single runs of a release build without LTO, with all data in memory. Other work kept the load of the 32 cores between 70 and 385, so they do not settle any target of latency.
+
+| row | brokers | load | figure | measured | target |
+|---|---|---|---|---|---|
+| 100,000 topics | 3 | 90 | created a second, by tenths | 3,757 to 4,940 | 1,000, met |
+| 1,000,000 users | 1 | 109 | start after a kill | 5.3 and 7.1 s | 10 s, met |
+| | | | restore from the bucket | 21 s | |
+| | | | memory | 3.6 GB | |
+| 4,000 members | 3 | 79 | a classic group forms | 1.0 s | 5 s, met |
+| | | | a consumer group forms | 4.3 s | 5 s, met |
+| 1,000,000 partitions on 9 shards | 3 | 202 | probe's longest wait | 853 ms | 50 ms, missed |
+| | 5 | 316 | probe's longest wait | 894 ms | 50 ms, missed |
+| 200 members on 9 shards | 100 | 385 | | no result within 60 s | not shown |
+
+In the runs of partitions even the median wait was 17 and 32 ms. Both were stopped before their records had been read back, one for time and one for memory.
+Commit 15a75168 had 37 to 48 ms on nine brokers. That row and the hundred brokers must be run again on a quiet machine.
+A third run, with a `log.capacity` of 1.2 GB, was refused: a million partitions need a million rows in the producers' tables, whose limit follows the log.
