@@ -40,8 +40,8 @@ A round keeps nothing when its broker stops, and the first round over a long bac
 The test has 1,200 small ranges, 2 s for every request, and a restart each minute. To read them once takes longer than that, so one unbounded round can never end.
 
 A survey now ends after 10 s, once it has read as much as the old prefix holds. So a round takes about as long as two passes over the table, and the rewriting at most doubles the work.
-With that alone, and an index of fanout 16, 71 ranges were compacted in 30 minutes: each lookup read the whole way down the index again. Compaction now remembers 64 pages.
-The test then has the usual fanout of 64, so the two runs do not compare. A table that takes longer to rewrite than its broker lives is still never compacted.
+Each lookup also read the whole way down the index again, so compaction now remembers 64 pages. With an index of fanout 16, the test compacts 71 ranges in 30 minutes without those pages, and all 1,200 with them.
+At the usual fanout of 64 it passes without them, and fails without the bound on a survey. A table that takes longer to rewrite than its broker lives is still never compacted.
 
 The listing of `prefixes/` began at its first key under each new leader. It now begins at a random prefix, once there is more than a page.
 
@@ -85,6 +85,9 @@ In five of those runs the job moved during a fault, and one broker's try recorde
 ## Can the checks fail?
 
 The model has 4.0 million states with three records and three attempts. The test uses two smaller bounds. It loses the latest value without any one of its five rules.
+
+For the crossings above, ten rules were turned off one at a time, and a test of the archive failed for each.
+The first test of revisions of an index passed without its rule, since an earlier revision always has enough. It now needs a later one.
 
 Before the port to version 7, each planted bug was run against 24 seeds of `--reshaping --wild compaction`, and against the archive's tests.
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use weir_archive::{Arrived, restore_what_has_arrived, revive, verify};
-use weir_bucket::{Faults, LISTING_PAGE, MemoryBucket, top_extents};
+use weir_bucket::{Faults, LISTING_PAGE, MemoryBucket, Uncached, locate, top_extents};
 use weir_catalog::{Catalog, Command, Founding};
-use weir_index::{Attempt, FANOUT, Kind, PREFIXES, PrefixName};
+use weir_index::{Attempt, Kind, OBJECTS, PREFIXES, PrefixName};
 use weir_types::{BootId, BrokerId, ClusterVersion, Medium, Offset, PartitionId};
 
 use crate::cluster::{Cluster, founding, settle};
@@ -85,27 +85,31 @@ async fn a_topic_that_was_created_again_is_compacted_from_where_it_begins() {
     table.assert_is_clean().await;
 }
 
-/// Its three partitions share their objects, and only the first is compacted so far.
-async fn with_dirty_neighbours() -> (Table, [PartitionId; 2]) {
-    let mut table = Table::new(3, 10, &[AT_ONCE]);
-    let neighbours = [1, 2].map(|index| PartitionId::new(table.first().topic, index));
-    table.seal(14).await;
-    // While their first extents are damaged, they cannot be compacted.
-    let (catalog, bucket) = (table.cluster.now(), table.cluster.bucket.clone());
-    let extents = neighbours.map(|it| top_extents(catalog.history(), it).min().unwrap());
-    let key = extents[0].object.to_string();
-    let whole = bucket.peek(&key).unwrap();
-    let mut damaged = whole.to_vec();
-    extents.iter().for_each(|it| damaged[it.range().start as usize] ^= 1);
-    bucket.replace(&key, Some(damaged.into()));
-    table.cluster.config.backup_window = WINDOW;
-    let _running = [table.cluster.maintenance(), table.cluster.compactor()];
-    settle().await;
-    bucket.replace(&key, Some(whole));
-    let catalog = table.cluster.now();
-    assert_eq!(neighbours.map(|it| catalog.history().compacted_end(it).0), [0, 0]);
-    assert_eq!(table.compacted_end(), Offset(70));
-    (table, neighbours)
+impl Table {
+    /// Of three partitions that share their objects, compacts only the first. Returns the others.
+    async fn compact_only_the_first(&self) -> [PartitionId; 2] {
+        let neighbours = [1, 2].map(|index| PartitionId::new(self.first().topic, index));
+        // While their first extents are damaged, they cannot be compacted.
+        let (catalog, bucket) = (self.cluster.now(), &self.cluster.bucket);
+        let mut extents = Vec::new();
+        for partition in neighbours {
+            extents.push(
+                locate(catalog.history(), &Uncached(bucket), partition, Offset(4)).await.unwrap()
+                    [0],
+            );
+        }
+        let key = extents[0].object.to_string();
+        let whole = bucket.peek(&key).unwrap();
+        let mut damaged = whole.to_vec();
+        extents.iter().for_each(|it| damaged[it.range().start as usize] ^= 1);
+        bucket.replace(&key, Some(damaged.into()));
+        let _compactor = self.cluster.compactor();
+        settle().await;
+        bucket.replace(&key, Some(whole));
+        let catalog = self.cluster.now();
+        assert_eq!(neighbours.map(|it| catalog.history().compacted_end(it).0), [0, 0]);
+        neighbours
+    }
 }
 
 async fn until(holds: impl Fn() -> bool) {
@@ -119,8 +123,11 @@ async fn until(holds: impl Fn() -> bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_superseded_value_leaves_an_object_that_it_shares() {
-    let (mut table, neighbours) = with_dirty_neighbours().await;
+    let mut table = Table::new(3, 10, &[AT_ONCE]);
+    table.cluster.config.backup_window = WINDOW;
     let _maintenance = table.cluster.maintenance();
+    table.seal(14).await;
+    let neighbours = table.compact_only_the_first().await;
     sleep(4 * WINDOW).await;
     for neighbour in neighbours {
         assert_eq!(table.read(neighbour).await, table.written.remove(&neighbour).unwrap());
@@ -133,20 +140,38 @@ async fn a_superseded_value_leaves_an_object_that_it_shares() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_takes_a_revision_of_an_index_that_lacks_only_what_was_compacted() {
-    let (mut table, [neighbour, _]) = with_dirty_neighbours().await;
+async fn a_restore_takes_a_later_revision_of_an_index_that_lacks_only_what_was_compacted() {
+    let mut table = Table::new(3, 10, &[("min.compaction.lag.ms", "6000000")]);
+    table.cluster.config.backup_window = WINDOW;
     let maintenance = table.cluster.maintenance();
+    // One index object covers both the old ranges and some of the young ones.
+    table.seal(4).await;
+    sleep(10 * WINDOW).await;
+    table.seal(5).await;
+    // A restore looks for revisions only in a shard that has had some.
+    let trimmed = *table.written.keys().last().unwrap();
+    table.cluster.apply(Command::RaiseStart(vec![(trimmed, Offset(2))])).unwrap();
+    // The segments with the folds are pruned meanwhile.
+    for _ in 0..60 {
+        table.cluster.apply(Command::ReserveProducerIds).unwrap();
+        sleep(WINDOW / 10).await;
+    }
+    table.set("min.cleanable.dirty.ratio", "0");
+    table.compact_only_the_first().await;
+    assert_eq!(table.compacted_end(), Offset(20));
+
+    // The copy's archive stays as it is now, while erasure and its deletions reach its objects.
+    let bucket = table.cluster.bucket.clone();
+    let is_old = |key: &String| !key.starts_with(OBJECTS);
+    let old =
+        Vec::from_iter(bucket.keys().into_iter().filter(is_old).map(|it| (bucket.peek(&it), it)));
     sleep(4 * WINDOW).await;
-    let before = BTreeSet::from_iter(table.cluster.keys("objects/"));
-    // The next revisions leave out some of the neighbour's extents too, and do not reach the copy.
-    table.cluster.apply(Command::RaiseStart(vec![(neighbour, Offset(7))])).unwrap();
-    let is_new = |key: &str| key.contains(".index") && !before.contains(key);
-    until(|| table.cluster.keys("objects/").iter().any(|it| is_new(it))).await;
-    sleep(Duration::from_secs(60)).await;
     drop(maintenance);
-    table.restore_without(is_new).await;
+    bucket.keys().into_iter().filter(is_old).for_each(|key| bucket.replace(&key, None));
+    old.into_iter().for_each(|(object, key)| bucket.replace(&key, object));
+    table.restore_without(|_| false).await;
     table.read(table.first()).await;
-    assert_eq!(table.read(neighbour).await.len(), 63);
+    assert_eq!(table.read(trimmed).await.len(), 43);
     assert_eq!(verify(&table.cluster.bucket).await.problems, [""; 0]);
 }
 
@@ -234,7 +259,7 @@ async fn a_revived_catalog_repeats_no_compaction_and_makes_none_until_it_is_resu
 #[tokio::test(start_paused = true)]
 async fn a_long_backlog_is_compacted_over_a_slow_bucket_though_no_broker_lasts() {
     let mut table = Table::new(1, 4, &[FOR_EVER]);
-    table.cluster.config.fanout = FANOUT;
+    table.cluster.config.fanout = 16;
     let maintenance = table.cluster.maintenance();
     // To read these once takes over a minute.
     table.seal(1200).await;
