@@ -76,6 +76,11 @@ impl Bucket for WatchedBucket {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        // It draws no number, so that a run without compaction goes as it would if nobody looked for prefixes.
+        let was_used = |it: &BTreeMap<String, u32>| it.keys().any(|key| key.starts_with(PREFIXES));
+        if prefix.starts_with(PREFIXES) && !was_used(&self.checksums.lock().unwrap()) {
+            return Ok(Vec::new());
+        }
         self.store.list(prefix, after).await
     }
 
