@@ -22,6 +22,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "gathered_writes.h"
+
 #define NS_PER_S 1000000000L
 
 enum direction { READ, WRITE };

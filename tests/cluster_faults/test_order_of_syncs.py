@@ -110,6 +110,11 @@ def value(number):
     return f"Qz7-kV2_{number:04}_mW4".encode()
 
 
+def record(number):
+    """One in twenty is so large that the log writes it from where it lies, in pieces."""
+    return value(number) * (13_000 if number % 20 == 19 else 1)
+
+
 def check_acknowledgements(calls):
     """Each leaves only after two brokers' synced writes have returned, and their marks have advanced."""
     head = struct.pack(">ii", 1, 1) + raw_kafka.string("traced") + struct.pack(">iih", 1, 0, 0)
@@ -117,11 +122,14 @@ def check_acknowledgements(calls):
     answers = [call for call in sent if head in b"".join(call.strings)]
     assert len(answers) == RECORDS
     # A mark that lies on a disk has a witness, which is written on either side of it.
+    in_pieces = [it for it in calls if it.name == "writev" and is_of_the_log(it.path)]
+    assert any(b"Qz7-kV2" in b"".join(it.strings) for it in in_pieces)
     writes = [it for it in calls if it.name == "pwrite64" and not it.path.name.startswith("weir-witness-")]
+    writes = sorted(writes + in_pieces, key=lambda it: it.began)
     for number, answer in enumerate(answers):
         durable = set()
         for write in writes:
-            if is_of_the_log(write.path) and value(number) in write.strings[0]:
+            if is_of_the_log(write.path) and value(number) in b"".join(write.strings):
                 after = (it for it in writes if it.thread == write.thread and it.began > write.ended)
                 if (mark := next(after, None)) and mark.path.suffix == ".mark" and mark.ended < answer.began:
                     durable.add(write.path.parent)
@@ -129,14 +137,14 @@ def check_acknowledgements(calls):
 
 
 def test_every_step_is_synced_before_anything_counts_on_it(tmp_path):
-    settings = {"log.capacity": "48MiB", "seal.interval": "300ms", "log.compress": "false"}
+    settings = {"log.capacity": "64MiB", "seal.interval": "300ms", "log.compress": "false"}
     with Cluster(tmp_path / "weir", shards=1, settings=settings) as cluster:
         cluster.wrapper = [*STRACE, tmp_path / "first"]
         cluster.start()
         Topic(cluster, "traced", partitions=1)
         cluster.wait_in_sync()
         for number in range(RECORDS):
-            wait_until(lambda: acknowledged_at(cluster.leader(), "traced", value(number)) is not None, "it")
+            wait_until(lambda: acknowledged_at(cluster.leader(), "traced", record(number)) is not None, "it")
         cluster.bucket.set_faults(down=True)
         Topic(cluster, "bulk").write(16_000, **{"batch.size": 50_000})
         cluster.bucket.set_faults()

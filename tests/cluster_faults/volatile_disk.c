@@ -13,6 +13,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../../scripts/gathered_writes.h"
+
 struct cached {
     struct cached *next;
     int file;

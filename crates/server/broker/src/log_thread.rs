@@ -17,8 +17,9 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
+use weir_log::Change;
 use weir_node::{Address, Event, Flush};
-use weir_wal::{Log, LogError};
+use weir_wal::{LARGEST_WRITE, Log, LogError};
 
 use crate::node_handle::{Input, NodeHandle};
 use crate::quick_writes::QuickWrites;
@@ -201,10 +202,21 @@ impl LogThread {
         Ok(())
     }
 
-    fn write(&self, log: &mut Log, flushes: Vec<(Address, Flush)>) -> Result<(), LogError> {
-        if flushes.is_empty() {
-            return Ok(());
+    /// What one write has made durable is reported before the next begins. The shards can then send more
+    /// while the disk is still at work.
+    fn write(&self, log: &mut Log, mut flushes: Vec<(Address, Flush)>) -> Result<(), LogError> {
+        while !flushes.is_empty() {
+            let count = count_in_one_write(&flushes);
+            self.write_together(log, flushes.drain(..count))?;
         }
+        Ok(())
+    }
+
+    fn write_together(
+        &self,
+        log: &mut Log,
+        flushes: impl Iterator<Item = (Address, Flush)>,
+    ) -> Result<(), LogError> {
         let (began, mut changes, mut last_ids) = (Instant::now(), Vec::new(), BTreeMap::new());
         for (machine, flush) in flushes {
             last_ids.insert(machine, flush.id);
@@ -244,6 +256,22 @@ impl State {
     }
 }
 
+/// At least one. It ends only a write that is over half full, so a slow disk is asked for hardly more syncs.
+fn count_in_one_write(flushes: &[(Address, Flush)]) -> usize {
+    let bytes_of = |(_, change): &(_, Change)| match change {
+        Change::Append(entries) => entries.iter().map(|entry| entry.data.len()).sum(),
+        _ => 0,
+    };
+    let mut bytes = 0;
+    let fits = |(_, flush): &&(Address, Flush)| {
+        let before = bytes;
+        bytes += flush.changes.iter().map(bytes_of).sum::<usize>();
+        let in_last_write = before % LARGEST_WRITE;
+        in_last_write <= LARGEST_WRITE / 2 || in_last_write + (bytes - before) < LARGEST_WRITE
+    };
+    flushes.iter().take_while(fits).count()
+}
+
 /// After a failed fsync nobody knows what the disk holds, so nothing more may be said.
 fn or_exit<T>(outcome: Result<T, LogError>) -> T {
     outcome.unwrap_or_else(|error| {
@@ -257,7 +285,7 @@ mod tests {
     use std::sync::mpsc;
 
     use tokio::sync::watch;
-    use weir_log::Change;
+    use weir_log::{Entry, EntryKind};
     use weir_node::{FlushId, Machine, Node};
     use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
     use weir_wal::{Disk, DiskFile, Inode, LogConfig, MemoryDisk};
@@ -315,6 +343,23 @@ mod tests {
         let (clock, config) = (Clock::start(), Settings::default().node(BootId(1)).unwrap());
         let (me, mut node) = (config.me, Node::new(clock.now(), config, BTreeMap::new()));
         NodeHandle::new(me, clock, watch::channel(node.poll(clock.now()).view.clone().unwrap()).1)
+    }
+
+    #[test]
+    fn flushes_are_reported_apart_only_if_they_need_separate_writes_anyway() {
+        let count = |kibs: &[usize]| {
+            let flush = |&kib: &usize| {
+                let entry =
+                    Entry::new(<_>::default(), EntryKind::Command, vec![0; kib << 10].into());
+                let changes = vec![(LogId::Catalog, Change::Append(vec![entry]))];
+                (Address::Node, Flush { id: FlushId(0), changes })
+            };
+            count_in_one_write(&Vec::from_iter(kibs.iter().map(flush)))
+        };
+        assert_eq!(count(&[10; 300]), 300);
+        assert_eq!(count(&[1000; 12]), 4);
+        assert_eq!(count(&[10, 5000, 10]), 3);
+        assert_eq!(count(&[7000, 2000]), 1);
     }
 
     #[test]

@@ -50,3 +50,4 @@ pub use disk::{BlockRead, Disk, DiskFile, DiskImage, FileDisk, Inode, MemoryDisk
 pub use error::LogError;
 pub use log::Log;
 pub use reader::LogReader;
+pub use writer::LARGEST_WRITE;

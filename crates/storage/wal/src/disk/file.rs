@@ -3,7 +3,7 @@
 #![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real disk")]
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -155,7 +155,8 @@ impl FileDisk {
     }
 
     fn opened(&self, file: File) -> Arc<dyn DiskFile> {
-        Arc::new(QueuedFile { file, queue: self.reads.clone(), inode: OnceLock::new() })
+        let (inode, position) = Default::default();
+        Arc::new(QueuedFile { file, queue: self.reads.clone(), inode, position })
     }
 
     /// Waits for the foreseen file, if there is one.
@@ -218,6 +219,10 @@ impl Disk for FileDisk {
 
     fn block_size(&self) -> usize {
         BLOCK
+    }
+
+    fn first_aligned(&self, bytes: &[u8]) -> usize {
+        bytes.as_ptr().align_offset(BLOCK)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -293,7 +298,7 @@ impl Disk for FileDisk {
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
         let mut mark = Vec::new();
         if let Some(mut file) = self.mark_file(broker) {
-            io::Seek::rewind(&mut file)?;
+            file.rewind()?;
             file.take(LARGEST_MARK).read_to_end(&mut mark)?;
         }
         Ok(mark)
@@ -368,6 +373,21 @@ impl DiskFile for File {
 
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, at)?;
+        if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
+    }
+
+    /// The standard library has no `pwritev`. [`QueuedFile`] guards the file's position.
+    fn write_pieces_at(&self, at: u64, mut pieces: &mut [IoSlice]) -> io::Result<()> {
+        let mut file = self;
+        file.seek(SeekFrom::Start(at))?;
+        while !pieces.is_empty() {
+            match file.write_vectored(pieces) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => IoSlice::advance_slices(&mut pieces, written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
         if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
     }
 

@@ -10,7 +10,7 @@ mod read_only;
 mod read_queue;
 mod reserving;
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync {
     fn location(&self) -> &str;
     /// Reads and writes are whole blocks, at addresses in memory that are aligned to one.
     fn block_size(&self) -> usize;
+    /// How many of these bytes lie before such an address. Addresses differ from run to run, so only a real disk
+    /// goes by them.
+    fn first_aligned(&self, bytes: &[u8]) -> usize {
+        bytes.len() / 3 % self.block_size()
+    }
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// The file that the name leads to now. An error if the directory itself is no longer in its place.
@@ -85,6 +90,13 @@ pub trait DiskFile: Send + Sync {
     }
     /// The bytes are durable on return.
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Likewise for pieces of whole blocks, end to end.
+    fn write_pieces_at(&self, at: u64, pieces: &mut [IoSlice]) -> io::Result<()> {
+        let mut joined = MmapMut::map_anon(pieces.iter().map(|it| it.len()).sum())?;
+        let mut free = &mut joined[..];
+        pieces.iter().try_for_each(|piece| io::Write::write_all(&mut free, piece))?;
+        self.write_at(at, &joined)
+    }
     /// Makes durable whatever an earlier process left half written.
     fn sync(&self) -> io::Result<()>;
     /// Has the next reads come from the disk itself, if they do not anyway.

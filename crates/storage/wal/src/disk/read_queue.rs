@@ -120,6 +120,8 @@ pub struct QueuedFile<F> {
     pub queue: Arc<ReadQueue>,
     /// That of an open file never changes.
     pub inode: OnceLock<super::Inode>,
+    /// Held by whoever moves the file's position.
+    pub position: Mutex<()>,
 }
 
 impl<F: DiskFile> DiskFile for QueuedFile<F> {
@@ -139,6 +141,7 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
     }
 
     fn is_blank(&self) -> bool {
+        let _position = lock(&self.position);
         self.file.is_blank()
     }
 
@@ -149,6 +152,12 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
         let began = Instant::now();
         self.file.write_at(at, bytes).inspect(|()| self.queue.note_write(began))
+    }
+
+    fn write_pieces_at(&self, at: u64, pieces: &mut [io::IoSlice]) -> io::Result<()> {
+        let _position = lock(&self.position);
+        let began = Instant::now();
+        self.file.write_pieces_at(at, pieces).inspect(|()| self.queue.note_write(began))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -25,7 +25,10 @@ use crate::mark;
 use crate::volume::Volume;
 use crate::{Disk, LogError};
 
-const LARGEST_WRITE: usize = 4 << 20;
+/// More than this takes several writes, each with a sync of its own.
+pub const LARGEST_WRITE: usize = 4 << 20;
+/// A smaller entry is copied. To lend it would waste over 1% of the disk's bandwidth on zeros.
+const SMALLEST_LENT: usize = 200 << 10;
 /// No single change adds this much to the manifest, but for the bytes of a membership.
 pub const MANIFEST_GROWTH: usize = 128;
 /// What a write itself can add to it, beside the bitmap: the names of the write before, and a spare.
@@ -274,13 +277,25 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Like `put`, but it spares the write a look at the entry's data if that fits in it whole.
+    /// Like `put`, but the entry's data is not read for its checksum if it fits in the write, nor copied if it is large.
     pub fn put_data_of(
         &mut self,
         id: StreamId,
         offset: u64,
         entry: &Entry,
     ) -> Result<(), LogError> {
+        let block = self.volume.block;
+        let needed = entry.data.len() + block + FRAME_OVERHEAD;
+        if entry.data.len() >= SMALLEST_LENT {
+            // A large write ends a little early, so that the entry need not be cut in two.
+            if self.draft.len() > LARGEST_WRITE / 2 && self.room() < needed {
+                self.flush()?;
+            }
+            if self.room() >= needed {
+                self.draft.lend((id, offset), entry, self.disk.first_aligned(&entry.data), block);
+                return Ok(());
+            }
+        }
         let number = self.number;
         self.put(id, offset, &entry.data)?;
         if self.number == number {
@@ -315,10 +330,13 @@ impl SegmentWriter {
         let manifest = self.encoder.encode(&self.manifest);
         assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
-        let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
-        assert!(self.at + blocks.len() <= self.volume.segment_size(), "a write fits its segment");
+        let checksum = self.draft.close(framing, self.at, self.number, &manifest);
+        assert!(
+            self.at + self.draft.len() <= self.volume.segment_size(),
+            "a write fits its segment"
+        );
         let mut has_waited = false;
-        while let Err(source) = file.write_at(self.at as u64, blocks) {
+        while let Err(source) = self.draft.write_to(&*file, self.at as u64) {
             if !is_out_of_space(&source) {
                 return Err(mark::sync_failed(&*self.disk, broker, source));
             }
@@ -335,7 +353,7 @@ impl SegmentWriter {
                 return Err(LogError::DiskFull { dir: dir.to_owned() });
             }
         }
-        self.at += blocks.len();
+        self.at += self.draft.len();
         self.make_sure_of(active)?;
 
         let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };

@@ -6,6 +6,7 @@ mod damage;
 mod deleted_files;
 mod files;
 mod formats;
+mod large_entries;
 mod model;
 mod overwriting;
 mod reading;
