@@ -115,6 +115,15 @@ def record(number):
     return value(number) * (13_000 if number % 20 == 19 else 1)
 
 
+def number_in_a_mark(write):
+    """The start and the count in the header of its first frame, as protobuf encodes them."""
+    start, count = struct.unpack_from("<4xIQ", write.strings[0])
+    encoded = bytes([0x10, start, 0x18])
+    while count >= 0x80:
+        encoded, count = encoded + bytes([count & 0x7F | 0x80]), count >> 7
+    return encoded + bytes([count])
+
+
 def check_acknowledgements(calls):
     """Each leaves only after two brokers' synced writes have returned, and their marks have advanced."""
     head = struct.pack(">ii", 1, 1) + raw_kafka.string("traced") + struct.pack(">iih", 1, 0, 0)
@@ -126,12 +135,17 @@ def check_acknowledgements(calls):
     assert any(b"Qz7-kV2" in b"".join(it.strings) for it in in_pieces)
     writes = [it for it in calls if it.name == "pwrite64" and not it.path.name.startswith("weir-witness-")]
     writes = sorted(writes + in_pieces, key=lambda it: it.began)
+    log_of = {it.thread: it.path.parent for it in writes if is_of_the_log(it.path)}
+    marks = {}
+    for mark in (it for it in writes if it.path.suffix == ".mark"):
+        if named := re.match(rb"(?s).{29}(\x10.\x18[\x80-\xff]*.)", mark.strings[0]):
+            marks.setdefault((log_of[mark.thread], named[1]), mark)
     for number, answer in enumerate(answers):
         durable = set()
         for write in writes:
             if is_of_the_log(write.path) and value(number) in b"".join(write.strings):
-                after = (it for it in writes if it.thread == write.thread and it.began > write.ended)
-                if (mark := next(after, None)) and mark.path.suffix == ".mark" and mark.ended < answer.began:
+                mark = marks.get((write.path.parent, number_in_a_mark(write)))
+                if mark and write.ended < mark.began and mark.ended < answer.began:
                     durable.add(write.path.parent)
         assert len(durable) >= 2, f"record {number} was acknowledged when it was on {durable}"
 
