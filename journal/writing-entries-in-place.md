@@ -36,6 +36,7 @@ Two smaller changes kept the log supplied in these runs:
 - **Each write is reported as it ends.** A log that was behind made three writes and then reported all. By itself this showed no gain: 1,544 MB/s against 1,575, in different sittings.
   It stays because the next change doubles such a backlog, and was timed only with it.
 - **A shard may have 8 MiB in flight,** in place of 4, if it commits that much in 30 ms. While the log still copied, more in flight had gained nothing. The runs below had a fixed 8 MiB.
+  This change was not brought back with the rest, and none was timed again by itself.
 
 `scripts/ceiling` gave these p99s in ms, with its example's arguments. A ceiling is the highest rate with a p99 under 100 ms.
 

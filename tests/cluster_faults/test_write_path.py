@@ -19,7 +19,16 @@ from confluent_kafka.admin import NewTopic
 
 import raw_kafka
 from cluster import wait_until, weir
-from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run, said_by
+from kits.file_systems import (
+    LOGS_ALONE,
+    Drives,
+    FaultyDisks,
+    acknowledged_at,
+    cluster_on,
+    forget_if_ended,
+    run,
+    said_by,
+)
 from kits.late_commands import sleep_until
 from kits.old_disks import holds_within, reboot
 from kits.topics import create
@@ -139,6 +148,44 @@ def test_what_was_acknowledged_outlives_the_disks_caches(disks, start_cluster, b
     assert topic.committed("auditors") == 70
 
 
+def segments_hold(broker, text):
+    return any(text in it.read_bytes() for it in broker.data_dir.rglob("segment-*"))
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_a_write_that_overtakes_a_lost_one_is_neither_acknowledged_nor_recovered(
+    disks, monkeypatch, start_cluster, is_rebooted
+):
+    monkeypatch.setenv("VOLATILE_DISK_US", "20000")
+    cluster = start_cluster(brokers=1, shards=1, settings=LARGE_LOGS_ALONE | {"log.compress": "false"})
+    (broker,), topic, later = cluster.brokers, Topic(cluster, partitions=1), b"Yt3-overtakes_5Lp"
+    topic.write(100)
+
+    disks.hold([broker])
+    with ThreadPoolExecutor() as threads:
+        try:
+            answers = [threads.submit(acknowledged_at, broker, topic.name, MARKER.encode())]
+            wait_until(lambda: disks.are_holding([broker]), "the write to reach the disk")
+            answers.append(threads.submit(acknowledged_at, broker, topic.name, later))
+            wait_until(lambda: segments_hold(broker, later), "the next write to overtake it")
+            assert not wait(answers, timeout=1).done
+        finally:
+            broker.kill()
+    disks.release()
+
+    # The second start is after more writes.
+    for _ in range(2):
+        if is_rebooted:
+            cluster.lose_marks(broker)
+        broker.restart()
+        cluster.wait_in_sync()
+        topic.write(10)
+        assert topic.bounds(0) == (0, topic.count())
+        topic.check()
+        broker.kill()
+    broker.restart()
+
+
 def cut_the_power(cluster, drives, seed):
     processes = [cluster.bucket, *cluster.brokers]
     drives.cut(lambda: [it.pid for it in processes])
@@ -149,6 +196,21 @@ def cut_the_power(cluster, drives, seed):
     for process in processes:
         process.restart()
     cluster.wait_in_sync()
+
+
+def test_power_cuts_among_overlapping_writes_lose_nothing(disks, monkeypatch, tmp_path):
+    monkeypatch.setenv("VOLATILE_DISK_US", "25000")
+    with (
+        Drives(tmp_path, "ext4", 4) as drives,
+        cluster_on(tmp_path, drives.disks[:3], bucket=drives.disks[3], shards=1, settings=LOGS_ALONE) as cluster,
+    ):
+        topic = Topic(cluster.start(), partitions=1)
+        with topic.writing(per_second=500, **{"linger.ms": 0}):
+            for seed in range(3):
+                topic.wait_for_progress()
+                cut_the_power(cluster, drives, seed)
+        topic.check()
+        assert all(segments_hold(broker, b"Wei1") for broker in cluster.brokers), "no writes overlapped"
 
 
 def test_what_is_acknowledged_in_the_last_moment_outlives_a_power_cut(tmp_path):

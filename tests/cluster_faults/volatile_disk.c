@@ -3,6 +3,7 @@
 // A write to a log segment reaches the file only if it is synced: by its file's flags, or by a later fsync.
 // And if it holds the text in the file $VOLATILE_DISK/hold-PID, it neither reaches the file nor returns
 // while that file exists. It makes $VOLATILE_DISK/held-PID to say so.
+// With $VOLATILE_DISK_US set, each write takes that long to reach the file, and several may be on their way.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -48,6 +49,7 @@ static void hold_if_asked(const void *bytes, size_t size) {
 ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t at) {
     if (!is_segment(file)) return syscall(SYS_pwrite64, file, bytes, size, at);
     hold_if_asked(bytes, size);
+    if (getenv("VOLATILE_DISK_US")) usleep(atoi(getenv("VOLATILE_DISK_US")));
     if (fcntl(file, F_GETFL) & O_DSYNC) return syscall(SYS_pwrite64, file, bytes, size, at);
 
     struct cached *write = malloc(sizeof *write), **last = &cache;

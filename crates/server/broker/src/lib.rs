@@ -48,6 +48,7 @@ mod node_handle;
 mod observe;
 mod open_transactions;
 mod orders;
+mod overlapping_writes;
 mod pauses;
 mod peers;
 mod poll_coalescing;

@@ -8,6 +8,7 @@ mod files;
 mod formats;
 mod large_entries;
 mod model;
+mod overlapping;
 mod overwriting;
 mod reading;
 mod replica;
