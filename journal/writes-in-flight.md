@@ -18,6 +18,9 @@ Each frame's header says how many earlier writes were still in flight, up to thr
 
 Writes overlap only if one takes 0.3 ms or more, and only while those that overlap take under 1.25 times as long as the others (`broker/overlapping_writes.rs`).
 
+**Checks.** The log's model of faults and the simulator make the writes in any order. The log's tests caught six new planted bugs.
+A seventh let a segment's first write be overlapped, and no test failed. Recovery seems to cope with that, so the rule is only a precaution, and no test holds it.
+
 ## Figures
 
 Four clusters ran `light` side by side on a machine of 32 cores, three times. Its host was busy in the second. All but a3d1acb5 have the shared beat and the other work on shards of that day.
