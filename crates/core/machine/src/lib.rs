@@ -46,6 +46,7 @@ pub use interface::request::{
     Fetch, FetchPartition, Fetched, Found, Isolation, Lookup, Reply, Request, WriteTimes,
 };
 pub use interface::shard_event::{ShardEvent, ShardNews};
+pub use interface::subscription::{QuietPartition, Subscription};
 pub use interface::traffic::Traffic;
 pub use interface::view::{
     AccessRules, BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View,

@@ -44,6 +44,7 @@ pub use router::{RequestKey, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
 pub use weir_machine::interface::message::{Body, Proposal};
+pub use weir_machine::interface::query::WORK_IN_A_TURN;
 pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 pub use weir_machine::links::Links;
 pub use weir_machine::{
@@ -52,8 +53,9 @@ pub use weir_machine::{
     FetchPace, FetchPartition, Fetched, Flush, FlushId, Found, GroupRoom, Health, Holding,
     Isolation, Leader, LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof, NodeConfig,
     NodeMetrics, Outbox, OwnState, PeerMessage, PlanRefusal, PlanRules, ProducerTableSize, Proofs,
-    Remedy, Reply, Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory, ShardNews,
-    Stakes, Traffic, TransactionReport, Transfer, TrialReport, View, WriteTimes, job, moves,
+    QuietPartition, Remedy, Reply, Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory,
+    ShardNews, Stakes, Subscription, Traffic, TransactionReport, Transfer, TrialReport, View,
+    WriteTimes, job, moves,
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{

@@ -25,6 +25,8 @@ const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
 /// it is not worth doing for less.
 const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
 assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_THE_LEADER);
+/// The tail stops keeping a partition's records unless it hears of a reader now and then.
+const NOTE_QUIET_READERS_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct ShardFollower {
     pub tail: FollowerTail,
@@ -35,6 +37,7 @@ pub(crate) struct ShardFollower {
     asked: VecDeque<Asked>,
     /// From asking to having applied that far, the last time.
     round_took: Duration,
+    noted_quiet_readers: Moment,
 }
 
 struct Asked {
@@ -52,6 +55,7 @@ impl ShardFollower {
             ask_at: Moment::NEVER,
             asked: VecDeque::new(),
             round_took: Duration::ZERO,
+            noted_quiet_readers: turn.now,
         }
     }
 
@@ -60,7 +64,9 @@ impl ShardFollower {
         if now >= self.overdue_at() {
             return turn.out.refuse_query(ticket, query);
         }
-        query.partitions().for_each(|partition| self.tail.note_fetch(now, partition));
+        let quiet = query.subscription().into_iter().flat_map(|it| &it.added);
+        let partitions = query.partitions().chain(quiet.map(|it| it.wanted.partition));
+        partitions.for_each(|partition| self.tail.note_fetch(now, partition));
         let to_spare =
             (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
         self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));
@@ -98,6 +104,10 @@ impl ShardFollower {
         }
         if now >= self.overdue_at() {
             self.refuse_all(turn);
+        }
+        if now - self.noted_quiet_readers >= NOTE_QUIET_READERS_EVERY {
+            self.noted_quiet_readers = now;
+            self.reads.quiet_partitions().for_each(|it| self.tail.note_fetch(now, it));
         }
         let (catalog, tail) = (turn.catalog, ReplicaTail::Follower(&mut self.tail));
         let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);

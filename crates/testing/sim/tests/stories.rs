@@ -267,6 +267,16 @@ fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
 }
 
 #[test]
+fn no_replica_keeps_news_from_a_subscriber_through_faults_and_moves() {
+    let counts = tell(TELLINGS, |seed| {
+        let mut plan = Plan::reshaping(seed);
+        plan.acts.splice(..0, [Act::Subscribe; 3]);
+        plan
+    });
+    assert!(counts.quiet_at_followers > 100, "{counts:?}");
+}
+
+#[test]
 fn a_reader_is_not_held_up_by_a_follower_that_is_slow_to_read_its_log() {
     let acts = [Recover, Act::LoseTheBucket, wait(8000), Act::VisitColdFollowers];
     let plan = |seed| Plan {

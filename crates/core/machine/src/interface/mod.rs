@@ -24,5 +24,6 @@ mod read_replicas;
 pub mod request;
 pub mod shard_event;
 pub mod shard_status;
+pub mod subscription;
 pub mod traffic;
 pub mod view;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_types::timing::clients;
 use weir_types::{Moment, PartitionId, assert_ascending, timing};
 
-use crate::{Fetch, Found, Lookup, Refusal};
+use crate::{Fetch, Found, Lookup, Refusal, Subscription};
 
 /// A shard's reads give up the thread once they have looked at this many partitions, or done as much other work.
 pub const WORK_IN_A_TURN: usize = 2048;
@@ -61,6 +61,12 @@ impl Query {
             .iter()
             .map(|wanted| wanted.partition)
             .chain(looked_up.iter().map(|search| search.partition))
+    }
+
+    pub fn subscription(&self) -> Option<&Subscription> {
+        let Self::Fetch(fetch, _) = self else { return None };
+        debug_assert!(fetch.subscriptions.len() <= 1, "the router gives each a part of its own");
+        fetch.subscriptions.first()
     }
 
     pub fn max_wait(&self) -> Duration {

@@ -15,7 +15,7 @@ use weir_types::{
     RecordTime, ShardId, Since, Timestamp, Transactor,
 };
 
-use crate::FetchPace;
+use crate::{FetchPace, Subscription};
 
 /// A produce whose batches come to no more than this is copied as it is routed. So those may lie in a
 /// buffer that is about to be used again.
@@ -40,6 +40,9 @@ pub enum Request {
 pub enum Reply {
     Produced(Vec<Result<Appended, Refusal>>),
     Fetched(Vec<Result<Fetched, Refusal>>),
+    /// For a fetch whose subscriptions all stand. After the results of the partitions that it named come those
+    /// of the quiet ones that have news, which have these places.
+    FetchedWithNews(Vec<Result<Fetched, Refusal>>, Vec<usize>),
     Found(Vec<Result<Found, Refusal>>),
     Group(Result<GroupReply, Refusal>),
     Transaction(Result<TransactionReply, Refusal>),
@@ -50,6 +53,8 @@ pub enum Reply {
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub partitions: Vec<FetchPartition>,
+    /// Its other partitions. One shard's part of a fetch has one subscription at most.
+    pub subscriptions: Vec<Subscription>,
     pub min_bytes: usize,
     pub max_bytes: usize,
     pub max_wait: Duration,

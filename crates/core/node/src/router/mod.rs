@@ -27,7 +27,9 @@ use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
 use self::blocks::Blocks;
 use self::split_fetch::SplitFetch;
-use crate::{Answers, Appended, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
+use crate::{
+    Answers, Appended, Envelope, Event, Fetch, Fetched, Lookup, Refusal, Reply, Request, RouterId,
+};
 
 /// `T` says whom to give a reply to.
 pub struct Router<T> {
@@ -63,6 +65,9 @@ struct Open<T> {
 struct Part {
     shard: ShardId,
     places: Vec<usize>,
+    /// Which of a fetch's subscriptions it has, and what the last round found in that.
+    subscription: Option<usize>,
+    news: Vec<(usize, Result<Fetched, Refusal>)>,
 }
 
 impl<T> Router<T> {
@@ -253,12 +258,22 @@ impl<T> Router<T> {
     }
 
     fn route_fetch(&mut self, now: Moment, key: usize, catalog: &Catalog, mut fetch: Fetch) {
-        let parts = split(catalog, fetch.partitions.iter().map(|wanted| wanted.partition));
+        let mut parts = split(catalog, fetch.partitions.iter().map(|wanted| wanted.partition));
+        let mut has_lapsed = false;
+        for (number, shard) in fetch.subscriptions.iter().map(|it| it.shard).enumerate() {
+            let subscription = Some(number);
+            match parts.iter_mut().find(|it| it.shard == shard && it.subscription.is_none()) {
+                Some(part) => part.subscription = subscription,
+                None if !catalog.shards().contains_key(&shard) => has_lapsed = true,
+                None => parts.push(Part { subscription, ..Part::new(shard, Vec::new()) }),
+            }
+        }
         let routed: usize = parts.iter().map(|part| part.places.len()).sum();
         let open = &mut self.open[key];
         open.missing = parts.len();
         if let [only] = &parts[..]
             && routed == fetch.partitions.len()
+            && !has_lapsed
         {
             let tick = fetch.paced_until(now);
             let query = Query::Fetch(fetch, tick);
@@ -266,13 +281,16 @@ impl<T> Router<T> {
             (open.reply, open.parts) = (Some(Reply::Fetched(Vec::new())), parts);
             return;
         }
-        if routed < fetch.partitions.len() {
+        if routed < fetch.partitions.len() || has_lapsed {
             // A refusal is news that should not wait.
             (fetch.min_bytes, fetch.keeps_up) = (0, false);
         }
         let unknown = vec![Err(Refusal::UnknownPartition); fetch.partitions.len()];
         (open.reply, open.parts) = (Some(Reply::Fetched(unknown)), parts);
-        open.split_fetch = Some(Box::new(SplitFetch::new(now, fetch)));
+        let split = open.split_fetch.insert(Box::new(SplitFetch::new(now, fetch)));
+        if has_lapsed {
+            split.lapse();
+        }
         self.ask_each_shard(now, key);
     }
 
@@ -283,7 +301,7 @@ impl<T> Router<T> {
         };
         *missing = parts.len();
         for (number, part) in parts.iter().enumerate() {
-            let query = split.part(now, &part.places, parts.len(), so_far);
+            let query = split.part(now, part, parts.len(), so_far);
             self.mail.push(ShardEvent::Read(self.id.ticket(key, number), query).to(part.shard));
         }
     }
@@ -311,12 +329,23 @@ impl<T> Router<T> {
             && open.missing == open.parts.len();
         open.missing -= 1;
         debug_assert!(
-            open.reply.as_ref().is_none_or(|whole| discriminant(whole) == discriminant(&reply)),
+            open.reply.as_ref().is_none_or(|whole| discriminant(whole) == discriminant(&reply)
+                || matches!((whole, &reply), (Reply::Fetched(_), Reply::FetchedWithNews(..)))),
             "a reply is of its request's kind"
         );
         match (&mut open.reply, reply) {
             (Some(Reply::Fetched(all)), Reply::Fetched(some)) if open.split_fetch.is_some() => {
                 open.parts[part].scatter(some, all);
+                if open.parts[part].subscription.is_some() {
+                    open.split_fetch.iter_mut().for_each(|it| it.lapse());
+                }
+            }
+            (Some(Reply::Fetched(all)), Reply::FetchedWithNews(mut some, places))
+                if open.split_fetch.is_some() =>
+            {
+                let part = &mut open.parts[part];
+                part.news = places.into_iter().zip(some.drain(part.places.len()..)).collect();
+                part.scatter(some, all);
             }
             (Some(Reply::Found(all)), Reply::Found(some)) => open.parts[part].scatter(some, all),
             (whole, reply) => *whole = Some(reply),
@@ -342,10 +371,10 @@ impl<T> Router<T> {
             return;
         }
         if let (Some(split), Some(Reply::Fetched(all))) = (&mut open.split_fetch, &mut open.reply) {
-            if split.needs_another_round(now, all) {
+            if split.needs_another_round(now, all, &open.parts) {
                 return self.ask_each_shard(now, key);
             }
-            split.keep_within_max_bytes(all);
+            open.reply = Some(split.reply(std::mem::take(all), std::mem::take(&mut open.parts)));
         }
         self.finish(key);
     }
@@ -374,6 +403,10 @@ impl<T> Open<T> {
 }
 
 impl Part {
+    fn new(shard: ShardId, places: Vec<usize>) -> Self {
+        Self { shard, places, subscription: None, news: Vec::new() }
+    }
+
     fn scatter<R>(&self, results: Vec<R>, all: &mut [R]) {
         assert_eq!(results.len(), self.places.len(), "one result for each partition");
         self.places.iter().zip(results).for_each(|(&place, result)| all[place] = result);
@@ -391,7 +424,7 @@ fn split(catalog: &Catalog, partitions: impl ExactSizeIterator<Item = PartitionI
             _ => {
                 let mut places = Vec::with_capacity((count - place).min(64));
                 places.push(place);
-                parts.push(Part { shard, places });
+                parts.push(Part::new(shard, places));
             }
         }
     }

@@ -14,7 +14,8 @@
 use weir_machine::interface::query::Query;
 use weir_types::{Limit, Moment};
 
-use crate::{Fetch, Fetched, Records, Refusal};
+use super::Part;
+use crate::{Fetch, Fetched, Records, Refusal, Reply};
 
 type Results = [Result<Fetched, Refusal>];
 
@@ -27,13 +28,15 @@ pub(super) struct SplitFetch {
     began: Moment,
     /// What the last round found.
     bytes: usize,
+    /// A shard has not answered for its subscription.
+    has_lapsed: bool,
 }
 
 impl SplitFetch {
     pub fn new(now: Moment, whole: Fetch) -> Self {
         let tick = whole.paced_until(now);
         let ends_at_its_tick = whole.keeps_up && whole.expects_records && tick > now;
-        Self { tick, ends_at_its_tick, whole, began: now, bytes: 0 }
+        Self { tick, ends_at_its_tick, whole, began: now, bytes: 0, has_lapsed: false }
     }
 
     /// Whether one shard's answer must end the others' waits.
@@ -41,14 +44,19 @@ impl SplitFetch {
         !self.ends_at_its_tick
     }
 
-    /// For the shard that has the partitions at `places`, which is one of `shards`.
-    pub fn part(&self, now: Moment, places: &[usize], shards: usize, so_far: &Results) -> Query {
+    /// For one of so many `shards`.
+    pub fn part(&self, now: Moment, part: &Part, shards: usize, so_far: &Results) -> Query {
+        let Part { places, subscription, news, .. } = part;
         let share = || {
             let had: usize = places.iter().map(|&place| size(&so_far[place])).sum();
+            let had = had + news.iter().map(|(_, result)| size(result)).sum::<usize>();
             had + (self.whole.min_bytes - self.bytes).div_ceil(shards)
         };
         let part = Fetch {
             partitions: places.iter().map(|&place| self.whole.partitions[place]).collect(),
+            subscriptions: Vec::from_iter(
+                subscription.map(|it| self.whole.subscriptions[it].clone()),
+            ),
             min_bytes: if self.ends_at_its_tick { 0 } else { share() },
             max_wait: self.whole.max_wait.saturating_sub(now - self.began),
             ..self.whole
@@ -60,19 +68,39 @@ impl SplitFetch {
         (self.whole.min_bytes, self.bytes) = (0, 0);
     }
 
+    pub fn lapse(&mut self) {
+        self.has_lapsed = true;
+        self.give_up();
+    }
+
     /// Not if the last one waited and found nothing new: then a limit on its size is what keeps the reply small.
-    pub fn needs_another_round(&mut self, now: Moment, results: &Results) -> bool {
+    pub fn needs_another_round(&mut self, now: Moment, named: &Results, parts: &[Part]) -> bool {
+        let mut results = named.iter().chain(parts.iter().flat_map(|it| &it.news).map(|it| &it.1));
         let has_news =
             |result: &_| !matches!(result, Ok(Fetched { records: Records::Tail(_), .. }));
-        let before = std::mem::replace(&mut self.bytes, results.iter().map(size).sum());
+        let before = std::mem::replace(&mut self.bytes, results.clone().map(size).sum());
         let has_waited = !std::mem::take(&mut self.ends_at_its_tick);
         (before + usize::from(has_waited)..self.whole.min_bytes).contains(&self.bytes)
             && now - self.began < self.whole.max_wait
-            && !results.iter().any(has_news)
+            && !results.any(has_news)
+    }
+
+    pub fn reply(&self, mut results: Vec<Result<Fetched, Refusal>>, parts: Vec<Part>) -> Reply {
+        let mut places = Vec::new();
+        for (place, result) in parts.into_iter().flat_map(|it| it.news).filter(|_| !self.has_lapsed)
+        {
+            places.push(place);
+            results.push(result);
+        }
+        self.keep_within_max_bytes(&mut results);
+        match self.has_lapsed || self.whole.subscriptions.is_empty() {
+            true => Reply::Fetched(results),
+            false => Reply::FetchedWithNews(results, places),
+        }
     }
 
     /// Each shard was allowed all of `max_bytes`, since the others may have had nothing.
-    pub fn keep_within_max_bytes(&self, results: &mut Results) {
+    fn keep_within_max_bytes(&self, results: &mut Results) {
         let mut taken = 0;
         for fetched in results.iter_mut().flatten() {
             let Records::Tail(slices) = &mut fetched.records else { continue };

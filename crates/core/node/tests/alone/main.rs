@@ -16,6 +16,7 @@ mod reading;
 mod restores;
 mod room;
 mod stale_catalog;
+mod subscriptions;
 mod survivor;
 mod transactions;
 mod unanswered;

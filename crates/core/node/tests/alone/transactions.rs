@@ -18,13 +18,13 @@ use crate::broker::*;
 use crate::restores::{catalog_of, on};
 use crate::room;
 
-const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
+pub const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
 const GROUP: &str = "readers";
 /// Every request takes five seconds of the broker's time.
 const LONG: Duration = Duration::from_secs(900);
 
 /// `SCANS` is on the first, and `PARCELS` on the second.
-async fn two_shards() -> Broker {
+pub async fn two_shards() -> Broker {
     with_a_second_shard(Broker::found_with(8 * CAPACITY).await).await
 }
 
@@ -37,7 +37,7 @@ async fn with_a_second_shard(mut broker: Broker) -> Broker {
     broker
 }
 
-async fn move_to(broker: &mut Broker, partition: PartitionId, to: ShardId) {
+pub async fn move_to(broker: &mut Broker, partition: PartitionId, to: ShardId) {
     broker.ask(Request::Catalog(Command::Move { partitions: vec![partition], to })).await;
     broker.run_and_archive().await;
     assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(partition), Some(to));
@@ -62,7 +62,7 @@ async fn ask_group(broker: &mut Broker, request: GroupRequest) -> GroupReply {
 }
 
 #[derive(Clone)]
-struct Producer {
+pub struct Producer {
     me: Transactor,
     sequences: [i32; 2],
     reuse: Option<Reuse>,
@@ -70,7 +70,7 @@ struct Producer {
 }
 
 impl Producer {
-    async fn start(broker: &mut Broker, id: &str, protocol: TransactionProtocol) -> Self {
+    pub async fn start(broker: &mut Broker, id: &str, protocol: TransactionProtocol) -> Self {
         Self::with_timeout(broker, id, protocol, LONG).await
     }
 
@@ -110,7 +110,7 @@ impl Producer {
         }
     }
 
-    async fn write(&mut self, broker: &mut Broker, to: PartitionId) -> Offset {
+    pub async fn write(&mut self, broker: &mut Broker, to: PartitionId) -> Offset {
         self.add(broker, Participant::Partition(to)).await;
         self.send(broker, to).await.unwrap()
     }
@@ -142,7 +142,7 @@ impl Producer {
         commit_offset(broker, Some(self.me.clone()), offset).await
     }
 
-    async fn end(
+    pub async fn end(
         &mut self,
         broker: &mut Broker,
         decision: Decision,

@@ -5,18 +5,21 @@
 
 mod isolation;
 pub(crate) mod query;
+mod subscriptions;
+mod watchers;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use weir_machine::interface::fetch_pace::{end_of_wait, next_multiple};
 use weir_machine::interface::query::Query;
 use weir_machine::output::Output;
 use weir_types::{Moment, PartitionId, Ticket};
 
 use self::query::{Source, Wait};
+use self::subscriptions::Subscriptions;
+use self::watchers::Watchers;
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
@@ -30,7 +33,8 @@ pub(crate) struct Reads {
     reads: FxHashMap<Ticket, Read>,
     due: BTreeSet<(Moment, Ticket)>,
     /// The fetches that have found a partition idle, and cost nothing until it is not.
-    watchers: FxHashMap<PartitionId, SmallVec<[Ticket; 2]>>,
+    watchers: Watchers<Ticket>,
+    subscriptions: Subscriptions,
 }
 
 struct Read {
@@ -43,17 +47,26 @@ struct Read {
     due: Moment,
     /// It may be among the `watchers`, and must be taken out when it is answered.
     is_watching: bool,
+    /// The key of its subscription.
+    subscription: Option<usize>,
 }
 
 impl Reads {
     /// Returns when it will first be looked at, if it is confirmed by then.
     pub fn arrive(&mut self, now: Moment, ticket: Ticket, mut query: Query) -> Moment {
         query.arrive(now);
+        let subscription = query.subscription().map(|it| self.subscriptions.update(it));
+        if subscription == Some(None) {
+            // Its session must hear at once that nobody watches its quiet partitions.
+            query.end_wait();
+        }
+        let subscription = subscription.flatten();
         // A look before its fetch tick would only find too little.
         let held_until = if query.keeps_up() { query.paced_until() } else { now };
         let rests_until = held_until.clamp(now, now + query.max_wait());
         let (is_confirmed, due, is_watching) = (false, Moment::NEVER, false);
-        let read = Read { query, arrived: now, rests_until, is_confirmed, due, is_watching };
+        let read =
+            Read { query, arrived: now, rests_until, is_confirmed, due, is_watching, subscription };
         assert!(self.reads.insert(ticket, read).is_none(), "a ticket is in use once at a time");
         rests_until
     }
@@ -77,19 +90,27 @@ impl Reads {
 
     #[inline]
     pub fn wake_watchers(&mut self, partition: PartitionId) {
-        if self.watchers.is_empty() {
-            return;
+        let mut wake = |ticket| {
+            let read = self.reads.get_mut(&ticket).expect("it still waits");
+            read.look_by(ticket, read.rests_until, &mut self.due);
+        };
+        self.subscriptions.touch(partition, &mut wake);
+        if let Some(tickets) = self.watchers.take(partition) {
+            tickets.into_iter().for_each(wake);
         }
-        for ticket in self.watchers.remove(&partition).into_iter().flatten() {
-            self.look_by(ticket, self.reads[&ticket].rests_until);
-        }
+    }
+
+    /// Those that have readers, though no fetch names them. Some may be repeated.
+    pub fn quiet_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.subscriptions.partitions()
     }
 
     /// Sends every reader to look for the leader.
     pub fn refuse_all(&mut self, out: &mut Output) {
         self.reads.drain().for_each(|(ticket, read)| out.refuse_query(ticket, read.query));
         self.due.clear();
-        self.watchers.clear();
+        self.watchers = Watchers::default();
+        self.subscriptions = Subscriptions::default();
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -98,6 +119,7 @@ impl Reads {
 
     pub fn poll(&mut self, source: &mut Source) {
         let now = source.now;
+        self.subscriptions.sweep(now);
         for _ in 0..LOOKS_IN_A_TURN {
             let next = self.due.first().filter(|(due, _)| *due <= now && source.work_left > 0);
             let Some(&(_, ticket)) = next else { break };
@@ -113,7 +135,14 @@ impl Reads {
             let deadline = arrived + max_wait;
 
             let is_paced = now < paced_until;
-            match source.answer(&mut read.query, now - arrived, is_paced) {
+            let answer = match read.subscription {
+                None => source.answer(&mut read.query, now - arrived, is_paced),
+                Some(key) => {
+                    let news = self.subscriptions.news(key, source);
+                    source.answer_with(&news, &mut read.query, now - arrived, is_paced)
+                }
+            };
+            match answer {
                 Ok(reply) => {
                     self.forget(ticket);
                     source.out.reply(ticket, reply);
@@ -135,36 +164,42 @@ impl Reads {
         }
     }
 
-    /// Brings the read's next look forward to `due`, and never puts it off.
     fn look_by(&mut self, ticket: Ticket, due: Moment) {
         let read = self.reads.get_mut(&ticket).expect("it still waits");
-        if due < read.due {
-            self.due.remove(&(read.due, ticket));
-            self.due.insert((due, ticket));
-            read.due = due;
-        }
+        read.look_by(ticket, due, &mut self.due);
     }
 
     fn watch(&mut self, ticket: Ticket) {
         let read = self.reads.get_mut(&ticket).expect("it still waits");
         for partition in read.query.partitions() {
-            let watchers = self.watchers.entry(partition).or_default();
-            if !(read.is_watching && watchers.contains(&ticket)) {
-                watchers.push(ticket);
+            if !(read.is_watching && self.watchers.contains(partition, ticket)) {
+                self.watchers.add(partition, ticket);
             }
         }
         read.is_watching = true;
+        if let Some(key) = read.subscription {
+            self.subscriptions.set_waiting(key, ticket, true);
+        }
     }
 
     fn forget(&mut self, ticket: Ticket) {
         let Some(read) = self.reads.remove(&ticket).filter(|read| read.is_watching) else { return };
+        if let Some(key) = read.subscription {
+            self.subscriptions.set_waiting(key, ticket, false);
+        }
         for partition in read.query.partitions() {
-            if let Some(watchers) = self.watchers.get_mut(&partition) {
-                watchers.retain(|watcher| *watcher != ticket);
-                if watchers.is_empty() {
-                    self.watchers.remove(&partition);
-                }
-            }
+            self.watchers.remove(partition, ticket);
+        }
+    }
+}
+
+impl Read {
+    /// Brings its next look forward to `due`, and never puts it off.
+    fn look_by(&mut self, ticket: Ticket, due: Moment, all: &mut BTreeSet<(Moment, Ticket)>) {
+        if due < self.due {
+            all.remove(&(self.due, ticket));
+            all.insert((due, ticket));
+            self.due = due;
         }
     }
 }
@@ -184,6 +219,7 @@ mod tests {
         for (ticks, tick_in, held_for) in [(4, 5, 5), (4, 12_000, 8), (0, 12_000, 0)] {
             let fetch = Fetch {
                 partitions: Vec::new(),
+                subscriptions: Vec::new(),
                 min_bytes: 1,
                 max_bytes: 1 << 20,
                 max_wait: ms(300),

@@ -5,7 +5,9 @@ use std::time::Duration;
 use weir_catalog::{Catalog, EpochShift};
 use weir_machine::interface::query::Query;
 use weir_machine::output::Output;
-use weir_machine::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
+use weir_machine::{
+    Fetch, FetchPartition, Fetched, Found, Lookup, QuietPartition, Records, Refusal, Reply,
+};
 use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
 use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term};
 
@@ -65,11 +67,7 @@ impl Source<'_> {
         let may_wait = waited < query.max_wait();
         match query {
             Query::Fetch(fetch, _) => {
-                self.spend(fetch.partitions.len());
-                if may_wait && fetch.min_bytes > 0 {
-                    self.has_enough(fetch, paced)?;
-                }
-                Ok(Reply::Fetched(self.fetch(fetch)))
+                self.fetch_or_wait(fetch, may_wait, paced).map(Reply::Fetched)
             }
             Query::Lookup(searches) => {
                 for search in searches.iter_mut().filter(|search| search.found.is_none()) {
@@ -95,7 +93,43 @@ impl Source<'_> {
         }
     }
 
-    fn spend(&mut self, looks: usize) {
+    /// Likewise, as if the fetch had also named the quiet partitions that have `news`.
+    pub(super) fn answer_with(
+        &mut self,
+        news: &[QuietPartition],
+        query: &mut Query,
+        waited: Duration,
+        paced: bool,
+    ) -> Result<Reply, Wait> {
+        let may_wait = waited < query.max_wait();
+        let Query::Fetch(fetch, _) = query else { unreachable!("only a fetch subscribes") };
+        let named = fetch.partitions.len();
+        fetch.partitions.extend(news.iter().map(|it| it.wanted));
+        let results = self.fetch_or_wait(fetch, may_wait, paced);
+        fetch.partitions.truncate(named);
+        Ok(Reply::FetchedWithNews(results?, news.iter().map(|it| it.place).collect()))
+    }
+
+    /// Whether a read would tell its consumer anything.
+    pub(super) fn has_news(&self, QuietPartition { wanted, start, .. }: &QuietPartition) -> bool {
+        !self.bounds_around(wanted).is_ok_and(|it| (it.start, it.end) == (*start, wanted.offset))
+            || self.shard.open_from(wanted.partition).is_some()
+    }
+
+    fn fetch_or_wait(
+        &mut self,
+        fetch: &Fetch,
+        may_wait: bool,
+        paced: bool,
+    ) -> Result<Vec<Result<Fetched, Refusal>>, Wait> {
+        self.spend(fetch.partitions.len());
+        if may_wait && fetch.min_bytes > 0 {
+            self.has_enough(fetch, paced)?;
+        }
+        Ok(self.fetch(fetch))
+    }
+
+    pub(super) fn spend(&mut self, looks: usize) {
         self.work_left = self.work_left.saturating_sub(looks);
     }
 

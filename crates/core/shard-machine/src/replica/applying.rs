@@ -79,10 +79,10 @@ impl ShardReplica {
                 }
             } else if let Some(follower) = &mut self.follower {
                 for (&BatchRow { partition, ref header, .. }, outcome) in judged() {
+                    follower.reads.wake_watchers(partition);
                     if follower.tail.is_read(partition) {
                         let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
                         follower.tail.keep(partition, &batch, outcome, position.term);
-                        follower.reads.wake_watchers(partition);
                     } else {
                         records.skip(header);
                     }

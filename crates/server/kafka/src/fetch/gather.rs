@@ -4,6 +4,7 @@
 //! Each round asks the node for every partition that is not waiting for the bucket, from where its
 //! records end so far. The node holds that question until it has the bytes that are missing. So a
 //! consumer at the tail takes one round. In a session, only the partitions that have news then get a part.
+//! Its first round does not name the quiet ones, which it has left with their shards (`fetcher/quiet.rs`).
 //!
 //! A read ends with its range. So a slow consumer's fetch goes on to *fill* its response with the records that exist.
 //!
@@ -16,31 +17,32 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use rustc_hash::FxHashSet;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
+use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Reply, Request};
 use weir_types::{ColdRecords, Demand, Offset};
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
 use super::portions::Portions;
 use super::{Limits, Part, Served, racks, record_bytes, served};
 use crate::Backend;
-use crate::call::Call;
+use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
-use crate::fetcher::{Positions, end_of};
+use crate::fetcher::{Position, Positions, end_of};
 
 /// The cold reader has made its own retries by the time that a read fails.
 pub(super) const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) async fn gather<B: Backend>(
     call: &Call<'_, B>,
-    positions: Positions<'_>,
+    mut positions: Positions<'_>,
     limits: Limits,
     held_cold: &mut Option<OwnedSemaphorePermit>,
 ) -> Vec<Part> {
-    let (round, answers) = first_round(call, &positions, limits).await;
+    let (round, places, answers) = first_round(call, &mut positions, limits).await;
     let mut fetch = Gathering { call, parts: Vec::new(), limits, cold_reads: Vec::new() };
-    fetch.take_first(positions, answers);
+    fetch.take_first(positions, &places, answers);
     let (awaited, mut round) = (&call.client.member.awaited_coordinators, round);
     let (mut held, mut progress, mut can_go_on) = (None, Progress::default(), true);
     let mut to_hold = limits.min_bytes;
@@ -92,32 +94,57 @@ pub(super) async fn gather<B: Backend>(
     fetch.parts
 }
 
-/// Returns the limits under which it asked, and an answer for each position that is to be asked.
+/// Returns the limits under which it asked, and the places of the positions that are active or have news. There
+/// is an answer for each of those that is to be asked.
 async fn first_round<B: Backend>(
     call: &Call<'_, B>,
-    positions: &Positions<'_>,
+    positions: &mut Positions<'_>,
     mut round: Limits,
-) -> (Limits, Vec<Result<Fetched, Refusal>>) {
+) -> (Limits, Vec<usize>, Vec<Result<Fetched, Refusal>>) {
     let (awaited, fetcher) = (&call.client.member.awaited_coordinators, &call.client.fetcher);
     loop {
-        let mut partitions = Vec::with_capacity(positions.all.len());
-        partitions.extend(positions.in_turn().filter_map(|place| positions.all[place].to_ask()));
-        let has_news = partitions.len() < positions.all.len()
+        let mut places = positions.in_turn();
+        let mut partitions = Vec::with_capacity(places.len());
+        partitions.extend(places.iter().filter_map(|&place| positions.all[place].to_ask()));
+        let has_news = partitions.len() < places.len()
             || fetcher.backlog.borrow().has_records_for(&partitions);
         if has_news || awaited.any() {
             round = round.without_waiting();
         }
-        let keeps_up = round.min_bytes > 0
-            && fetcher.ends_told.get() == sum(partitions.iter().map(|it| it.offset));
+        let offsets = partitions.iter().map(|it| it.offset).chain(positions.quiet.sum_of_offsets());
+        let keeps_up = round.min_bytes > 0 && fetcher.ends_told.get() == sum(offsets);
+        let subscriptions = positions.quiet.to_ask();
         let expects_records = fetcher.is_busy.get();
-        let asked = Fetch { keeps_up, expects_records, ..round.fetch(partitions) };
+        let asked = Fetch { keeps_up, expects_records, subscriptions, ..round.fetch(partitions) };
         let may_wait = !asked.max_wait.is_zero();
         tokio::select! {
             biased;
-            answers = ask(call, asked) => return (round, answers),
+            reply = ask_with_subscriptions(call, asked) => match reply {
+                Some((answers, with_news)) => {
+                    positions.quiet.answered();
+                    places.extend(with_news);
+                    return (round, places, answers);
+                }
+                None => positions.quiet.reset(positions.all),
+            },
             // Only the node can say where the partitions end, so it is asked again.
             () = awaited.until_any(), if may_wait => {}
         }
+    }
+}
+
+/// Also returns the places of the quiet positions that have news. `None` if a subscription has lapsed.
+async fn ask_with_subscriptions<B: Backend>(
+    call: &Call<'_, B>,
+    asked: Fetch,
+) -> Option<(Vec<Result<Fetched, Refusal>>, Vec<usize>)> {
+    if asked.subscriptions.is_empty() {
+        return Some((ask(call, asked).await, Vec::new()));
+    }
+    match call.wire.backend.ask(Request::Fetch(asked)).await {
+        Reply::FetchedWithNews(answers, places) => Some((answers, places)),
+        Reply::Fetched(_) => None,
+        other => mismatched(other),
     }
 }
 
@@ -223,12 +250,22 @@ impl<B: Backend> Gathering<'_, B> {
     }
 
     /// Makes the parts. The first answer keeps to the response's limits by itself.
-    fn take_first(&mut self, positions: Positions, mut answers: Vec<Result<Fetched, Refusal>>) {
+    fn take_first(
+        &mut self,
+        positions: Positions,
+        places: &[usize],
+        mut answers: Vec<Result<Fetched, Refusal>>,
+    ) {
         let Limits { committed_only, min_bytes, .. } = self.limits;
         let ends = answers.iter().flatten().map(|it| it.readable_end(committed_only));
-        self.call.client.fetcher.ends_told.set(sum(ends));
+        let with_news = &places[positions.quiet.active().len()..];
+        let without_news = positions.quiet.sum_of_offsets().map(|all| {
+            let offsets = with_news.iter().map(|&place| positions.all[place].wanted.offset as u64);
+            Offset(offsets.fold(all.0, u64::wrapping_sub))
+        });
+        self.call.client.fetcher.ends_told.set(sum(ends.chain(without_news)));
         let bytes: usize = answers.iter().flatten().map(Fetched::tail_bytes).sum();
-        let asked = positions.in_turn().filter_map(|place| positions.all[place].to_ask());
+        let asked = places.iter().filter_map(|&place| positions.all[place].to_ask());
         let mut answered = asked.zip(&answers).filter_map(|(it, to)| Some((it, to.as_ref().ok()?)));
         // Another round would wait for the quiet partitions too.
         let is_last = bytes >= min_bytes.max(1)
@@ -236,14 +273,17 @@ impl<B: Backend> Gathering<'_, B> {
                 .all(|(asked, fetched)| asked.offset >= fetched.readable_end(committed_only));
         drop(answered);
 
-        self.parts.reserve_exact(positions.all.len());
+        self.parts.reserve_exact(places.len());
         let (mut answers, mut now_cold) = (answers.iter_mut(), Vec::new());
-        for place in positions.in_turn() {
+        for &place in places {
             let position = &mut positions.all[place];
             let answer = position.to_ask().map(|_| answers.next().expect("one for each partition"));
             let is_known = |it: &Fetched| position.knows(it, it.readable_end(committed_only));
-            if is_last && answer.as_ref().is_some_and(|it| it.as_ref().is_ok_and(is_known)) {
-                continue;
+            if answer.as_ref().is_some_and(|it| it.as_ref().is_ok_and(is_known)) {
+                position.quiet_fetches = position.quiet_fetches.saturating_add(1);
+                if is_last {
+                    continue;
+                }
             }
             self.parts.push(Part::new(place, position));
             if let Some(answer) = answer {
@@ -251,7 +291,23 @@ impl<B: Backend> Gathering<'_, B> {
             }
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");
+        if !is_last && (bytes == 0 || Instant::now() < self.limits.deadline) {
+            self.add_the_quiet(positions.all, with_news);
+        }
         self.take_from_elsewhere(now_cold);
+    }
+
+    /// Later rounds name every partition. The shards have just said that these are as their client knows them.
+    fn add_the_quiet(&mut self, positions: &mut [Position], with_news: &[usize]) {
+        let with_news = FxHashSet::from_iter(with_news);
+        for (place, position) in positions.iter_mut().enumerate() {
+            if position.subscription.is_some() && !with_news.contains(&place) {
+                let mut part = Part::new(place, position);
+                let [start, ..] = position.told.expect("a quiet position has been told its bounds");
+                part.outcome.iter_mut().for_each(|it| it.start = start);
+                self.parts.push(part);
+            }
+        }
     }
 
     /// Takes the answer to [`Self::question`], which may exceed the response's limits by a batch. False if a part

@@ -25,7 +25,7 @@ pub use racks::{BytesByRack, ReaderRack};
 
 use self::unready::IfUnready;
 use crate::call::Call;
-use crate::fetcher::{Part, Positions, Served, Session};
+use crate::fetcher::{Part, Positions, Quiet, Served, Session};
 use crate::quirks::reconnecting;
 use crate::response::{Response, hold_until_sent};
 use crate::{Backend, Closed};
@@ -82,28 +82,30 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         call.client.fetcher.session.replace(session);
         return Ok(response);
     }
-    let mut named;
+    let (mut named, mut none_quiet);
     let positions = match session.as_mut().filter(|_| continues) {
-        Some(session) => {
-            let positions = session.positions(&view);
-            locating::locate(call, &view, positions.all);
-            positions
-        }
+        Some(session) => session.positions(&view, |some| locating::locate(call, &view, some)),
         None => {
             named = request.positions();
             locating::locate(call, &view, &mut named);
             locating::drop_repeats(&mut named);
-            Positions { all: &mut named, first: 0 }
+            none_quiet = Quiet::default();
+            none_quiet.reset(&mut named);
+            Positions { all: &mut named, first: 0, quiet: &mut none_quiet }
         }
     };
     let judged_on = view.catalog.version();
-    drop((request, view));
+    drop(request);
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
         && !stays_at_the_leader
     {
         Box::pin(racks::send_to_followers(call, positions.all, rack)).await;
+        let sent = positions.all.iter_mut().enumerate().filter(|(_, it)| it.redirect.is_some());
+        sent.for_each(|(place, position)| positions.quiet.activate(place, position));
     }
+    positions.quiet.subscribe(&view, positions.all);
+    drop(view);
     let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
     let (pace, in_crowd) =
         crowd.join(call.client.account().key, positions.all.len(), is_busy.get());

@@ -3,6 +3,7 @@
 use weir_node::{FetchPartition, Fetched, Found, Records};
 use weir_types::{BrokerId, Offset, PartitionId};
 
+use super::Quiet;
 use crate::codes::Code;
 use crate::names::TopicKey;
 
@@ -28,12 +29,26 @@ pub struct Position {
     pub told: Option<[Offset; 3]>,
     /// For the present fetch: the follower that the client should ask instead, and the bounds here.
     pub redirect: Option<Box<(BrokerId, Found)>>,
+    /// How many fetches in a row have had no news of it.
+    pub quiet_fetches: u8,
+    /// Which of its session's subscriptions has it, if it is quiet.
+    pub subscription: Option<u16>,
 }
 
 impl Position {
     pub fn new(topic: TopicKey, wanted: Wanted) -> Self {
         let (digest, located) = (topic.digest(), Err(Code::UnknownTopicOrPartition));
-        Self { topic, digest, wanted, located, is_settled: false, told: None, redirect: None }
+        Self {
+            topic,
+            digest,
+            wanted,
+            located,
+            is_settled: false,
+            told: None,
+            redirect: None,
+            quiet_fetches: 0,
+            subscription: None,
+        }
     }
 
     pub fn move_to(&mut self, wanted: Wanted) {
@@ -71,12 +86,14 @@ pub struct Positions<'a> {
     pub all: &'a mut [Position],
     /// Which of them is first in line.
     pub first: usize,
+    pub quiet: &'a mut Quiet,
 }
 
 impl Positions<'_> {
-    /// Their places, beginning with the one that is first in line.
-    #[inline]
-    pub fn in_turn(&self) -> impl Iterator<Item = usize> + use<> {
-        (self.first..self.all.len()).chain(0..self.first)
+    /// The places of the active ones, beginning with the one that is first in line.
+    pub fn in_turn(&self) -> Vec<usize> {
+        let active = self.quiet.active();
+        let (last, first) = active.split_at(active.partition_point(|&it| it < self.first));
+        [first, last].concat()
     }
 }

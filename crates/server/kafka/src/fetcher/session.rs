@@ -4,18 +4,20 @@
 //! A session lives and dies with its connection, so there is no cache to evict from. A client that
 //! reconnects is told that its session is gone, and opens another.
 //!
-//! Invariant: no position stays settled through a change of the catalog, or of a shard's term.
+//! Invariant: no position stays settled through a change of the topics, the ACLs or a shard's term. Only a quiet one
+//! stays settled through any other change of the catalog.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
-use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHasher;
+use weir_catalog::ReadStamp;
 use weir_node::View;
-use weir_types::{CatalogVersion, Incarnation};
+use weir_types::CatalogVersion;
 
-use super::{FetchRequest, Part, Position, Positions, Served};
+use super::room::{Charge, Room};
+use super::{FetchRequest, Part, Position, Positions, Quiet, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 use crate::names::digest;
@@ -24,19 +26,12 @@ use crate::names::digest;
 const PARTITION_BYTES: usize = 128;
 const _: () = assert!(size_of::<Position>() <= PARTITION_BYTES);
 
-/// A user's sessions may take this many times what they leave, so one alone gets seven eighths.
-const SHARE: usize = 7;
-
 /// Grants one thread's sessions.
 pub struct Sessions {
-    room: Arc<Mutex<Room>>,
+    room: Room,
+    /// For what their subscriptions take at the shards. A session that finds none names all its partitions.
+    room_at_shards: Room,
     last_id: Cell<i32>,
-}
-
-struct Room {
-    free_bytes: usize,
-    /// Only of the users who hold something.
-    held: HashMap<String, usize>,
 }
 
 pub struct Session {
@@ -45,26 +40,26 @@ pub struct Session {
     has_topic_ids: bool,
     /// Sorted by key.
     followed: Vec<Position>,
+    quiet: Quiet,
     located_by: Option<Basis>,
+    /// The active positions go by this too.
+    located_at: CatalogVersion,
     /// Which of them is first in line.
     first: usize,
-    bytes: usize,
-    user: String,
-    room: Arc<Mutex<Room>>,
+    charge: Charge,
 }
 
 /// All in a view that decides where a position is, and whether its client may read there.
 #[derive(PartialEq)]
 struct Basis {
-    catalog: (Incarnation, CatalogVersion),
+    catalog: ReadStamp,
     /// A hash of them.
     terms: u64,
 }
 
 impl Sessions {
     pub fn new(bytes: usize) -> Self {
-        let room = Room { free_bytes: bytes, held: HashMap::new() };
-        Self { room: Arc::new(Mutex::new(room)), last_id: Cell::new(0) }
+        Self { room: Room::new(bytes), room_at_shards: Room::new(bytes), last_id: Cell::new(0) }
     }
 
     /// Opens, continues or ends the connection's session. True if it continues, and so has the fetch's positions.
@@ -95,17 +90,16 @@ impl Sessions {
 
     fn open(&self, has_topic_ids: bool, user: String) -> Session {
         self.last_id.set(following(self.last_id.get()));
-        let (id, room) = (self.last_id.get(), self.room.clone());
         Session {
-            id,
+            id: self.last_id.get(),
             next_epoch: 0,
             has_topic_ids,
             followed: Vec::new(),
+            quiet: Quiet::within(self.room_at_shards.clone(), user.clone()),
             located_by: None,
+            located_at: CatalogVersion(0),
             first: 0,
-            bytes: 0,
-            user,
-            room,
+            charge: self.room.charge(user),
         }
     }
 }
@@ -128,7 +122,10 @@ impl Session {
             let digest = digest(topic);
             for &(_, wanted) in of_topic {
                 match self.find(digest, wanted.index, topic) {
-                    Some(place) => self.followed[place].move_to(wanted),
+                    Some(place) => {
+                        self.quiet.activate(place, &mut self.followed[place]);
+                        self.followed[place].move_to(wanted);
+                    }
                     None => {
                         let key = key.get_or_insert_with(|| request.key(topic));
                         added.push(Position::new(key.clone(), wanted));
@@ -147,25 +144,10 @@ impl Session {
         self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
         self.followed.dedup_by(|a, b| a.key() == b.key());
         self.followed.shrink_to_fit();
+        self.quiet.reset(&mut self.followed);
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
-        (self.followed.len() <= MAX_ELEMENTS && self.resize(bytes)).then_some(self)
-    }
-
-    /// False if its user has no room for that.
-    fn resize(&mut self, bytes: usize) -> bool {
-        let mut room = self.room.lock().expect("nothing panics while it is locked");
-        let held = room.held.get(&self.user).unwrap_or(&0) - self.bytes + bytes;
-        let left = (room.free_bytes + self.bytes).checked_sub(bytes);
-        let Some(left) = left.filter(|left| bytes <= self.bytes || held <= SHARE * left) else {
-            return false;
-        };
-        (room.free_bytes, self.bytes) = (left, bytes);
-        match held {
-            0 => room.held.remove(&self.user),
-            _ => room.held.insert(self.user.clone(), held),
-        };
-        true
+        (self.followed.len() <= MAX_ELEMENTS && self.charge.resize(bytes)).then_some(self)
     }
 
     #[inline]
@@ -177,15 +159,23 @@ impl Session {
         self.followed.binary_search_by(order).ok()
     }
 
-    /// Every partition that it follows. Those that are still settled hold in this view.
-    pub fn positions(&mut self, view: &View) -> Positions<'_> {
-        let basis = Some(Basis::of(view));
+    /// Every partition that it follows. `locate` is shown those that may not hold in this view.
+    pub fn positions(&mut self, view: &View, locate: impl Fn(&mut [Position])) -> Positions<'_> {
+        let (basis, version) = (Some(Basis::of(view)), view.catalog.version());
+        let is_current = std::mem::replace(&mut self.located_at, version) == version;
         if self.located_by != basis {
             self.followed.iter_mut().for_each(|it| it.is_settled = false);
             self.located_by = basis;
+            self.quiet.relocate(view, &mut self.followed, locate);
+        } else {
+            for run in self.quiet.active().chunk_by(|a, b| a + 1 == *b) {
+                let run = &mut self.followed[run[0]..][..run.len()];
+                run.iter_mut().for_each(|it| it.is_settled &= is_current);
+                locate(run);
+            }
         }
         self.first %= self.followed.len().max(1);
-        Positions { all: &mut self.followed, first: self.first }
+        Positions { all: &mut self.followed, first: self.first, quiet: &mut self.quiet }
     }
 
     /// Leaves the parts that tell the client something, and decides who goes first next time.
@@ -202,15 +192,21 @@ impl Session {
 
         parts.retain(|part| {
             let Some(place) = place_of(self, part) else { return true };
+            let position = &mut self.followed[place];
             if part.is_left_out {
+                self.quiet.activate(place, position);
                 return false;
             }
             let bounds = part.outcome.as_ref().ok().map(|it| [it.start, it.stable, it.end]);
-            let told = std::mem::replace(&mut self.followed[place].told, bounds);
-            bounds.is_none()
+            let told = std::mem::replace(&mut position.told, bounds);
+            let is_news = bounds.is_none()
                 || told != bounds
                 || !part.records().is_empty()
-                || part.preferred.is_some()
+                || part.preferred.is_some();
+            if is_news {
+                self.quiet.activate(place, position);
+            }
+            is_news
         });
     }
 }
@@ -229,16 +225,7 @@ impl Basis {
     fn of(view: &View) -> Self {
         let mut terms = FxHasher::default();
         view.logs.iter().for_each(|(log, report)| (log, report.term).hash(&mut terms));
-        Self {
-            catalog: (view.catalog.incarnation(), view.catalog.version()),
-            terms: terms.finish(),
-        }
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.resize(0);
+        Self { catalog: view.catalog.read_stamp(), terms: terms.finish() }
     }
 }
 

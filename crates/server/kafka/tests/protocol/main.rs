@@ -19,6 +19,7 @@ mod moving;
 mod offsets;
 mod pauses;
 mod produce;
+mod quiet_sessions;
 mod quotas;
 mod racks;
 mod random_fetches;

@@ -14,7 +14,7 @@ use weir_types::{BrokerId, Moment};
 use crate::client::{Client, fetch, name};
 use crate::fake::{Fake, TERM, batch, cold, tail};
 
-fn in_racks(fake: Fake) -> Fake {
+pub fn in_racks(fake: Fake) -> Fake {
     for (&broker, info) in fake.view().catalog.brokers() {
         let info = BrokerInfo { rack: Some(format!("rack-{broker}")), ..info.clone() };
         fake.apply(Command::Register { broker, info }).unwrap();

@@ -205,6 +205,7 @@ impl Reader {
             keeps_up: dice.pick(&[false, true]),
             expects_records: dice.pick(&[false, true]),
             may_follow: self.may_follow,
+            subscriptions: Vec::new(),
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));
         let reply = broker.node_client.ask(Request::Fetch(fetch.clone()));

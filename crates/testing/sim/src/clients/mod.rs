@@ -13,6 +13,7 @@ pub mod operator;
 pub mod producer;
 mod rewind;
 mod stock_producer;
+pub mod subscriber;
 pub mod undelete;
 mod uplink;
 

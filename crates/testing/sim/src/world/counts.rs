@@ -50,6 +50,8 @@ pub struct Counts {
     /// Those of them that a broker answered which knew of another leader.
     pub follower_reads: u64,
     pub readers_sent_to_leaders: u64,
+    /// How often a follower answered a subscriber, and had no news of one of its partitions.
+    pub quiet_at_followers: u64,
     pub cold_reads: u64,
     pub searches: u64,
     pub commits: u64,
@@ -146,6 +148,7 @@ impl AddAssign for Counts {
         self.seeds_from_deltas += more.seeds_from_deltas;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
+        self.quiet_at_followers += more.quiet_at_followers;
         self.readers_sent_to_leaders += more.readers_sent_to_leaders;
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;

@@ -1,0 +1,157 @@
+//! Which of a session's positions its fetches name, and which it has left with their shards as quiet.
+//!
+//! Invariant: each position is either `active` or in one subscription. It leaves that as soon as its client moves it
+//! or is told anything of it, or once it would be located differently. Whichever way it leaves, it is then located anew,
+//! since it has missed the catalog's lesser changes, such as the archiving of a hole.
+
+use std::sync::Arc;
+
+use weir_node::{QuietPartition, Subscription, View, WORK_IN_A_TURN};
+use weir_types::{Offset, PartitionId};
+
+use super::Position;
+use super::room::{Charge, Room};
+
+/// To leave a partition with its shard and take it back costs about as much as so many looks at it.
+const QUIET_AFTER_FETCHES: u8 = 6;
+
+#[derive(Default)]
+pub struct Quiet {
+    /// The places of the positions that are in no subscription. They are in order during a fetch.
+    active: Vec<usize>,
+    /// Each with how many partitions it has. A shard looks at one in a single step, so it may have several.
+    subscriptions: Vec<(Subscription, usize)>,
+    /// Of the positions that are in those, wrapping.
+    sum_of_offsets: u64,
+    /// Where the subscriptions are counted, and against whom. `None` without a session.
+    account: Option<(Room, String)>,
+    /// Enough for all the positions to be in them. The shards hold it too, so those of before a reset still count.
+    charge: Option<Arc<Charge>>,
+}
+
+impl Quiet {
+    pub(super) fn within(room: Room, user: String) -> Self {
+        Self { account: Some((room, user)), ..Self::default() }
+    }
+
+    /// Makes every position active. The shards forget the subscriptions by themselves.
+    pub fn reset(&mut self, all: &mut [Position]) {
+        for position in all.iter_mut() {
+            position.is_settled &= position.subscription.take().is_none();
+            position.quiet_fetches = 0;
+        }
+        let account = self.account.take();
+        *self = Self { active: (0..all.len()).collect(), account, ..Self::default() };
+    }
+
+    pub fn active(&self) -> &[usize] {
+        &self.active
+    }
+
+    /// `None` if all are active.
+    pub fn sum_of_offsets(&self) -> Option<Offset> {
+        self.subscriptions.iter().any(|it| it.1 > 0).then_some(Offset(self.sum_of_offsets))
+    }
+
+    /// Call before the position changes.
+    #[inline]
+    pub fn activate(&mut self, place: usize, position: &mut Position) {
+        position.quiet_fetches = 0;
+        if position.subscription.is_some() {
+            self.take_back(place, position, position.located.expect("it was left with a shard"));
+            position.is_settled = false;
+        }
+    }
+
+    fn take_back(&mut self, place: usize, position: &mut Position, was: (PartitionId, Offset)) {
+        let number = position.subscription.take().expect("it is quiet");
+        let (subscription, count) = &mut self.subscriptions[usize::from(number)];
+        debug_assert!(subscription.added.is_empty(), "the shard has answered, or all were reset");
+        subscription.removed.push(was.0);
+        (*count, position.quiet_fetches) = (*count - 1, 0);
+        self.sum_of_offsets = self.sum_of_offsets.wrapping_sub(was.1.0);
+        self.active.push(place);
+    }
+
+    /// Has `locate` go through all the positions, and takes back those that it changes.
+    pub fn relocate(
+        &mut self,
+        view: &View,
+        all: &mut [Position],
+        locate: impl FnOnce(&mut [Position]),
+    ) {
+        let quiet = |(place, it): (_, &Position)| Some((place, it.subscription?, it.located.ok()?));
+        let before = Vec::from_iter(all.iter().enumerate().filter_map(quiet));
+        locate(all);
+        for (place, number, was) in before {
+            let (position, shard) =
+                (&mut all[place], self.subscriptions[usize::from(number)].0.shard);
+            let is_the_same = position.is_settled && position.located == Ok(was);
+            if !is_the_same || view.catalog.shard_of(was.0) != Some(shard) {
+                self.take_back(place, position, was);
+            }
+        }
+    }
+
+    /// Before a fetch: leaves those with their shards that have long had no news.
+    pub fn subscribe(&mut self, view: &View, all: &mut [Position]) {
+        self.active.sort_unstable();
+        let is_quiet = |position: &Position| position.quiet_fetches >= QUIET_AFTER_FETCHES;
+        if !self.active.iter().any(|&place| is_quiet(&all[place])) {
+            return;
+        } else if !self.has_room(view, all.len()) {
+            return all.iter_mut().for_each(|it| it.quiet_fetches = 0);
+        }
+        let mut active = std::mem::take(&mut self.active);
+        active.retain(|&place| {
+            !is_quiet(&all[place]) || self.leave(view, place, &mut all[place]).is_none()
+        });
+        self.active = active;
+    }
+
+    fn has_room(&mut self, view: &View, partitions: usize) -> bool {
+        if let (None, Some((room, user))) = (&self.charge, &self.account) {
+            let subscriptions =
+                partitions.min(view.catalog.shards().len()) + partitions / WORK_IN_A_TURN;
+            let bytes =
+                subscriptions * Subscription::BYTES + partitions * Subscription::PARTITION_BYTES;
+            let mut charge = room.charge(user.clone());
+            self.charge = charge.resize(bytes).then(|| Arc::new(charge));
+        }
+        self.charge.is_some()
+    }
+
+    fn leave(&mut self, view: &View, place: usize, position: &mut Position) -> Option<()> {
+        let (wanted, [start, stable, end]) = (position.to_ask()?, position.told?);
+        // The last stable offset can move without a batch, but only while a transaction is open.
+        if !position.is_settled || [stable, end] != [wanted.offset; 2] {
+            return None;
+        }
+        let shard = view.catalog.shard_of(wanted.partition)?;
+        let has_room = |it: &(Subscription, usize)| it.0.shard == shard && it.1 < WORK_IN_A_TURN;
+        let number = self.subscriptions.iter().position(has_room).unwrap_or_else(|| {
+            let charge = self.charge.clone().map(|it| it as _);
+            self.subscriptions.push((Subscription { charge, ..Subscription::new(shard) }, 0));
+            self.subscriptions.len() - 1
+        });
+        position.subscription = Some(number.try_into().ok()?);
+        let (subscription, count) = &mut self.subscriptions[number];
+        subscription.added.push(QuietPartition { wanted, start, place });
+        *count += 1;
+        self.sum_of_offsets = self.sum_of_offsets.wrapping_add(wanted.offset.0);
+        Some(())
+    }
+
+    pub fn to_ask(&self) -> Vec<Subscription> {
+        self.subscriptions.iter().filter(|it| is_sent(it)).map(|it| it.0.clone()).collect()
+    }
+
+    /// The shards have answered for all of [`Self::to_ask`].
+    pub fn answered(&mut self) {
+        self.subscriptions.iter_mut().filter(|it| is_sent(it)).for_each(|it| it.0.advance());
+    }
+}
+
+fn is_sent((subscription, count): &(Subscription, usize)) -> bool {
+    *count > 0 || !subscription.removed.is_empty()
+}
