@@ -92,6 +92,17 @@ impl Amendment {
 }
 
 impl ShardAssignment {
+    /// Whether it is an amendment that names no topic and no partition.
+    pub fn amends_no_partition(&self) -> bool {
+        let drops_none =
+            |it: &Amendment| it.purged_topics.is_empty() && it.lost_partitions.is_empty();
+        self.amends.as_ref().is_some_and(drops_none)
+            && self.partitions.is_empty()
+            && self.move_roles.is_empty()
+            && self.topics.is_empty()
+            && self.deleted_topics.is_empty()
+    }
+
     /// Neither may be an amendment. A partition that `is_unsettled` is told again though it has not changed.
     pub fn amending(
         &self,

@@ -43,6 +43,7 @@ pub struct Shard {
     pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
     pub(crate) last_transactional_write: LogIndex,
     first_offsets: FirstOffsets,
+    repartitioned: CatalogVersion,
 }
 
 /// The entries after `from`, up to and including the cut at `to`.
@@ -149,6 +150,7 @@ impl Shard {
         let open = OpenRange::after(at, ledger.clock.now);
         let checkpoints = KeptCheckpoints::starting_with(at, checkpoint);
         Ok(Self {
+            repartitioned: ledger.adopted,
             ledger,
             unsealed: VecDeque::new(),
             open,
@@ -311,7 +313,14 @@ impl Shard {
             *last = told.placement_epoch.from.max(*last);
         }
         let was_before_version_7 = self.is_assigned() && !self.is_at_version_7();
+        let leaves_partitions_alone = assignment.amends_no_partition()
+            && self.outgoing_moves().stages().next().is_none()
+            && (assignment.writable, assignment.last_undeletion)
+                == (self.ledger.writable, self.ledger.last_undeletion);
         self.ledger.adopt(assignment);
+        if !leaves_partitions_alone {
+            self.repartitioned = self.ledger.adopted;
+        }
         // So that no later build needs the rules by which the entries before this one were applied.
         if was_before_version_7 && self.is_at_version_7() {
             (self.open.dirty, self.open.has_upgrade) = (true, true);
@@ -518,6 +527,11 @@ impl Shard {
 
     pub fn groups(&self) -> &Groups {
         &self.ledger.groups
+    }
+
+    /// No later assignment has changed what a read finds of any partition. Most only say what is sealed.
+    pub fn repartitioned(&self) -> CatalogVersion {
+        self.repartitioned
     }
 
     pub fn adopted(&self) -> CatalogVersion {

@@ -23,7 +23,7 @@ use super::watchers::Watchers;
 /// How soon the subscriptions of a session that has ended are freed.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
-/// The catalog, and the last assignment that the ledger adopted.
+/// The catalog, and the last assignment that concerned any partition.
 type Basis = (ReadStamp, CatalogVersion);
 
 #[derive(Default)]
@@ -99,7 +99,7 @@ impl Subscriptions {
     /// The partitions that have news.
     pub fn news(&mut self, key: usize, source: &mut Source) -> Vec<QuietPartition> {
         let Standing { partitions, touched, checked_by, .. } = &mut self.all[key];
-        let basis = (source.catalog.read_stamp(), source.shard.adopted());
+        let basis = (source.catalog.read_stamp(), source.shard.repartitioned());
         if checked_by.as_ref() != Some(&basis) {
             *checked_by = Some(basis);
             source.spend(partitions.len());
