@@ -76,6 +76,8 @@ pub struct FetcherState {
     pub ends_told: Cell<Option<u64>>,
     /// Its last fetch got records from the tail, and did not wait long for them.
     pub is_busy: Cell<bool>,
+    /// Its last fetch got about as much of some partition's tail as it allows.
+    pub is_at_its_limit: Cell<bool>,
     /// When its last fetch was answered.
     pub answered: Cell<Option<Instant>>,
     /// An offset that it has been asking this follower for in vain, and since when.

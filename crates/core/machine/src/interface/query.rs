@@ -94,6 +94,10 @@ impl Query {
         matches!(self, Self::Fetch(fetch, _) if fetch.expects_records && fetch.pace.ticks == 0)
     }
 
+    pub fn is_at_its_limit(&self) -> bool {
+        matches!(self, Self::Fetch(fetch, _) if fetch.is_at_its_limit)
+    }
+
     pub fn expects_records(&self) -> bool {
         matches!(self, Self::Fetch(fetch, _) if fetch.expects_records)
     }

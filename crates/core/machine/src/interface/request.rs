@@ -64,6 +64,8 @@ pub struct Fetch {
     pub keeps_up: bool,
     /// Its client did not wait long for its last records.
     pub expects_records: bool,
+    /// Its consumer's rate is bounded by how long a fetch takes, so it waits for no entry to confirm the leader.
+    pub is_at_its_limit: bool,
     /// Its client is in this broker's rack, so a follower may answer it.
     pub may_follow: bool,
     /// It is at `read_committed`, and gets nothing from the last stable offset on.

@@ -5,6 +5,7 @@
 //!
 //! In a flood the next entry is behind a whole window of others. A consumer would then wait for two
 //! commits, its record's and its fetch's. So the few that have no pace get a round of heartbeats at once.
+//! So does one that gets all that its limit allows, since it would otherwise get that only once in each commit.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -226,6 +226,7 @@ mod tests {
                 pace: FetchPace { tick: ms(2), ticks },
                 keeps_up: true,
                 expects_records: true,
+                is_at_its_limit: false,
                 may_follow: false,
                 committed_only: false,
             };

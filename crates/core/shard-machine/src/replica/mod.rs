@@ -152,7 +152,9 @@ impl ShardReplica {
             return self.read_as_follower(turn, ticket, query);
         };
         leader.has_readers_in_its_rack |= query.may_follow();
-        if self.in_flight.window.holds_a_flood(turn.now) && query.is_an_unpaced_tail() {
+        if query.is_at_its_limit()
+            || (self.in_flight.window.holds_a_flood(turn.now) && query.is_an_unpaced_tail())
+        {
             leader.read_index.wait_for_no_entry(Reader::Records(ticket));
         } else {
             leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));

@@ -114,8 +114,15 @@ async fn first_round<B: Backend>(
         let offsets = partitions.iter().map(|it| it.offset).chain(positions.quiet.sum_of_offsets());
         let keeps_up = round.min_bytes > 0 && fetcher.ends_told.get() == sum(offsets);
         let subscriptions = positions.quiet.to_ask();
-        let expects_records = fetcher.is_busy.get();
-        let asked = Fetch { keeps_up, expects_records, subscriptions, ..round.fetch(partitions) };
+        let (expects_records, is_at_its_limit) =
+            (fetcher.is_busy.get(), fetcher.is_at_its_limit.get());
+        let asked = Fetch {
+            keeps_up,
+            expects_records,
+            is_at_its_limit,
+            subscriptions,
+            ..round.fetch(partitions)
+        };
         let may_wait = !asked.max_wait.is_zero();
         tokio::select! {
             biased;

@@ -34,6 +34,8 @@ use crate::{Backend, Closed};
 const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
 /// One that is back sooner may care for latency, so it is not held beyond its own wait.
 const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
+/// A response of this size is worth a round of heartbeats of its own.
+const LEAST_LIMITED: usize = 32 << 10;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
@@ -109,7 +111,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
     let (pace, in_crowd) =
         crowd.join(call.client.account().key, positions.all.len(), is_busy.get());
-    limits.pace = pace;
+    let is_at_its_limit = &call.client.fetcher.is_at_its_limit;
+    if !is_at_its_limit.get() {
+        limits.pace = pace;
+    }
     let mut cold_copies = None;
     let mut parts = gather::gather(call, positions, limits, &mut cold_copies).await;
     drop(in_crowd);
@@ -126,6 +131,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let (taken, took) = (record_bytes(&parts), began.elapsed());
     let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());
+    is_at_its_limit.set(taken >= LEAST_LIMITED && served(&parts).any(is_limited));
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
     if limits.may_follow {
         racks::refuse_the_long_unserved(call, &mut parts, began);
@@ -166,6 +172,12 @@ fn patience(last_answered: Option<Instant>, now: Instant, max_wait: Duration) ->
     let absence = last_answered.map(|at| now - at).filter(|&it| it >= LEAST_SLOW_ABSENCE);
     let most = |absence| if absence < LEAST_LONG_ABSENCE { max_wait } else { unready::HOLD };
     absence.map_or(Duration::ZERO, |it| (it / 4).min(most(it)))
+}
+
+/// A consumer gets at most its limit of a partition in each fetch. Once it takes half of that from the tail, it keeps
+/// up only if its fetches are quick.
+fn is_limited(served: &Served) -> bool {
+    served.cold_bytes == 0 && served.record_bytes() >= LEAST_LIMITED.max(served.asked.max_bytes / 2)
 }
 
 #[derive(Clone, Copy)]

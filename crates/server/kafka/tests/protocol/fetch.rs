@@ -657,3 +657,29 @@ async fn records_that_are_taken_back_do_not_excuse_an_empty_answer_beside_them()
     reply.send(Reply::Fetched(vec![cold(), tail(&[batch_at(60, 100)])])).unwrap();
     assert_eq!(said(&client.receive().await), [(0, 6, -1, Bytes::new()), (0, 3, -1, Bytes::new())]);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_consumer_that_took_half_of_its_limit_from_the_tail_is_not_paced_and_waits_for_no_entry()
+{
+    let fake = Fake::by_hand();
+    fake.cold_read.replace((Duration::ZERO, Some(vec![batch_at(60, 600 << 10)])));
+    let mut client = Client::of(&fake);
+    let wide = Vec::from_iter((0..4).map(|index| (index, 60)));
+    let (large, small) = (tail(&[batch_at(60, 600 << 10)]), tail(&[batch_at(60, 400 << 10)]));
+    let mut was_at_its_limit = false;
+    for (first, is_at_its_limit) in [
+        (small.clone(), false),
+        (large, true),
+        (small.clone(), false),
+        (cold(), false),
+        (small, false),
+    ] {
+        client.send(&fetch(&wide), 12).await;
+        let answers = vec![first, tail(&[batch_at(60, 1)]), tail(&[]), tail(&[])];
+        let Request::Fetch(asked) = fake.answer(Reply::Fetched(answers)).await else { panic!() };
+        assert_eq!(asked.is_at_its_limit, was_at_its_limit);
+        assert_eq!(asked.pace == Default::default(), was_at_its_limit);
+        client.receive::<FetchResponse>().await;
+        was_at_its_limit = is_at_its_limit;
+    }
+}

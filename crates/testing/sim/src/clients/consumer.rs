@@ -197,6 +197,7 @@ impl Reader {
         }
         let fetch = Fetch {
             committed_only: false,
+            is_at_its_limit: partitions.first().is_some_and(|it| it.max_bytes == 1),
             partitions,
             min_bytes: dice.pick(&[0, 1, 1, 3000]),
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
