@@ -300,6 +300,17 @@ impl Catalog {
         Some(Place { shard, epoch: topic.placement_epochs[index], lowest_end })
     }
 
+    /// Brings into the processor's cache what [`Self::place_of`] will need.
+    #[inline]
+    pub fn prefetch_place_of(&self, partition: PartitionId) {
+        if let Some(topic) = self.stored_topic(partition.topic) {
+            let index = partition.index as usize;
+            topic.shards.get(index).into_iter().for_each(weir_types::prefetch_whole);
+            topic.numberings.get(index).into_iter().for_each(weir_types::prefetch_whole);
+            topic.placement_epochs.get(index).into_iter().for_each(weir_types::prefetch_whole);
+        }
+    }
+
     /// How many records there are among `offsets`, which must not run past the partition's end.
     pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
         self.numbering(partition)

@@ -62,6 +62,7 @@ pub use disaster::Disaster;
 pub use gaps::excuses::{Excuses, RefusedBatch};
 pub use gaps::precedes;
 pub use kept_checkpoints::KeptCheckpoints;
+pub use ledger::LOOKED_UP_TOGETHER;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};
 pub use producers::ageing::Clock;

@@ -397,6 +397,13 @@ impl Shard {
         self.ledger.logged_arrivals()
     }
 
+    /// Brings into the processor's cache what [`Self::bounds`] will need for a few dozen partitions.
+    pub fn warm_up_bounds(&self, partitions: impl Iterator<Item = PartitionId>) {
+        let (all, mut places) = (&self.ledger.partitions, [None; LOOKED_UP_TOGETHER]);
+        places.iter_mut().zip(partitions).for_each(|(place, id)| *place = all.place_of(&id));
+        places.into_iter().flatten().for_each(|place| all.prefetch(place));
+    }
+
     pub fn bounds(&self, partition: PartitionId) -> Option<Bounds> {
         self.ledger.bounds(partition)
     }

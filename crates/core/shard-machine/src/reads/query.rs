@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use weir_catalog::{Catalog, EpochShift};
 use weir_machine::interface::query::Query;
 use weir_machine::output::Output;
 use weir_machine::{
     Fetch, FetchPartition, Fetched, Found, Lookup, QuietPartition, Records, Refusal, Reply,
 };
-use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
-use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term};
+use weir_shard::{
+    Bounds, FollowerTail, LOOKED_UP_TOGETHER, Loading, ReadTail, Shard, Slices, Tail,
+};
+use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term, prefetch_whole};
 
 use super::isolation::{isolate, visible_end};
 
@@ -19,6 +22,8 @@ const PLENTY: usize = 256 << 10;
 /// search by time, which walks the headers of a chunk or two, this many times over.
 const BYTES_PER_LOOK: usize = 1 << 10;
 const LOOKS_PER_SEARCH: usize = 256;
+
+type Group<T> = SmallVec<[T; LOOKED_UP_TOGETHER]>;
 
 #[derive(PartialEq)]
 pub(crate) enum Wait {
@@ -163,41 +168,53 @@ impl Source<'_> {
         Err(if bytes > 0 && wait == Wait::Records { Wait::MoreRecords } else { wait })
     }
 
+    /// A partition's read waits for memory half a dozen times in a row. So a few dozen partitions take
+    /// each step together, and the processor waits for all of them at once.
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
-        let (now, shard, mut taken) = (self.now, self.shard, 0);
-        let fetch_one = |wanted: &FetchPartition| {
-            let bounds @ Bounds { start, end } = match self.bounds_around(wanted) {
-                Ok(bounds) => bounds,
-                Err(why) => {
-                    self.out.metrics.refused(why);
-                    return Err(why);
-                }
-            };
-            let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
-            let limit = Limit { bytes, at_least_one: taken == 0 };
-            let visible = visible_end(shard, wanted.partition, bounds, fetch);
-            let mut records = (wanted.offset < visible)
-                .then(|| {
-                    // The log may still have records that compaction has removed.
-                    if wanted.offset < self.catalog.history().compacted_end(wanted.partition) {
-                        return Some(Records::Cold);
-                    }
-                    self.tail
-                        .records()
-                        .read(now, shard, wanted.partition, wanted.offset, limit)
-                        .ok()
-                })
-                .flatten()
-                .unwrap_or(Records::Tail(Slices::new()));
-            let isolation = isolate(shard, wanted, bounds, fetch, &mut records);
-            if let Records::Tail(slices) = &records {
-                taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
+        let (mut fetched, mut taken) = (Vec::with_capacity(fetch.partitions.len()), 0);
+        for group in fetch.partitions.chunks(LOOKED_UP_TOGETHER) {
+            prefetch_whole(&fetched.spare_capacity_mut()[..group.len()]);
+            let ids = || group.iter().map(|wanted| wanted.partition);
+            ids().for_each(|id| self.catalog.prefetch_place_of(id));
+            self.shard.warm_up_bounds(ids());
+            let bounds = Group::from_iter(group.iter().map(|wanted| self.bounds_around(wanted)));
+            let behind = group.iter().zip(&bounds);
+            let behind = behind.filter(|(it, bounds)| bounds.is_ok_and(|at| it.offset < at.end));
+            self.tail.records().warm_up_reads(&Group::from_iter(behind.map(|it| it.0.partition)));
+            for (wanted, &bounds) in group.iter().zip(&bounds) {
+                let bounds = bounds.inspect_err(|&why| self.out.metrics.refused(why));
+                let result = bounds.map(|bounds| self.read(fetch, wanted, bounds, taken));
+                taken += result.as_ref().map_or(0, Fetched::tail_bytes);
+                fetched.push(result);
             }
-            Ok(Fetched { start, end, records, isolation })
-        };
-        let fetched = fetch.partitions.iter().map(fetch_one).collect();
+        }
         self.spend(taken / BYTES_PER_LOOK);
         fetched
+    }
+
+    /// The partitions before this one have `taken` so many bytes.
+    fn read(
+        &mut self,
+        fetch: &Fetch,
+        wanted: &FetchPartition,
+        bounds: Bounds,
+        taken: usize,
+    ) -> Fetched {
+        let &FetchPartition { partition, offset, max_bytes } = wanted;
+        let bytes = max_bytes.min(fetch.max_bytes.saturating_sub(taken));
+        let limit = Limit { bytes, at_least_one: taken == 0 };
+        let mut records = (offset < visible_end(self.shard, partition, bounds, fetch))
+            .then(|| {
+                // The log may still have records that compaction has removed.
+                if offset < self.catalog.history().compacted_end(partition) {
+                    return Some(Records::Cold);
+                }
+                self.tail.records().read(self.now, self.shard, partition, offset, limit).ok()
+            })
+            .flatten()
+            .unwrap_or(Records::Tail(Slices::new()));
+        let isolation = isolate(self.shard, wanted, bounds, fetch, &mut records);
+        Fetched { start: bounds.start, end: bounds.end, records, isolation }
     }
 
     /// `None` while a range is loading.

@@ -40,7 +40,7 @@ const DATED_CUTS_IN_A_WINDOW: u32 = 8;
 /// Until its first assignment, a ledger keeps time by the ages of its ranges. None counts for more than this.
 const LONGEST_AGE: Duration = Duration::from_secs(3600);
 /// How many batches [`Ledger::warm_up`] takes at a time.
-pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
+pub const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ledger {

@@ -1,9 +1,9 @@
 //! A fetch's reads from a tail. A leader's and a follower's differ only in where they find a run.
 
-use weir_types::{Limit, Moment, Offset, PartitionId};
+use weir_types::{Limit, Moment, Offset, PartitionId, prefetch_whole};
 
 use super::run::{Run, Scraps};
-use crate::{Contents, Records, Shard};
+use crate::{Contents, LOOKED_UP_TOGETHER, Records, Shard};
 
 /// The range is being read back from the log. Ask again when it has arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +11,9 @@ pub struct Loading;
 
 /// Each `offset` must exist.
 pub trait ReadTail {
+    /// Brings the newest records of a few dozen partitions into the processor's cache.
+    fn warm_up_reads(&mut self, partitions: &[PartitionId]);
+
     /// About how many bytes wait for a reader at `offset`. Whoever is behind the run that is still
     /// growing has `enough`.
     fn bytes_from(
@@ -54,6 +57,15 @@ pub(super) trait Runs {
 }
 
 impl<T: Runs> ReadTail for T {
+    fn warm_up_reads(&mut self, partitions: &[PartitionId]) {
+        let (growing, mut runs) = (self.growing().0, [None; LOOKED_UP_TOGETHER]);
+        for (&partition, run) in partitions.iter().zip(&mut runs) {
+            *run = growing.run(partition).inspect(|it| prefetch_whole(*it));
+        }
+        runs.iter().flatten().for_each(|run| run.prefetch_ends());
+        runs.iter().flatten().for_each(|run| run.prefetch_newest());
+    }
+
     fn bytes_from(
         &mut self,
         now: Moment,

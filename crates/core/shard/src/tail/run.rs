@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use weir_index::Chunk;
 use weir_types::{
     ArrivalTime, BatchView, LeaderEpoch, Limit, Offset, Since, Stripped, Timestamp, batches,
-    prefetch_after, prefetch_at, prefetch_whole,
+    prefetch_after, prefetch_at, prefetch_start, prefetch_whole,
 };
 
 use super::stock::Stock;
@@ -84,6 +84,13 @@ impl Run {
     #[inline]
     pub fn prefetch_room(&self, size: usize) {
         prefetch_after(&self.growing, size);
+    }
+
+    /// What a reader who keeps up will want.
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_start(&self.rows[self.rows.len().saturating_sub(8)..], usize::MAX);
+        prefetch_start(&self.growing[self.growing.len().saturating_sub(768)..], usize::MAX);
     }
 
     pub fn finish_chunk(&mut self) {

@@ -21,7 +21,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Reply, Request};
-use weir_types::{ColdRecords, Demand, Offset};
+use weir_types::{ColdRecords, Demand, Offset, prefetch_start, prefetch_whole};
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
 use super::portions::Portions;
@@ -33,6 +33,9 @@ use crate::fetcher::{Position, Positions, end_of};
 
 /// The cold reader has made its own retries by the time that a read fails.
 pub(super) const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// So that what is prefetched is still in the processor's cache when it is used.
+const WARMED_PARTITIONS: usize = 128;
+const WARMED_BYTES: usize = 2 << 10;
 
 pub(super) async fn gather<B: Backend>(
     call: &Call<'_, B>,
@@ -281,6 +284,7 @@ impl<B: Backend> Gathering<'_, B> {
         drop(answered);
 
         self.parts.reserve_exact(places.len());
+        warm_up(&answers, &mut self.parts);
         let (mut answers, mut now_cold) = (answers.iter_mut(), Vec::new());
         for &place in places {
             let position = &mut positions.all[place];
@@ -422,6 +426,18 @@ impl<B: Backend> Gathering<'_, B> {
             portions.take_back_the_excess(&mut self.parts, &mut self.cold_reads);
             Poll::Ready(())
         })
+    }
+}
+
+/// Another thread has just written the records. Each batch's header will be checked, and small runs copied.
+fn warm_up(answers: &[Result<Fetched, Refusal>], parts: &mut Vec<Part>) {
+    let records = answers.iter().flatten().filter_map(|it| match &it.records {
+        Records::Tail(slices) => slices.last(),
+        Records::Cold | Records::AtLeader => None,
+    });
+    for (records, part) in records.zip(parts.spare_capacity_mut()).take(WARMED_PARTITIONS) {
+        prefetch_start(records, WARMED_BYTES);
+        prefetch_whole(part);
     }
 }
 

@@ -14,7 +14,7 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 use weir_catalog::ReadStamp;
 use weir_node::View;
-use weir_types::CatalogVersion;
+use weir_types::{CatalogVersion, prefetch_start};
 
 use super::room::{Charge, Room};
 use super::{FetchRequest, Part, Position, Positions, Quiet, Served};
@@ -116,6 +116,7 @@ impl Session {
     /// `None` if the session would no longer fit.
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
+        prefetch_start(&self.followed, 64 * PARTITION_BYTES);
         let mut added = Vec::new();
         for of_topic in request.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
             let (topic, mut key) = (of_topic[0].0, None);
