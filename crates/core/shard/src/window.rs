@@ -19,6 +19,11 @@ const LEAST: f64 = (96 << 10) as f64;
 const AMPLE: f64 = (1 << 20) as f64;
 /// A queue is a flood's only if it stands for this long, as in CoDel (RFC 8289).
 const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(100);
+/// A steady load's commits are slower than a lone entry's, however narrow the window is. With a flood's slack, one
+/// that has met a hiccup would be narrowed below its own rate, and its queue would stand for good. So for a while
+/// it has more.
+const CATCH_UP_SLACK: Duration = Duration::from_millis(4);
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(3);
 const MOST: f64 = (16 << 20) as f64;
 /// Entries of this part of the window keep every stage at work on one.
 const ENTRIES_IN_A_WINDOW: f64 = 3.0;
@@ -122,7 +127,11 @@ impl Window {
         let part = share.weight as f64 / self.size;
         // An entry that was far from full has neither made a queue, nor shown that a full one would not.
         if part >= 1.0 / ENTRIES_IN_A_WINDOW / 3.0 {
-            let target = base + (base * 2 / 3).clamp(SLACK, TWO_TICKS).max(base / 4);
+            let slack = match now < self.keeps_up_until + CATCHES_UP_WITHIN {
+                true => CATCH_UP_SLACK,
+                false => (base * 2 / 3).clamp(SLACK, TWO_TICKS),
+            };
+            let target = base + slack.max(base / 4);
             let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
             self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
             let least = if now < self.keeps_up_until { AMPLE } else { LEAST };
@@ -219,6 +228,32 @@ mod tests {
             }
         }
         assert!(window.size <= LEAST);
+    }
+
+    /// Its commits take 2 ms whatever the window is, since other shards keep the same threads busy.
+    #[test]
+    fn a_steady_load_catches_up_after_a_hiccup_though_an_idle_shards_commits_were_much_quicker() {
+        let (mut window, mut flying) = (Window::default(), VecDeque::new());
+        let (ms, start) = (Duration::from_millis, Moment::START + Duration::from_secs(10));
+        let probe = window.proposed(start, PROBE, PROBE);
+        window.committed(start, probe, Duration::from_micros(300));
+        let (mut waiting, hiccup) = (0, start + ms(1000)..start + ms(1300));
+        for now in (0..2000).map(|it| start + ms(it)) {
+            while let Some((share, proposed)) = flying.pop_front_if(|it: &mut (_, Moment)| {
+                now - it.1 >= ms(if hiccup.contains(&now) { 30 } else { 2 })
+            }) {
+                window.committed(now, share, now - proposed);
+            }
+            waiting += 150_000;
+            while let weight @ 1.. = window.room(now).min(waiting) {
+                flying.push_back((window.proposed(now, weight, weight), now));
+                waiting -= weight;
+            }
+            if waiting == 0 {
+                window.caught_up(now);
+            }
+        }
+        assert_eq!(waiting, 0);
     }
 
     #[test]
