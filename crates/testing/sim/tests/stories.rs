@@ -277,6 +277,17 @@ fn no_replica_keeps_news_from_a_subscriber_through_faults_and_moves() {
 }
 
 #[test]
+fn no_replica_keeps_news_from_a_subscriber_through_disasters_undeletion_and_transactions() {
+    let counts = tell(TELLINGS, |seed| {
+        let twist = [Twist::Undelete, Twist::Transactions][seed as usize % 2];
+        let mut plan = faults_moves_and_disasters(seed).twisted(twist);
+        plan.acts.splice(..0, [Act::Subscribe; 3]);
+        plan
+    });
+    assert!(counts.quiet_at_followers > 100, "{counts:?}");
+}
+
+#[test]
 fn a_reader_is_not_held_up_by_a_follower_that_is_slow_to_read_its_log() {
     let acts = [Recover, Act::LoseTheBucket, wait(8000), Act::VisitColdFollowers];
     let plan = |seed| Plan {
