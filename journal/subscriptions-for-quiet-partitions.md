@@ -12,10 +12,10 @@ Only the last was built. The others were reasoned about.
 - *A subscription for all of a session's partitions.* At `peak` three partitions in four change within a pace, so they would be taken back and added again all the time.
 - **A subscription for those that had no news in six fetches.** Busy partitions take the old path. The six was not tuned. [docs/design/reading.md](../docs/design/reading.md#subscriptions) has the rules.
 
-A missed change would stall a consumer. So only batches are followed partition by partition. Any assignment, and any change of the topics, has the shard look at the whole subscription.
+A missed change would stall a consumer. So only batches are followed partition by partition. An assignment that names any partition, and any change of the topics, has the shard look at the whole subscription.
 A debug build also compares every look with a full scan.
 
-## What it gained
+## What it gained when it was first built
 
 These are single runs of 7 s, on 28 processors of a machine that had other work, with the files in memory. Each is given as cores, and `peak`'s ack p99 in ms. Every run's records were checked.
 A star means that a host spread its leads. The generator's own lag at p99 was 2.4 to 10 ms in those runs, and 0.4 to 2.4 ms in the others.
@@ -35,17 +35,40 @@ That change is within the scatter by itself: the runs of 8.2 and 10.3 cores lack
 
 ## Why the leads spread
 
-The sign was always that producers wait in a queue. We had guessed at a false alarm, from the wait at a cut. Profiles in steps of 40 ms showed no such stall, and the queue is real.
+The sign was always that producers wait in a queue. We guessed wrongly three times: at the wait at a cut, at the kernel clearing fresh pages, and at tables that grow with the partitions.
+Touching 14 GB just before the run did not help, and the profiles of the shards' threads showed little that `peak` alone lacks.
 
-- In the load's first two seconds the brokers' memory grows, and the kernel clears fresh huge pages. That took up to a quarter of the shard threads' time in two runs, and over half in a third. `peak` alone has that too, and just gets through it.
-- Each batch costs more on a shard with 11,000 partitions. Look-ups in tables by partition had two to four times the samples, and the ledger's prefetching 1.7 times.
+These runs on a quiet machine of 32 cores showed that the readers were not the cause either. They had subscriptions, and none of the changes below.
 
-Touching 14 GB just before the run did not help. With leads kept spread, half of `peak` took 14.7 cores alone and 14.8 beside the quiet topics. That run was short of processors, with a p99 of 87 ms against 14, so it shows nothing.
+| beside `peak` | ack p99, ms | cores | mean wait for an entry, ms | mean commit, ms |
+|---|---|---|---|---|
+| nothing | 17 | 15.9 | 1.1 | 1.6 |
+| quiet topics | 710, 461 | 18.7, 19.5 | 7.9, 2.9 | 3.6, 3.8 |
+| the same topics, unread | 1,352 | 18.7 | 18.5 | 3.7 |
+
+**The cause was the [window](fair-shares.md), and the topics had nothing to do with it.** Their producers are a light user, so `peak` gives way.
+The window then aims at a commit within 0.7 ms of a lone entry's on the idle shard. A busy broker's commits take 1.6 ms, however little one shard has in flight.
+So once a queue had stood for 100 ms, as it does when the load begins, the window shrank to 96 KiB. That is less than the load needs, so the queue went on standing.
+The hosts then spread their leads, which costs three cores and starved the machine. The estimate of a lone entry's time rises by an eighth in a second, and one run did recover after 11 s.
+[The rule for a busy load](a-busy-load-is-no-flood.md) covers only a queue that never stands. Commit a3d1acb5 had 1.25 ms of slack and at least 192 KiB, which may be why it suffered less.
+
+Only the last of these cures was built.
+
+- *More slack for good.* A light user beside a flood would always pay it.
+- *Let a probe raise the estimate at once.* Shards that flood one link would each take the others' queue for its own least time.
+- *Widen the window for as long as the rate rises.* Likewise, since one of nine shards gains by doubling its share.
+- *More slack for connections without a backlog.* The flood of tiny records has none either.
+- **4 ms of slack for the first 3 s of a standing queue.** A steady load catches up in that time, and a flood does not. The price is that a light user may wait 3.3 ms longer as a flood begins.
+
+## What else changed in the port
+
+- **A subscription's memory counts against its user,** at 256 B a partition. The shard holds the charge, so one that a session has dropped counts until it is freed. A session without room names its partitions.
+- **A seal no longer has every subscription scanned.** Each seal brings an assignment. By the profile, those scans and the ones after changes of leader took about 0.3 cores.
+- **A bug:** a position whose subscription lapsed stayed located as of an older catalog. Its reader could have stayed in a hole until the catalog next changed. Reading the code showed that, and it has a test.
 
 ## What is left
 
-- A host that has spread its leads in those first seconds waits an hour before it gathers the same load again.
-- The ledger's table of places mixes a few hundred busy partitions among the quiet ones. A table for each topic would keep them together.
-- Looking up sealed ends in the history takes about 0.15 cores, mostly on the background threads.
+- A heavy user that needs over 3 s to catch up beside a light one is still narrowed, until the estimate has risen.
+- A host that has spread its leads waits an hour before it gathers the same load again.
 - A quiet consumer counts as busy, so most of its fetches go to each shard three times: for the tick, for the wait, and to end the wait.
-- A fetch without a session gains nothing. A session that adds or forgets a partition starts over.
+- A fetch without a session gains nothing, and librdkafka has none. A session that adds or forgets a partition starts over.
