@@ -76,6 +76,7 @@ pub struct ShardMachine {
     clean_stop: Option<CleanStop>,
     housekeeping_at: Moment,
     has_news: bool,
+    batches_seen: u64,
     around: Surroundings,
 }
 
@@ -109,6 +110,7 @@ impl ShardMachine {
             clean_stop: None,
             housekeeping_at: now,
             has_news: false,
+            batches_seen: 0,
             around,
         }
     }
@@ -137,7 +139,7 @@ impl ShardMachine {
     }
 
     /// Puts each batch in the proposal queue.
-    fn produce(&mut self, now: Moment, Produce { routed_by, batches }: Produce) {
+    fn produce(&mut self, now: Moment, Produce { routed_by, batches, frames }: Produce) {
         let Surroundings { view, out, .. } = &mut self.around;
         let may_have_moved = view.catalog.version() != routed_by;
         // A topic that is brought back under another name must not get the records of its old name's heir.
@@ -146,14 +148,18 @@ impl ShardMachine {
             topic.is_some_and(|it| it.lifecycle.version() > routed_by)
                 || replica.shard().may_have_renamed_since(view.catalog.version())
         };
-        for (partition, batch, slot) in batches {
+        let mut frames = frames.into_iter().peekable();
+        for (place, (partition, batch, slot)) in batches.into_iter().enumerate() {
+            self.batches_seen += 1;
+            let frame = frames.next_if(|it| it.0 == place).map(|it| it.1);
+            let framing = weir_shard::Framing { number: self.batches_seen, frame };
             let shard =
                 if may_have_moved { view.catalog.shard_of(partition) } else { Some(self.id) };
             match (shard, &mut self.placement.replica) {
                 (Some(shard), Some(replica))
                     if shard == self.id && !may_be_renamed(partition, replica) =>
                 {
-                    if let Err(slot) = replica.produce(now, partition, batch, slot) {
+                    if let Err(slot) = replica.produce(now, partition, batch, slot, framing) {
                         out.answer(slot, Err(Refusal::QueueFull));
                     }
                 }
@@ -399,6 +405,10 @@ impl Machine for ShardMachine {
         }
         self.poll_forwarding(now);
         self.answer_forwarded();
+        let wants_frames = self.placement.replica.as_ref().is_some_and(|it| it.wants_frames(now));
+        for (_, answers) in &mut self.around.out.outbox.answers {
+            answers.wants_frames = Some((self.id, wants_frames));
+        }
         &mut self.around.out.outbox
     }
 

@@ -1,4 +1,5 @@
 //! Compresses the records of an entry, once, at its leader. The table behind them stays as it is.
+//! Since cluster version 7 the compressed records may be several `frames`, end to end.
 //!
 //! ```text
 //! tag | plain size | compressed size | compressed records | padding | table | size of the table
@@ -7,8 +8,9 @@
 //! Invariant: records inflate to at most [`MOST_RATIO`] times the room that they take. Quotas and
 //! reads of the log count stored bytes, so this is what bounds the records that stand behind them.
 
-use weir_types::{codec, varint};
+use weir_types::varint;
 
+use crate::frames::WholeFrames;
 use crate::packing::{
     BATCHES, Body, COMPRESSED_BATCHES, COMPRESSED_FINGERPRINTED, MOST_RATIO, Stored,
 };
@@ -28,7 +30,7 @@ pub(crate) struct Compressor {
 
 impl Compressor {
     /// `plain` is an entry that a `Packer` made. `None` if it is to go to the log as it is.
-    pub fn compress(&mut self, plain: &[u8]) -> Option<Vec<u8>> {
+    pub fn compress(&mut self, plain: &[u8], frames: &WholeFrames) -> Option<Vec<u8>> {
         let body = Body::parse(plain[0], &plain[1..]).map(|body| body.records);
         let Ok(Stored::Plain(records)) = body else { unreachable!("it was just packed") };
         if records.len() < SMALLEST {
@@ -38,7 +40,7 @@ impl Compressor {
             self.rest_left -= 1;
             return None;
         }
-        let Some(compressed) = codec::compress_quickly(records) else {
+        let Some(compressed) = frames.compress(records) else {
             self.rest = (self.rest * 2).clamp(1, LONGEST_REST);
             self.rest_left = self.rest;
             return None;
@@ -90,7 +92,9 @@ mod tests {
     fn a_compressed_entry_gives_back_the_batches_that_were_packed() {
         for sent in [scans(), batches(|_| vec![0; 9000])] {
             let plain = packed(&sent);
-            let entry = Bytes::from(Compressor::default().compress(&plain).unwrap());
+            let entry = Bytes::from(
+                Compressor::default().compress(&plain, &WholeFrames::default()).unwrap(),
+            );
             let body = Body::parse(entry[0], &entry[1..]).unwrap();
             assert_eq!(body.plain_size(), plain.len());
 
@@ -105,7 +109,8 @@ mod tests {
     #[test]
     fn an_entry_is_inflated_only_for_a_batch_that_is_wanted() {
         let sent = scans();
-        let sound = Compressor::default().compress(&packed(&sent)).unwrap();
+        let sound =
+            Compressor::default().compress(&packed(&sent), &WholeFrames::default()).unwrap();
         let mut spoiled = sound.clone();
         spoiled[10..100].fill(0xff);
         for (data, fifth) in [(sound, Ok(sent[4].strip())), (spoiled, Err(Malformed))] {
@@ -121,7 +126,7 @@ mod tests {
     #[test]
     fn no_entry_inflates_beyond_the_ratio_whatever_it_holds_or_claims() {
         let plain = packed(&batches(|_| vec![0; 20_000]));
-        let entry = Compressor::default().compress(&plain).unwrap();
+        let entry = Compressor::default().compress(&plain, &WholeFrames::default()).unwrap();
         assert!((plain.len() / MOST_RATIO..plain.len() / (MOST_RATIO - 1)).contains(&entry.len()));
 
         let unpadded = [&entry[..5000], &entry[entry.len() - 1000..]].concat();
@@ -134,11 +139,11 @@ mod tests {
         let (mut compressor, mut tries) = (Compressor::default(), 0);
         for _ in 0..1000 {
             tries += u32::from(compressor.rest_left == 0);
-            assert_eq!(compressor.compress(&random), None);
+            assert_eq!(compressor.compress(&random, &WholeFrames::default()), None);
         }
         assert!(tries < 25, "{tries}");
 
-        let is_compressed = |_| compressor.compress(&scans).is_some();
+        let is_compressed = |_| compressor.compress(&scans, &WholeFrames::default()).is_some();
         let outcomes = Vec::from_iter((0..100).map(is_compressed));
         assert!(outcomes[LONGEST_REST as usize..].iter().all(|&it| it));
     }

@@ -104,6 +104,11 @@ impl Packer {
         self.entry.extend_from_slice(records);
     }
 
+    #[inline]
+    pub fn records_bytes(&self) -> usize {
+        self.entry.len() - 1
+    }
+
     pub fn finish(mut self) -> Vec<u8> {
         self.entry.extend_from_slice(&self.table);
         self.entry.extend_from_slice(&(self.table.len() as u32).to_le_bytes());

@@ -19,6 +19,7 @@ use weir_types::{
 
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
+use crate::frames::{Framing, WholeFrames};
 use crate::gaps::refused::Refused;
 use crate::packing::{EntryRecords, Packer};
 use crate::{Admission, Room, Shard};
@@ -69,6 +70,8 @@ pub struct ProposalQueue<T> {
     bytes: usize,
     /// Of those bytes.
     giving_way: usize,
+    /// Beside those bytes.
+    frames_memory: usize,
     /// The weight of batches that give way which the next entry may take.
     window: usize,
     /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
@@ -113,6 +116,7 @@ impl Pacing {
 struct Waiting<T> {
     partition: PartitionId,
     batch: Batch,
+    framing: Framing,
     slot: T,
     since: Moment,
     /// When it was first held for want of a row.
@@ -149,6 +153,7 @@ impl<T> Held<T> {
         if waiting.held_since.is_none() {
             // It would otherwise keep a whole block of others' batches alive.
             waiting.batch = waiting.batch.copied();
+            waiting.framing.frame = None;
         }
         if now - *waiting.held_since.get_or_insert(now) >= patience
             || self.batches.len() >= MOST_HELD
@@ -229,6 +234,7 @@ impl<T> Default for ProposalQueue<T> {
             queue: FairQueue::default(),
             bytes: 0,
             giving_way: 0,
+            frames_memory: 0,
             window: usize::MAX,
             reusers: BTreeMap::new(),
             held: Held::none(),
@@ -249,8 +255,20 @@ impl<T> ProposalQueue<T> {
     /// Gives the reply slot back if the queue is full.
     #[inline]
     pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, slot: T) -> Result<(), T> {
+        self.push_framed(now, to, batch, slot, Framing::default())
+    }
+
+    #[inline]
+    pub fn push_framed(
+        &mut self,
+        now: Moment,
+        to: PartitionId,
+        batch: Batch,
+        slot: T,
+        framing: Framing,
+    ) -> Result<(), T> {
         let most = if batch.flow().is_light() { QUEUE_BYTES } else { HEAVY_QUEUE_BYTES };
-        if self.bytes + batch.bytes().len() > most {
+        if self.bytes + self.frames_memory + batch.bytes().len() > most {
             self.refused.add(now, to, &batch);
             return Err(slot);
         }
@@ -260,7 +278,8 @@ impl<T> ProposalQueue<T> {
         if batch.view().is_transactional() {
             self.transacting.extend(batch.view().sequence().map(|it| it.producer));
         }
-        let mut waiting = Waiting { partition: to, batch, slot, since: now, held_since: None };
+        let mut waiting =
+            Waiting { partition: to, batch, framing, slot, since: now, held_since: None };
         if waiting.batch.fingerprint().is_some_and(|it| it.reuse().is_some()) {
             self.keep_to_one_flow(&mut waiting);
         }
@@ -294,12 +313,14 @@ impl<T> ProposalQueue<T> {
     fn count_in(&mut self, waiting: &Waiting<T>) {
         self.has_new_batches = true;
         self.bytes += waiting.size();
+        self.frames_memory += waiting.framing.memory();
         self.giving_way += if waiting.flow().gives_way() { waiting.size() } else { 0 };
     }
 
     #[inline]
     fn count_out(&mut self, waiting: &Waiting<T>) {
         self.bytes -= waiting.size();
+        self.frames_memory -= waiting.framing.memory();
         self.giving_way -= if waiting.flow().gives_way() { waiting.size() } else { 0 };
     }
 
@@ -409,7 +430,7 @@ impl<T> ProposalQueue<T> {
         admission.iter().for_each(|it| packer.set_uptime(it.now));
         let mut slots = Vec::with_capacity(self.queue.len().min(expected / first_size));
         let (mut size, mut behind_refusals, mut over_share) = (0, Vec::new(), Vec::new());
-        let (mut heavy_size, mut weight) = (0, 0);
+        let (mut heavy_size, mut weight, mut frames) = (0, 0, WholeFrames::default());
         // To let go of a batch takes a locked instruction, which would wait until its copy had been stored.
         let mut copied = Vec::with_capacity(FREED_TOGETHER);
         while let Some(next) = self.queue.pop_next_if(|next| {
@@ -429,7 +450,9 @@ impl<T> ProposalQueue<T> {
             } else if self.refused.holds_back(now, next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {
+                let start = packer.records_bytes();
                 packer.push(next.partition, &next.batch);
+                frames.packed(next.framing, start..packer.records_bytes());
                 slots.push(next.slot);
                 copied.push(next.batch);
                 if copied.len() == FREED_TOGETHER {
@@ -441,7 +464,8 @@ impl<T> ProposalQueue<T> {
         let plain = Bytes::from(packer.finish());
         let records = EntryRecords::in_data(&plain).expect("it was just packed");
         let plain_bytes = plain.len() as u64;
-        let compressed = format.may_compress.then(|| self.compressor.compress(&plain)).flatten();
+        let compressed =
+            format.may_compress.then(|| self.compressor.compress(&plain, &frames)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
         if is_light {
             self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;

@@ -43,9 +43,19 @@ pub fn compress_quickly(plain: &[u8]) -> Option<Vec<u8>> {
     QUICK_COMPRESSOR.with_borrow_mut(|context| compress_with(context, plain))
 }
 
+/// Like [`compress_quickly`], however little that saves. Frames that lie end to end [`inflate`] as one.
+pub fn quick_frame(plain: &[u8]) -> Vec<u8> {
+    QUICK_COMPRESSOR
+        .with_borrow_mut(|it| it.compress(plain).expect("it has room for the worst case"))
+}
+
+pub fn saves_enough(plain_bytes: usize, compressed_bytes: usize) -> bool {
+    compressed_bytes + plain_bytes / LEAST_SAVING < plain_bytes
+}
+
 fn compress_with(context: &mut Compressor, plain: &[u8]) -> Option<Vec<u8>> {
     let compressed = context.compress(plain).expect("it has room for the worst case");
-    (compressed.len() + plain.len() / LEAST_SAVING < plain.len()).then_some(compressed)
+    saves_enough(plain.len(), compressed.len()).then_some(compressed)
 }
 
 /// Fails unless the result fills `plain` exactly.

@@ -59,6 +59,8 @@ pub struct FlushId(pub u64);
 pub struct Answers {
     pub batches: Vec<(Ticket, Result<Appended, Refusal>)>,
     pub replies: Vec<(Ticket, Reply)>,
+    /// Whether the shard that answers would have the router compress its next batches.
+    pub wants_frames: Option<(weir_types::ShardId, bool)>,
 }
 
 /// Where one batch's result goes. It is not `Clone`, so each batch is answered once.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::GroupCall;
 use weir_log::{CleanStop, Damage};
+use weir_shard::Frame;
 use weir_transaction::TransactionRequest;
 use weir_types::{
     Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket, Transactor,
@@ -64,6 +65,8 @@ pub struct Produce {
     /// The catalog that put them on this shard.
     pub routed_by: CatalogVersion,
     pub batches: Vec<(PartitionId, Batch, ReplySlot)>,
+    /// Each with the place in `batches` at which it begins.
+    pub frames: Vec<(usize, Box<Frame>)>,
 }
 
 impl Produce {

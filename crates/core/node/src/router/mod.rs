@@ -23,6 +23,7 @@ use weir_machine::interface::query::Query;
 use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 use weir_machine::interface::shard_event::{Produce, ShardEvent};
+use weir_shard::Framer;
 use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
 use self::blocks::Blocks;
@@ -40,6 +41,9 @@ pub struct Router<T> {
     /// The keys of the open produces that were abandoned since then.
     abandoned: BTreeSet<usize>,
     blocks: Blocks,
+    framer: Framer,
+    /// The shards whose records are compressed here.
+    framed: BTreeSet<ShardId>,
     mail: Vec<Envelope>,
     replies: Vec<(T, Reply)>,
 }
@@ -78,6 +82,8 @@ impl<T> Router<T> {
             produces: Vec::new(),
             abandoned: BTreeSet::new(),
             blocks: Blocks::default(),
+            framer: Framer::default(),
+            framed: BTreeSet::new(),
             mail: Vec::new(),
             replies: Vec::new(),
         }
@@ -165,6 +171,13 @@ impl<T> Router<T> {
     }
 
     pub fn receive(&mut self, now: Moment, answers: Answers) {
+        if let Some((shard, wants_frames)) = answers.wants_frames {
+            if wants_frames {
+                self.framed.insert(shard)
+            } else {
+                self.framed.remove(&shard)
+            };
+        }
         for (ticket, result) in answers.batches {
             let (key, batch) = RouterId::key_and_part(ticket);
             let open = &mut self.open[key];
@@ -194,7 +207,12 @@ impl<T> Router<T> {
         }
         let withdrawals =
             withdrawn.into_iter().map(|(shard, it)| ShardEvent::Withdraw(it).to(shard));
-        let produces = self.produces.drain(..).map(|(shard, it)| ShardEvent::Produce(it).to(shard));
+        let produces = self.produces.drain(..).map(|(shard, mut produce)| {
+            if self.framed.contains(&shard) {
+                produce.frames = self.framer.frames(&produce.batches, |(_, batch, _)| batch);
+            }
+            ShardEvent::Produce(produce).to(shard)
+        });
         produces.chain(self.mail.drain(..)).chain(withdrawals)
     }
 
@@ -251,7 +269,8 @@ impl<T> Router<T> {
         let newest = self.produces.iter().rposition(|(to, _)| *to == shard);
         let place = newest.filter(|&it| self.produces[it].1.routed_by == routed_by);
         let place = place.unwrap_or_else(|| {
-            self.produces.push((shard, Produce { routed_by, batches: Vec::with_capacity(128) }));
+            let (batches, frames) = (Vec::with_capacity(128), Vec::new());
+            self.produces.push((shard, Produce { routed_by, batches, frames }));
             self.produces.len() - 1
         });
         &mut self.produces[place].1

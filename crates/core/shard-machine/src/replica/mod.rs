@@ -56,6 +56,7 @@ pub(crate) struct ShardReplica {
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
     pace: Pace,
+    wants_frames_until: Moment,
     shard: Shard,
     /// The last entry that `shard` has followed.
     applied: LogIndex,
@@ -98,6 +99,7 @@ impl ShardReplica {
             unrest: Default::default(),
             next_entry_at: Moment::START,
             pace: Pace::default(),
+            wants_frames_until: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             applied: LogIndex(0),

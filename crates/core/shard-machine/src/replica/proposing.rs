@@ -10,7 +10,7 @@ use weir_machine::Refusal;
 use weir_machine::duties::{Duty, Hindrance};
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::{EntryFormat, Packed};
+use weir_shard::{EntryFormat, Framing, Packed};
 use weir_types::timing::clients;
 use weir_types::{Batch, Moment, PartitionId, Ticket, assert_ascending, timing};
 
@@ -40,6 +40,9 @@ const BYTES_IN_FLIGHT: u64 = 4 << 20;
 /// Beyond either of these the bucket is behind, and compression makes the log last longer.
 const USUAL_UNSEALED_RANGES: usize = 3;
 const USUAL_FULLNESS: f64 = 0.25;
+/// An entry this large takes its leader over 0.1 ms to compress. A smaller one is better compressed whole.
+const FRAMED_FROM: u64 = 48 << 10;
+const FRAMED_FOR: Duration = Duration::from_millis(20);
 /// A log that has kept a batch waiting for so long, and committed none, takes no writes.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A sweep of the producers' table then takes a tenth of the thread at most.
@@ -54,9 +57,10 @@ impl ShardReplica {
         to: PartitionId,
         batch: Batch,
         slot: ReplySlot,
+        framing: Framing,
     ) -> Result<(), ReplySlot> {
         self.proposal_queue.release(to, &batch, &self.shard);
-        self.proposal_queue.push(now, to, batch, slot)
+        self.proposal_queue.push_framed(now, to, batch, slot, framing)
     }
 
     /// Nobody hears the refusals, but each request needs its reply.
@@ -66,6 +70,11 @@ impl ShardReplica {
         for write in self.leader.iter_mut().flat_map(|it| it.transactions.withdraw(is_abandoned)) {
             write.refuse(turn.out, Err(Refusal::QueueFull));
         }
+    }
+
+    /// Whether the routers should compress its records, as `weir_shard::Framer` does.
+    pub fn wants_frames(&self, now: Moment) -> bool {
+        now < self.wants_frames_until && self.shard.is_at_version_7()
     }
 
     /// See [`ShardEvent::Tick`](weir_machine::ShardEvent::Tick).
@@ -138,6 +147,9 @@ impl ShardReplica {
             let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
             self.next_entry_at = if is_shared { paced } else { turn.now };
 
+            if bytes >= FRAMED_FROM && (data.len() as u64) < bytes {
+                self.wants_frames_until = turn.now + FRAMED_FOR;
+            }
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {
                 Ok(position) => {
