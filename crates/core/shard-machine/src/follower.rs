@@ -15,6 +15,7 @@ use weir_raft::{ReadRound, Replica};
 use weir_shard::{FollowerTail, RecentEntries, Shard};
 use weir_types::{LogId, Moment, ShardId, Ticket, assert_ascending, timing};
 
+use crate::inflating::Inflating;
 use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
 use crate::turn::Turn;
@@ -31,6 +32,7 @@ const NOTE_QUIET_READERS_EVERY: Duration = Duration::from_secs(10);
 pub(crate) struct ShardFollower {
     pub tail: FollowerTail,
     pub reads: Reads,
+    pub inflating: Inflating,
     /// Those for whom the leader has not been asked, and when it must be.
     unasked: Vec<Ticket>,
     ask_at: Moment,
@@ -51,6 +53,7 @@ impl ShardFollower {
         Self {
             tail: FollowerTail::new(turn.now, raft.memory().applied, raft.applied()),
             reads: Reads::default(),
+            inflating: Inflating::default(),
             unasked: Vec::new(),
             ask_at: Moment::NEVER,
             asked: VecDeque::new(),
@@ -113,6 +116,10 @@ impl ShardFollower {
         let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);
         self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, work_left });
 
+        let entries = self.inflating.due(raft.applied(), |index| raft.cached_entry(index));
+        if !entries.is_empty() {
+            turn.out.start(BlockingJob::Inflate { log, entries });
+        }
         let owner = TailOwner::Follower;
         self.tail.budget = raft.memory().applied;
         for range in self.tail.poll(now, shard, recent, raft.persisted()) {
@@ -129,6 +136,7 @@ impl ShardFollower {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::Inflated(inflated) => self.inflating.finished(inflated),
             ForTail::MissingUpload(_) => unreachable!("a follower seals nothing"),
         }
     }

@@ -24,6 +24,7 @@ mod credit;
 mod follower;
 mod forwarding;
 mod groups;
+mod inflating;
 mod leader;
 mod placement;
 mod reads;

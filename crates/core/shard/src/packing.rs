@@ -255,6 +255,16 @@ impl EntryRecords {
         }
     }
 
+    /// Zero unless [`Self::of`] would have to inflate them.
+    pub fn bytes_to_inflate(entry: &Entry) -> usize {
+        match (entry.kind, batches_in(&entry.data)) {
+            (EntryKind::Command, Ok(Some(Body { records: Stored::Compressed(it), .. }))) => {
+                it.plain_size
+            }
+            _ => 0,
+        }
+    }
+
     pub(crate) fn in_data(data: &Bytes) -> Decoded<Self> {
         let records = match batches_in(data)?.map(|body| body.records) {
             None => Bytes::new(),
@@ -287,6 +297,12 @@ impl<'a> LazyRecords<'a> {
     /// Whoever proposed the entry has its `records` already.
     pub fn new(entry: &'a Entry, records: Option<EntryRecords>) -> Self {
         Self { entry, records, skipped: 0 }
+    }
+
+    /// Whether any batch was wanted. `None` if there was none.
+    pub fn were_wanted(&self) -> Option<bool> {
+        let taken = self.records.as_ref().map_or(0, |it| it.taken);
+        (taken + self.skipped > 0).then_some(taken > 0)
     }
 
     #[inline]

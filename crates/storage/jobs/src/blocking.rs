@@ -5,7 +5,7 @@ use weir_log::{Entry, ReadError};
 use weir_node::Proposal;
 use weir_node::job::{
     AppliedCommand, BlockingJob, CommandResult, Done, Finished, ForGroups, ForRevival, ForTail,
-    ReadBackError,
+    ReadBackError, TailOwner,
 };
 use weir_shard::{Shard, ShardCommand};
 use weir_types::{LogId, LogIndex, format};
@@ -37,6 +37,12 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         }
         BlockingJob::TouchSlab { log, owner, order } => {
             Done(log, Finished::ForTail(owner, ForTail::Slab(order.fill())))
+        }
+        BlockingJob::Inflate { log, entries } => {
+            let inflate =
+                |it: &weir_log::Entry| Some((it.position, weir_shard::EntryRecords::of(it).ok()?));
+            let inflated = ForTail::Inflated(entries.iter().filter_map(inflate).collect());
+            Done(log, Finished::ForTail(TailOwner::Follower, inflated))
         }
         BlockingJob::EncodeCheckpoint { log, at, ledger } => {
             Done(log, Finished::CheckpointEncoded(at, ledger.encode()))

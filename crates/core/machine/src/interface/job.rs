@@ -63,6 +63,11 @@ pub enum BlockingJob {
         owner: TailOwner,
         order: SlabOrder,
     },
+    /// For a follower that will soon apply them.
+    Inflate {
+        log: LogId,
+        entries: Vec<Entry>,
+    },
     EncodeCheckpoint {
         log: LogId,
         at: Position,
@@ -250,6 +255,8 @@ pub enum ForTail {
         contents: Result<Option<Contents>, ReadBackError>,
     },
     Slab(Slab),
+    /// Without those that are malformed.
+    Inflated(Vec<(Position, weir_shard::EntryRecords)>),
     /// The first seal whose objects the bucket is known to lack.
     MissingUpload(Option<Box<Seal>>),
 }

@@ -70,6 +70,10 @@ impl RaftCore {
             || self.applied < self.store().commit && (self.has_more_to_apply || is_on_disk())
     }
 
+    pub fn cached_entry(&self, index: LogIndex) -> Option<&Entry> {
+        self.store().cache.get(index)
+    }
+
     /// Starts the state machine again from the checkpoint.
     pub fn restore(&mut self) {
         let checkpoint = self.store().checkpoint.clone();

@@ -76,6 +76,11 @@ impl Replica {
         self.raft.applied()
     }
 
+    /// An entry that is in memory. It need not be committed, so another may yet take its index.
+    pub fn cached_entry(&self, index: LogIndex) -> Option<&weir_log::Entry> {
+        self.raft.cached_entry(index)
+    }
+
     /// It has much to apply, as after a restart.
     pub fn is_applying_from_disk(&self) -> bool {
         self.raft.is_applying_from_disk()

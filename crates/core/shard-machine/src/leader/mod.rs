@@ -158,6 +158,7 @@ impl ShardLeader {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::Inflated(_) => unreachable!("a leader keeps its own entries' records"),
             ForTail::MissingUpload(seal) => {
                 self.sealing.looked_for_uploads(now, seal.map(|it| *it))
             }

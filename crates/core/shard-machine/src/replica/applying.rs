@@ -55,6 +55,7 @@ impl ShardReplica {
         let own = self.in_flight.committed(turn, position, gauge);
         let (slots, records) = own.map(|own| (own.slots, own.records)).unzip();
         let mut slots = slots.unwrap_or_default().into_iter();
+        let records = records.or_else(|| self.follower.as_mut()?.inflating.take(position));
         let mut records = LazyRecords::new(entry, records);
         let is_own = slots.len() > 0;
 
@@ -98,6 +99,8 @@ impl ShardReplica {
         self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
         if let Some(follower) = &mut self.follower {
             follower.tail.applied(turn.now, &self.shard, position.index);
+            follower.inflating.is_wanted =
+                records.were_wanted().unwrap_or(follower.inflating.is_wanted);
         }
         self.keep_checkpoints(turn, &applied);
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
