@@ -4,6 +4,8 @@
 //! entry can never commit.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
@@ -14,10 +16,17 @@ use weir_types::{Moment, Position};
 use crate::leader::traffic::TrafficGauge;
 use crate::turn::Turn;
 
+/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
+const BYTES_IN_FLIGHT: RangeInclusive<u64> = (4 << 20)..=(8 << 20);
+/// Within those bounds, a shard may have in flight what it commits in this time.
+const LONGEST_QUEUE: Duration = Duration::from_millis(30);
+
 #[derive(Default)]
 pub(crate) struct InFlight {
     /// In the log's order.
     entries: VecDeque<OwnEntry>,
+    /// What the shard commits in [`LONGEST_QUEUE`], going by its last entry.
+    queue_bytes: u64,
     pub window: Window,
     pub compression: CompressionNeed,
 }
@@ -44,6 +53,10 @@ impl InFlight {
 
     pub fn bytes(&self) -> u64 {
         self.entries.iter().map(|own| own.bytes).sum()
+    }
+
+    pub fn has_room_for_bytes(&self) -> bool {
+        self.bytes() < self.queue_bytes.clamp(*BYTES_IN_FLIGHT.start(), *BYTES_IN_FLIGHT.end())
     }
 
     pub fn new_rows(&self) -> usize {
@@ -81,7 +94,11 @@ impl InFlight {
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
         let own = self.entries.pop_front_if(|own| own.position == position)?;
-        self.window.committed(turn.now, own.share, turn.now - own.proposed.at);
+        let took = turn.now - own.proposed.at;
+        self.window.committed(turn.now, own.share, took);
+        // By Little's law.
+        let rate = (self.bytes() + own.bytes) as f64 / took.as_secs_f64();
+        self.queue_bytes = (rate * LONGEST_QUEUE.as_secs_f64()) as u64;
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge {

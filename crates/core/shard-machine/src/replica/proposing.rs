@@ -35,8 +35,6 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
 /// trip before its own can begin.
 const ENTRIES_IN_FLIGHT: usize = 32;
-/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
-const BYTES_IN_FLIGHT: u64 = 4 << 20;
 /// Beyond either of these the bucket is behind, and compression makes the log last longer.
 const USUAL_UNSEALED_RANGES: usize = 3;
 const USUAL_FULLNESS: f64 = 0.25;
@@ -229,7 +227,7 @@ impl ShardReplica {
                 || (self.in_flight.window.is_unpaced()
                     && self.proposal_queue.fills_the_window(now)))
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
-            && self.in_flight.bytes() < BYTES_IN_FLIGHT
+            && self.in_flight.has_room_for_bytes()
     }
 
     fn takes_records(&self, turn: &Turn) -> bool {
