@@ -116,6 +116,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [What the rows of keyed producers cost](the-cost-of-a-row.md). Fewer allocations on the way to a row, and why a pipeline of prefetches lost.
 - [Where a light batch waits beside a flood](where-a-light-batch-waits.md). Entries of a tick's work, probes that measured the flood, and turns that applied a whole window.
 - [A busy load is no flood](a-busy-load-is-no-flood.md). Beside a light producer, slow commits narrowed the window until a steady load queued.
+- [A shard's thread that only orders](a-shard-that-only-orders.md). Client threads compress, and followers inflate in a job.
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
 - [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
