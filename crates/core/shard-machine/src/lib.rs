@@ -67,6 +67,9 @@ use self::replica::ShardReplica;
 use self::revival::Revivals;
 use self::turn::Turn;
 
+/// In batches.
+const PREFETCH_AHEAD: usize = 8;
+
 pub struct ShardMachine {
     id: ShardId,
     placement: Placement,
@@ -150,7 +153,13 @@ impl ShardMachine {
                 || replica.shard().may_have_renamed_since(view.catalog.version())
         };
         let mut frames = frames.into_iter().peekable();
-        for (place, (partition, batch, slot)) in batches.into_iter().enumerate() {
+        let mut batches = batches.into_iter();
+        for place in 0.. {
+            let Some((partition, batch, slot)) = batches.next() else { break };
+            // Its header is still in the cache of the router's processor.
+            if let Some((_, later, _)) = batches.as_slice().get(PREFETCH_AHEAD) {
+                weir_types::prefetch_start(later.bytes(), weir_types::HEADER_BYTES);
+            }
             self.batches_seen += 1;
             let frame = frames.next_if(|it| it.0 == place).map(|it| it.1);
             let framing = weir_shard::Framing { number: self.batches_seen, frame };

@@ -65,6 +65,7 @@ impl ShardReplica {
             let judged = || rows.iter().zip(outcomes.iter().copied());
             // The tail's memory arrives while the producers are answered.
             self.leader.iter().for_each(|leader| leader.tail.warm_up(rows));
+            self.follower.iter().for_each(|follower| follower.tail.warm_up(rows));
             if keeps_recent {
                 self.recent.note(outcomes);
             }

@@ -105,6 +105,11 @@ impl FollowerTail {
         self.readers.contains_key(&partition)
     }
 
+    /// Brings into the processor's cache what `keep` will need for these.
+    pub fn warm_up(&self, batches: &[crate::BatchRow]) {
+        self.newest.warm_up(batches);
+    }
+
     /// Call for each batch of a partition that `is_read`.
     #[inline]
     pub fn keep(
