@@ -79,6 +79,8 @@ A member's old position is raised to the first offset, or it would be a step bac
 
 Each figure is one run of each client. In the control's scenario, nine of ten kinds of member now read all 400 records once. KafkaJS read none. We infer that it leaves its group when its topic is missing, and then is a new consumer.
 On three brokers KafkaJS also repeated a record in one of two runs. Its log in the other run shows it joining several times at once, which fails its commits. Its test therefore has one broker.
+An independent tester saw repeats in three of six such runs, and no skip. In just those three a commit got ILLEGAL_GENERATION. Each fetcher that is told "unknown topic" joins by itself (`recoverFromFetch`), while another commits at the generation before.
+No broker may take that commit. A second test now has three brokers, and demands that nothing is skipped.
 
 ## Offsets that were kept for a deleted topic
 

@@ -55,9 +55,8 @@ def lone_topic(start_cluster):
         yield topic.create()
 
 
-@pytest.mark.parametrize("client, assignor", members(None, CLIENTS) + members("uniform", NEW_PROTOCOL_CLIENTS))
-def test_a_member_that_runs_through_a_recreation_reads_each_record_once(request, client, assignor):
-    topic = request.getfixturevalue("lone_topic" if client is KAFKAJS else "topic")
+def run_through_a_recreation(topic, client, assignor):
+    """Returns what a member has read, and what was written."""
     member, old = running_member(topic, client, assignor)
     os.killpg(member.process.pid, signal.SIGSTOP)
     replace(topic)
@@ -66,7 +65,20 @@ def test_a_member_that_runs_through_a_recreation_reads_each_record_once(request,
     topic.wait_committed(topic.check_stored(LIBRDKAFKA))
     new = topic.produce(LIBRDKAFKA)
     topic.wait_committed(new)
-    assert sorted(records_of(member)) == sorted(old + new)
+    return sorted(records_of(member)), sorted(old + new)
+
+
+@pytest.mark.parametrize("client, assignor", members(None, CLIENTS) + members("uniform", NEW_PROTOCOL_CLIENTS))
+def test_a_member_that_runs_through_a_recreation_reads_each_record_once(request, client, assignor):
+    topic = request.getfixturevalue("lone_topic" if client is KAFKAJS else "topic")
+    read, written = run_through_a_recreation(topic, client, assignor)
+    assert read == written
+
+
+def test_kafkajs_skips_nothing_in_a_recreation_though_several_brokers_fail_its_fetches(topic):
+    """It can repeat a batch, whose commit has crossed one of its own joins."""
+    read, written = run_through_a_recreation(topic, KAFKAJS, None)
+    assert sorted(set(read)) == written
 
 
 @pytest.mark.parametrize("by_pattern", [False, True], ids=["name", "pattern"])
