@@ -33,11 +33,24 @@ I guessed that the wait would be one PUT. A segment takes a PUT and a look, one 
 | an idle archive, 2 runs | 4.1 s |
 | a seal every 300 ms, 4 commits | 9.2 to 10.3 s |
 
-So over such a bucket a first transaction of Kafka Streams can reach its 10 s timeout. The listing stays open for 30 s, so the next attempt passes at once.
+As first built, the wait had no end. So over such a bucket a first transaction of Kafka Streams could reach its 10 s timeout. The listing stays open for 30 s, so the next attempt passes at once.
 But the application first asks where its group is, and at `latest` the cure itself would make it skip. So a listing that is not archived within 5 s stores the starts at once.
 
-In an outage, first commits wait until the bucket is back. That also stops a running application which gets the first record of a partition just then.
-To let them through would keep the loss for just the case in which a restore loses most.
+We thought that to let commits through in an outage would keep the loss for just the case in which a restore loses most.
+
+## The endless wait lost input without any disaster
+
+The independent tester of these cures ran Kafka Streams with `exactly_once_v2` at `latest`, on three partitions that had 300 old records. The bucket was then down for 20 s, while 180 new ones began to arrive.
+Streams skipped 36 of them, and read 112 old ones. Its first commit had named one partition, so only that one had a start. After the timeout it reset the other two to their ends.
+
+| option | verdict |
+|---|---|
+| Give starts in every partition of the group's topics | Nothing is skipped, but a short outage makes the application read all history, and it still stands still meanwhile. |
+| Keep the transaction open while Weir makes it wait | It breaks the promise that a transaction ends at its timeout, and the client gives up after a minute. |
+| Decide the transaction, and hold its markers and its answer until the listing is archived | It would cure both losses, but the application stands still in an outage. It spans two shards. Not built. |
+| **Wait for 4 s at most** | Chosen. What is left needs a disaster before the bucket is back, and its workaround is the one for a copy. |
+
+The cluster's very first commit still waits without end, because a restore must know whether to hold transactions. Only such a commit still leaves starts after 5 s. Both remainders are known issues.
 
 ## What it meets
 
@@ -45,8 +58,8 @@ To let them through would keep the loss for just the case in which a restore los
 |---|---|
 | a restore, a shard's revival | A listing's term is below the new log's first. The group's offsets are not served until it has its starts. |
 | a second disaster | The listing stays until the starts are sealed. |
-| a restore from a copy | The copy may lack the listing, as it may lack anything recent. The manual says to use `earliest` there. |
-| the catalog's revival | Only an archived listing has let a commit through. The leader proposes the others again. |
+| a restore from a copy | The copy may lack the listing, as it may lack anything recent. That is a known issue. |
+| the catalog's revival | It can lose an overdue listing. The leader proposes the open ones again. |
 | an election | The new leader lists again what it needs, and has the older listings forgotten after a seal. |
 | a deleted topic | Its starts are set aside like other offsets. |
 | a deleted group | If a disaster comes before its listing is forgotten, its name gets the starts. A commit that races with the deletion of its own offset is not listed. |

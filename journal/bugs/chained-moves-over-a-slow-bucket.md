@@ -18,6 +18,8 @@ To refuse such a move would have been simpler, but would break scripts that orde
 | 42bd9556 | 0.5 s | 5.9 s | 46 s |
 | with the queue | 0.5 s | 0.6 s | 20 s |
 
+An independent tester repeated the third row at afbee164, with a librdkafka producer for each partition. Each partition paused three times, for 2.03 to 2.17 s as its producer saw it. The moves ended after 204 s, and all 5,543 records were read once.
+
 **Cost.** Chained moves take turns. Over a bucket that always takes 2 s each takes over 70 s, chained or not, because its first two freezes of 2 s are too short for one PUT. That is unchanged.
 
 **Tests.** `test_chained_moves_over_a_slow_bucket_pause_no_partition_for_longer`, and `the_second_of_two_chained_moves_begins_after_the_first_and_then_waits_for_no_archive`. The latter replaces the known issue's test.

@@ -518,6 +518,17 @@ def test_no_trim_takes_the_input_of_a_group_of_which_a_restore_has_lost_every_tr
     weir(*trim)
 
 
+def new_copier(cluster, reset):
+    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "auto.offset.reset": reset}
+    copier = Consumer(settings | {"enable.auto.commit": False, "enable.partition.eof": True})
+    copier.assign([TopicPartition("orders", 0)])
+    return closing(copier)
+
+
+def record_or_end(copier):
+    return wait_until(lambda: copier.consume(1, 0.1), "a record, or the end")[0]
+
+
 @pytest.mark.parametrize("reset", ["earliest", "latest"])
 def test_a_copier_whose_first_commit_a_restore_has_lost_reads_that_input_again(start_cluster, reset):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL | {"log.capacity": "128MiB", "seal.size": "1MiB"})
@@ -533,11 +544,8 @@ def test_a_copier_whose_first_commit_a_restore_has_lost_reads_that_input_again(s
     pause_all(cluster.brokers)
     lose_every_disk_and_restore(cluster)
     run_the_printed_command(weir("resume", f"--dir={cluster.dir}"))
-    settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "auto.offset.reset": reset}
-    with closing(Consumer(settings | {"enable.partition.eof": True})) as copier:
-        copier.assign([TopicPartition("orders", 0)])
-        (record_or_end,) = wait_until(lambda: copier.consume(1, 0.1), "a record, or the end")
-    assert read(cluster) or record_or_end.value() == b"first", "input was skipped"
+    with new_copier(cluster, reset) as copier:
+        assert read(cluster) or record_or_end(copier).value() == b"first", "input was skipped"
 
 
 @pytest.mark.parametrize("disaster", ["a restore", "a revival"])
@@ -573,21 +581,20 @@ def test_a_group_gets_a_start_just_where_a_disaster_has_taken_all_its_commits(st
     assert [committed(asked.kafka, group, "orders", it) for it in (source, 1 - source)] == [0, -1]
 
 
-def test_only_a_first_commit_waits_for_the_bucket_and_its_group_keeps_a_start_if_it_times_out(start_cluster):
+def test_only_a_clusters_very_first_commit_waits_out_an_outage_and_its_group_keeps_a_start(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
-    for topic in "orders", "refunds", "payments":
+    for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
         weir("produce", topic, f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    cluster.bucket.set_faults(down=True)
+    copier = begin(cluster, "copier", "output")
+    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as outsider, pytest.raises(KafkaException):
+        copier.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], outsider.consumer_group_metadata(), 10)
+    assert committed(cluster.brokers[0].kafka, "copiers", "orders", 0) == 0
+    cluster.bucket.set_faults()
     commit_in_a_transaction(cluster, "orders", 1)
     cluster.bucket.set_faults(down=True)
     commit_in_a_transaction(cluster, "orders", 2)
-
-    copier = begin(cluster, "copier", "output")
-    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as outsider, pytest.raises(KafkaException):
-        copier.send_offsets_to_transaction([TopicPartition("refunds", 0, 1)], outsider.consumer_group_metadata(), 10)
-    assert committed(cluster.brokers[0].kafka, "copiers", "refunds", 0) == 0
-    cluster.bucket.set_faults()
-    commit_in_a_transaction(cluster, "refunds", 1)
 
 
 def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_nothing(start_cluster):
@@ -610,6 +617,71 @@ def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_noth
             begin(cluster, "copier")
             assert committed(cluster.brokers[0].kafka, group, "orders", 0) in (0, 1), "input would be skipped"
             assert copy(group)
+
+
+WAITS_OUT_THE_OUTAGE = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it has gone back into history"),
+    reason="a cluster's very first commit waits for the bucket until its transaction times out",
+)
+
+
+@pytest.mark.parametrize("first_of", ["its group", pytest.param("the cluster", marks=WAITS_OUT_THE_OUTAGE)])
+def test_a_copier_at_latest_keeps_its_place_though_its_first_commit_meets_an_outage(start_cluster, first_of):
+    """With the timeout of Kafka Streams, which would then also reset the partitions that it has yet to commit in."""
+    cluster = start_cluster(brokers=1, shards=1, settings=ON)
+    for topic in "orders", "refunds", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    if first_of == "its group":
+        commit_in_a_transaction(cluster, "refunds", 0)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="history")
+    with new_copier(cluster, "latest") as copier:
+        assert record_or_end(copier).error()
+        cluster.bucket.set_faults(down=True)
+        weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="new")
+        assert record_or_end(copier).value() == b"new"
+        producer = begin(cluster, "copier", "copy", **{"transaction.timeout.ms": 10_000})
+        with suppress(KafkaException):
+            producer.send_offsets_to_transaction([TopicPartition("orders", 0, 2)], copier.consumer_group_metadata(), 10)
+            producer.commit_transaction(120)
+    cluster.bucket.set_faults()
+    begin(cluster, "copier")
+    with new_copier(cluster, "latest") as copier:
+        assert record_or_end(copier).value() != b"history", "it has gone back into history"
+    assert read(cluster).count("copy") == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="input was skipped"),
+    reason="what is restored has no trace of the group's commit",
+)
+@pytest.mark.parametrize("source", ["a copy that lags", "a bucket that was down"])
+def test_a_copier_at_latest_skips_nothing_though_a_restore_finds_no_trace_of_its_first_commit(start_cluster, source):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    for topic in "orders", "refunds", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    commit_in_a_transaction(cluster, "refunds", 0)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    cluster.wait_sealed()
+    wait_until(lambda: cluster.verify()["records"] == 3, "the input's seal")
+
+    def objects():
+        return {it for it in cluster.bucket.dir.rglob("*") if it.is_file()}
+
+    if source == "a copy that lags":
+        copied = objects()
+        commit_in_a_transaction(cluster, "orders", 1)
+        restore_without(cluster, lambda: objects() - copied)
+    else:
+        cluster.bucket.set_faults(down=True)
+        commit_in_a_transaction(cluster, "orders", 1)
+        pause_all(cluster.brokers)
+        lose_every_disk_and_restore(cluster)
+    run_the_printed_command(weir("resume", f"--admin={cluster.brokers[0].admin}"))
+    assert read(cluster) == ["output"], "only the first transaction's output is left"
+    with new_copier(cluster, "latest") as copier:
+        assert record_or_end(copier).value() == b"first", "input was skipped"
 
 
 def test_a_restore_gives_no_start_to_a_deleted_group_whose_first_commit_was_sealed(start_cluster):

@@ -4,8 +4,8 @@
 //! "no offset", the application might start at the end. This list outlasts the shard's log, so the next log
 //! gives the group a start.
 //!
-//! Invariant: a shard takes such a commit only once the archive has its listing, and has that forgotten only
-//! once a seal holds the commit.
+//! Invariant: a shard takes such a commit only once the archive has its listing, or is overdue with it. It has
+//! that forgotten only once a seal holds the commit.
 
 use std::sync::Arc;
 

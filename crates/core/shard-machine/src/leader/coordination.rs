@@ -130,7 +130,7 @@ impl Coordination {
         let verdict = self.transactional_commits.admit(turn.catalog, shard, ticket, commit);
         let must_wait = commit.transactor.is_some()
             && matches!(verdict, Ok(()) | Err(GroupRefusal::Busy))
-            && !self.first_commits.admits(turn, shard, ticket, commit);
+            && !self.first_commits.admits(turn, shard, (ticket, commit), verdict.is_err());
         if must_wait { Err(GroupRefusal::Busy) } else { verdict }
     }
 

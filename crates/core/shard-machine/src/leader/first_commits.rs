@@ -2,7 +2,7 @@
 //!
 //! | a listing is | if | and then |
 //! |---|---|---|
-//! | open | this leader made it, and may still need it | It lets commits through, once it is archived. |
+//! | open | this leader made it, and may still need it | It lets commits through, once it is archived or overdue. |
 //! | lost | a log that is given up made it | Its group gets a start wherever it has no offset. |
 //! | closed | it is neither, or has those starts | It is forgotten after the next seal. |
 //!
@@ -25,8 +25,10 @@ use crate::turn::Turn;
 const MOST_WEIGHT: usize = 512 << 10;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const CLOSE_IF_UNUSED_FOR: Duration = Duration::from_secs(30);
-/// Half of Kafka Streams' transaction timeout. An application whose transaction Weir has made to time
-/// out asks where its group is, and must not start at the end either.
+/// Well within Kafka Streams' transaction timeout. A timeout makes it reset every partition in which its
+/// group has no offset, so a longer wait would skip input without any disaster.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// Half of that timeout, for a commit that something else puts off too, as it does a cluster's very first.
 const GIVE_STARTS_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct FirstCommits {
@@ -52,7 +54,8 @@ pub(super) struct FirstCommits {
 struct Open {
     listing: FirstCommit,
     used_at: Moment,
-    /// `NEVER` once they have been given.
+    overdue_at: Moment,
+    /// `NEVER` once they have been given, or once nothing else puts its commit off.
     give_starts_at: Moment,
 }
 
@@ -75,7 +78,13 @@ impl FirstCommits {
     }
 
     /// If not, the client must repeat its commit. Call [`Self::answered`] in either case.
-    pub fn admits(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, commit: &Commit) -> bool {
+    pub fn admits(
+        &mut self,
+        turn: &Turn,
+        shard: &Shard,
+        (ticket, commit): (Ticket, &Commit),
+        is_put_off_anyway: bool,
+    ) -> bool {
         let (Commit { group, user, offsets, .. }, catalog) = (commit, turn.catalog);
         let partitions = offsets.iter().map(|(id, _)| *id);
         let mut unlisted = BTreeSet::from_iter(
@@ -84,12 +93,15 @@ impl FirstCommits {
         if unlisted.is_empty() || !catalog.cluster_version().holds_after_disasters() {
             return true;
         }
-        let mut is_archived = true;
-        for Open { listing, used_at, .. } in self.open.get_mut(group).into_iter().flatten() {
-            if unlisted.extract_if(.., |it| listing.partitions.contains(it)).count() > 0 {
-                *used_at = turn.now;
-                is_archived &=
-                    catalog.is_first_commit_archived(self.shard, listing.id) == Some(true);
+        let mut has_waited = true;
+        for open in self.open.get_mut(group).into_iter().flatten() {
+            if unlisted.extract_if(.., |it| open.listing.partitions.contains(it)).count() > 0 {
+                open.used_at = turn.now;
+                if !is_put_off_anyway {
+                    open.give_starts_at = Moment::NEVER;
+                }
+                has_waited &= turn.now >= open.overdue_at
+                    || catalog.is_first_commit_archived(self.shard, open.listing.id) == Some(true);
             }
         }
         if !unlisted.is_empty() {
@@ -97,10 +109,10 @@ impl FirstCommits {
             self.open_if_it_fits(turn.now, FirstCommit { id, group, user, partitions: unlisted });
             return false;
         }
-        if is_archived {
+        if has_waited {
             self.unanswered.insert(ticket, group.clone());
         }
-        is_archived
+        has_waited
     }
 
     pub fn answered(&mut self, ticket: Ticket) {
@@ -145,7 +157,8 @@ impl FirstCommits {
         self.next_id.1 += 1;
         self.weights.replace(&user, 0, listing.weight());
         self.unproposed.push(listing.clone());
-        let open = Open { listing, used_at: now, give_starts_at: now + GIVE_STARTS_AFTER };
+        let (overdue_at, give_starts_at) = (now + LONGEST_WAIT, now + GIVE_STARTS_AFTER);
+        let open = Open { listing, used_at: now, overdue_at, give_starts_at };
         self.open.entry(open.listing.group.clone()).or_default().push(open);
     }
 
