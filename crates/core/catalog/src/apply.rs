@@ -34,7 +34,14 @@ impl Catalog {
         let encoded = format::encode(&command);
         let is_kept = is_kept(&command);
         let user = command.limited_user().map(str::to_owned);
-        if is_kept && !self.backlog.has_room(&encoded, self.urgency(&command), user.as_deref()) {
+        if is_kept
+            && !self.backlog.has_room(
+                self.cluster_version,
+                &encoded,
+                self.urgency(&command),
+                user.as_deref(),
+            )
+        {
             return Err(Rejection::BacklogFull);
         }
         let is_for_producers = matches!(command.urgency(), Urgency::StartsProducers);

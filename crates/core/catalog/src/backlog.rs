@@ -10,10 +10,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_access::ByUser;
-use weir_types::{CatalogVersion, LogIndex, ShardId, TopicId};
+use weir_types::{CatalogVersion, ClusterVersion, LogIndex, ShardId, TopicId};
 
 const MAX_BYTES: usize = 16 << 20;
 pub(crate) const ORDINARY_BYTES: usize = MAX_BYTES / 2;
+/// Besides that, for the index rows that seals carry. A company's come at 2 MB a second, and each
+/// waits for four round trips to the bucket.
+const MAX_ROW_BYTES: usize = 48 << 20;
 /// What a command is charged besides its encoding.
 const OVERHEAD_BYTES: usize = 128;
 pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
@@ -31,6 +34,8 @@ const PIECE_COMMANDS: usize = 256;
 pub(crate) struct Backlog {
     pieces: VecDeque<Arc<VecDeque<Unarchived>>>,
     bytes: usize,
+    /// Of those, the encodings of seals.
+    row_bytes: usize,
     shares: ByUser<usize>,
 }
 
@@ -88,10 +93,18 @@ pub(crate) enum Urgency {
     RevokesAsSuperUser,
     /// A cluster whose bucket has been down for long needs it in order to recover.
     DigsOut,
+    /// Likewise, and it has index rows.
+    Seals,
 }
 
 impl Backlog {
-    pub fn has_room(&self, command: &Bytes, urgency: Urgency, user: Option<&str>) -> bool {
+    pub fn has_room(
+        &self,
+        version: ClusterVersion,
+        command: &Bytes,
+        urgency: Urgency,
+        user: Option<&str>,
+    ) -> bool {
         // Revocations go on top of what producers have taken, and not into what those have left.
         let for_producers = self.shares.get(PRODUCERS).map_or(0, |&it| it.min(MAX_BYTES / 4));
         let limit = match urgency {
@@ -99,13 +112,26 @@ impl Backlog {
             Urgency::StartsProducers => MAX_BYTES / 4 * 3,
             Urgency::Revokes => MAX_BYTES / 16 * 9 + for_producers,
             Urgency::RevokesAsSuperUser => MAX_BYTES / 16 * 10 + for_producers,
-            Urgency::DigsOut => MAX_BYTES,
+            Urgency::Seals if version.has_wide_sealing() => {
+                return self.row_bytes + command.len() <= MAX_ROW_BYTES
+                    && self.bytes_of_commands(version) + OVERHEAD_BYTES <= MAX_BYTES;
+            }
+            Urgency::DigsOut | Urgency::Seals => MAX_BYTES,
         };
-        self.has_room_within(limit, charge(command), user)
+        self.allows(limit, self.bytes_of_commands(version) + charge(command), user)
+    }
+
+    /// Without the rows, where those have room of their own.
+    pub fn bytes_of_commands(&self, version: ClusterVersion) -> usize {
+        self.bytes - if version.has_wide_sealing() { self.row_bytes } else { 0 }
     }
 
     pub fn has_room_within(&self, limit: usize, bytes: usize, user: Option<&str>) -> bool {
-        let Some(left) = limit.checked_sub(self.bytes + bytes) else { return false };
+        self.allows(limit, self.bytes + bytes, user)
+    }
+
+    fn allows(&self, limit: usize, taken: usize, user: Option<&str>) -> bool {
+        let Some(left) = limit.checked_sub(taken) else { return false };
         let held = user.and_then(|user| self.shares.get(user));
         held.is_none_or(|&held| held < SHARE * left.min(limit / (SHARE + 1)))
     }
@@ -116,6 +142,7 @@ impl Backlog {
 
     pub fn push(&mut self, applied: Applied, reveals: Reveals, share: Option<Share>) {
         self.bytes += charge(&applied.command);
+        self.row_bytes += row_bytes(&applied, &reveals);
         if let Some(Share { user, bytes }) = &share {
             *self.shares.entry(user) += bytes;
         }
@@ -137,6 +164,7 @@ impl Backlog {
             self.pieces.pop_front();
         }
         self.bytes -= charge(&applied.command);
+        self.row_bytes -= row_bytes(&applied, &reveals);
         if let Some(Share { user, bytes }) = share {
             let held = self.shares.entry(&user);
             *held -= bytes;
@@ -169,6 +197,10 @@ impl Backlog {
     pub fn newest(&self) -> Option<CatalogVersion> {
         self.pieces.back()?.back().map(|it| it.applied.version)
     }
+}
+
+fn row_bytes(applied: &Applied, reveals: &Reveals) -> usize {
+    if matches!(reveals, Reveals::Sealed(..)) { applied.command.len() } else { 0 }
 }
 
 pub(crate) fn charge(command: &Bytes) -> usize {

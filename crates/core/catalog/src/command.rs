@@ -319,7 +319,6 @@ impl Command {
             Self::Register { .. }
             | Self::ClaimSeed { .. }
             | Self::Place { .. }
-            | Self::Seal(_)
             | Self::Resume
             | Self::ResumeTransactions { .. }
             | Self::Revive { .. }
@@ -331,6 +330,7 @@ impl Command {
             | Self::CancelMove { .. }
             | Self::SettleMove { .. }
             | Self::HandOver(_) => Urgency::DigsOut,
+            Self::Seal(_) => Urgency::Seals,
             _ => Urgency::Ordinary,
         }
     }

@@ -85,6 +85,7 @@ mod used_names;
 pub use amendment::AmendmentBase;
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
+pub use backlog::Applied;
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use client_quotas::{

@@ -54,7 +54,9 @@ impl Catalog {
 
     /// A restored cluster's operator may still want a topic whose time ran out during the outage.
     fn takes_chores(&self) -> bool {
-        self.is_writable() && self.backlog.bytes() < ORDINARY_BYTES - ORDINARY_BYTES / 64
+        self.is_writable()
+            && self.backlog.bytes_of_commands(self.cluster_version)
+                < ORDINARY_BYTES - ORDINARY_BYTES / 64
     }
 
     /// The oldest of whoever has deleted most, so that one user's churn costs the others nothing.

@@ -154,6 +154,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether small topics share objects, and seals have room of their own on their way to the archive.
+    pub fn has_wide_sealing(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a heartbeat gives brokers as runs of ids, and leaves out what concerns only other peers.
     pub fn has_lean_heartbeats(self) -> bool {
         self >= Self::SEVENTH

@@ -2,14 +2,14 @@
 //! bucket.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
-use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
+use weir_archive::{LocalBroker, MaintenanceConfig, maintenance_tasks};
 use weir_bucket::{Bucket, DownloadedFront, Front};
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
 use weir_index::{ObjectTrim, Revised};
@@ -29,22 +29,28 @@ pub(crate) async fn run(
     config: MaintenanceConfig,
     inflating: Handle,
 ) {
-    let leads = |view: &View| view.runs_maintenance(node.me);
     loop {
-        node.wait_for(leads).await;
+        node.wait_for(|view| view.runs_maintenance(node.me)).await;
         let broker = Arc::new(ThisBroker::new(node.clone(), inflating.clone()));
         let config = MaintenanceConfig { seed: rand::random(), ..config.clone() };
-        let mut maintenance = pin!(maintain(bucket.clone(), broker, config));
-        loop {
-            tokio::select! {
-                biased;
-                _ = node.wait_for(|view| !leads(view)) => {}
-                () = &mut maintenance => unreachable!("maintenance never ends"),
-            }
-            let settled = node.wait_for(|it| leads(it) || it.catalog_leader() != Some(node.me));
-            if !timeout(SUSPENDED_FOR, settled).await.is_ok_and(|view| leads(&view)) {
-                break;
-            }
+        let tasks = maintenance_tasks(bucket.clone(), broker, config);
+        let mut tasks = JoinSet::from_iter(tasks.map(|task| while_leading(node.clone(), task)));
+        tasks.join_next().await;
+        tasks.shutdown().await;
+    }
+}
+
+async fn while_leading(node: NodeHandle, mut task: impl Future<Output = ()> + Unpin) {
+    let leads = |view: &View| view.runs_maintenance(node.me);
+    loop {
+        tokio::select! {
+            biased;
+            _ = node.wait_for(|view| !leads(view)) => {}
+            () = &mut task => unreachable!("maintenance never ends"),
+        }
+        let settled = node.wait_for(|it| leads(it) || it.catalog_leader() != Some(node.me));
+        if !timeout(SUSPENDED_FOR, settled).await.is_ok_and(|view| leads(&view)) {
+            return;
         }
     }
 }

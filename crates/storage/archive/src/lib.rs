@@ -47,7 +47,7 @@ pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};
 pub use lost_markers::Undecided;
-pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
+pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain, maintenance_tasks};
 pub use other_writers::CopyWatch;
 pub use ownership::{
     Owner, check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,

@@ -92,6 +92,15 @@ impl Archive<'_> {
         self.segment(number).await?.ok_or_else(|| self.missing(number))
     }
 
+    /// Reads only its first byte.
+    pub async fn has_segment(self, number: ArchiveSegmentNumber) -> Result<bool, BucketError> {
+        let key = self.key(SEGMENTS, number);
+        match retry(|| self.bucket.get(&key, Some(0..1))).await {
+            Err(BucketError::NotFound) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
     pub fn missing(self, number: ArchiveSegmentNumber) -> ArchiveError {
         ArchiveError::Missing { key: self.key(SEGMENTS, number) }
     }

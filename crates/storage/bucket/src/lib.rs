@@ -18,6 +18,7 @@
 mod audit;
 mod client;
 mod erasure;
+mod finding;
 mod fold;
 mod front;
 mod landings;
@@ -39,6 +40,7 @@ pub use client::{
     SMALL_GET_BYTES, UploadWindow, probe, retry,
 };
 pub use erasure::{Erased, SharedErasure, erase};
+pub use finding::{find_upload, list_or_read};
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;
@@ -51,4 +53,4 @@ pub use pages::{IndexSource, Uncached, read_index};
 pub use read::{download_checkpoint, read_aborts, read_extent, read_once};
 pub use store::store;
 pub use sweep::{Starts, Sweep, is_needed, sweep};
-pub use upload::{find_upload, run_upload, upload};
+pub use upload::{run_upload, upload};

@@ -3,7 +3,6 @@
 //! Invariant: a [`Seal`] exists only once every object that it names is in the bucket. An object
 //! that has landed is not sent again.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +16,7 @@ use weir_types::{ClusterVersion, Medium, Term};
 
 use crate::client::{Backoff, Rank};
 use crate::landings::Landings;
-use crate::{Bucket, LISTING_PAGE, UploadWindow, retry};
+use crate::{Bucket, UploadWindow};
 
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
@@ -52,29 +51,6 @@ pub async fn run_upload(
     let seal = run.put_all(bucket, layout, checkpoint).await;
     upload.progress = run.landings.into_progress();
     seal
-}
-
-/// Fails with the first of the seal's objects that it cannot find. One listing is usually enough.
-pub async fn find_upload(bucket: &dyn Bucket, seal: &Seal) -> Result<(), (ObjectKey, BucketError)> {
-    let (checkpoint, mut listed) = (seal.checkpoint.key, BTreeSet::<String>::new());
-    let prefix = checkpoint.upload_prefix();
-    loop {
-        let page = retry(|| bucket.list(&prefix, listed.last().map(String::as_str))).await;
-        let page = page.map_err(|error| (checkpoint, error))?;
-        let is_last = page.len() < LISTING_PAGE;
-        listed.extend(page.into_iter().map(|it| it.key));
-        if is_last {
-            break;
-        }
-    }
-    for key in seal.objects().iter().map(|it| it.key).chain([checkpoint]) {
-        let name = key.to_string();
-        // A listing may lag.
-        if !listed.contains(&name) {
-            retry(|| bucket.get(&name, Some(0..1))).await.map_err(|error| (key, error))?;
-        }
-    }
-    Ok(())
 }
 
 struct Run<'a> {

@@ -11,7 +11,8 @@ use crate::{Catalog, Founding};
 
 /// A segment's limits keep its PUT short, and bound the work of the `Archived` that follows it.
 const MAX_COMMANDS: usize = 1024;
-const MAX_BYTES: usize = 2 << 20;
+const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES_AT_VERSION_6: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ArchiveSegment {
@@ -85,6 +86,13 @@ impl Catalog {
         self.unarchived_beyond(self.archive).map(|body| self.next_segment(body))
     }
 
+    /// What it has so far for the segment after that one, which it has written.
+    pub fn segment_after(&self, written: &ArchiveSegment) -> Option<ArchiveSegment> {
+        let (number, after) = (written.number.next(), written.through());
+        let end = ArchiveEnd { next_segment: number, through: after, ..self.archive };
+        Some(ArchiveSegment { number, after, ..self.next_segment(self.unarchived_beyond(end)?) })
+    }
+
     /// What this catalog has for the next segment of an archive that ends at `end`.
     pub fn unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
         if end.next_segment == ArchiveSegmentNumber::FIRST {
@@ -92,8 +100,10 @@ impl Catalog {
         }
         let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
         let (mut commands, mut bytes) = (Vec::new(), 0);
+        let is_wide = self.cluster_version.has_wide_sealing();
+        let most = if is_wide { MAX_BYTES } else { MAX_BYTES_AT_VERSION_6 };
         for applied in unarchived.take(MAX_COMMANDS) {
-            if bytes >= MAX_BYTES {
+            if bytes >= most {
                 break;
             }
             bytes += applied.command.len();

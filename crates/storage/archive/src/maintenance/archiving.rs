@@ -2,14 +2,20 @@
 //!
 //! No timer is involved: a command is archived as soon as the PUT before it has ended, together
 //! with whatever else arrived meanwhile. An idle cluster writes no segment.
+//!
+//! Segments are written one after another, each between two looks at the bucket. The look after one
+//! runs beside the look before the next, so a busy archive takes two round trips for each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::{Either, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
-use weir_bucket::{find_upload, probe};
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Command};
+use weir_bucket::{find_upload, list_or_read, probe};
+use weir_catalog::{
+    Applied, ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Command,
+};
 use weir_index::{BucketError, ObjectKey, Seal};
 use weir_types::format;
 
@@ -26,6 +32,8 @@ const PROBE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
+/// A notice only helps a restore to win, so a listing that takes longer is not worth the seals that wait.
+const NOTICE_IS_SOUGHT_FOR: Duration = Duration::from_secs(6);
 const LOOKS_AT_ONCE: usize = 64;
 /// The others go on looking, but this broker then writes the segment again.
 const SECONDED_WITHIN: Duration = Duration::from_secs(6);
@@ -130,32 +138,41 @@ async fn write_segments(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
     let (mut found_before, mut found_after) = Default::default();
+    // The start of the next segment, if the look before it has been made already.
+    let mut looked_at: Option<ArchiveSegment> = None;
     loop {
         let catalog = maintenance.broker.catalog();
-        let Some(segment) = catalog.segment_to_write() else {
+        let start = looked_at.take().filter(|it| is_next(&catalog, it));
+        let Some(mut segment) = catalog.segment_to_write() else {
             maintenance.broker.alarm(TASK, None);
             maintenance.broker.changed(catalog.version()).await;
             continue;
         };
         let archive = async {
-            look_before(maintenance, &segment, &mut found_before).await?;
+            match start {
+                Some(start) => end_before_further_seals(&mut segment, &start),
+                None => look_before(maintenance, &segment, &mut found_before).await?,
+            }
             let held = write(maintenance, &catalog, segment, at_head).await?;
-            look_after(maintenance, &held, &mut found_after).await?;
-            Ok::<_, ArchiveError>(Command::Archived {
-                segment: held.number,
-                through: held.through(),
-            })
+            let finish = async {
+                look_after(maintenance, &held, &mut found_after).await?;
+                maintenance.broker.alarm(TASK, None);
+                let archived = Command::Archived { segment: held.number, through: held.through() };
+                Ok::<_, ArchiveError>(maintenance.broker.propose(archived).await)
+            };
+            let ahead = async { Ok(look_ahead(maintenance, &held).await) };
+            futures::try_join!(finish, ahead)
         };
         match archive.await {
-            Ok(archived) => {
-                at_head = true;
-                maintenance.broker.alarm(TASK, None);
-                if !matches!(maintenance.broker.propose(archived).await, Some(Ok(_))) {
+            Ok((answer, next)) => {
+                (at_head, looked_at) = (true, next);
+                if !matches!(answer, Some(Ok(_))) {
                     sleep(PROPOSE_AGAIN_AFTER).await;
                 }
             }
             Err(error) => {
-                at_head = false;
+                // A request that got no answer says nothing against it.
+                at_head &= matches!(&error, ArchiveError::Bucket(it) if it.is_transient());
                 let error = match error {
                     // A new leader may have yet to hear that this segment was archived, and its objects released.
                     ArchiveError::Missing { .. } if is_behind(maintenance, &catalog).await => {
@@ -175,6 +192,28 @@ async fn write_segments(maintenance: &Maintenance<'_>) {
 async fn is_behind(maintenance: &Maintenance<'_>, catalog: &Catalog) -> bool {
     maintenance.broker.propose(Command::BARRIER).await;
     maintenance.broker.catalog().archive_end().next_segment != catalog.archive_end().next_segment
+}
+
+fn is_next(catalog: &Catalog, segment: &ArchiveSegment) -> bool {
+    segment.number == catalog.archive_end().next_segment && catalog.would_write(segment)
+}
+
+/// The seals that have come since `start` was looked at are left for the segment after.
+fn end_before_further_seals(segment: &mut ArchiveSegment, start: &ArchiveSegment) {
+    let Body::Commands(commands) = &mut segment.body else { return };
+    let is_further = |it: &Applied| it.version > start.through() && seal_of(it).is_some();
+    commands.truncate(commands.iter().position(is_further).unwrap_or(commands.len()));
+}
+
+/// Makes the look before the segment that is to follow `held`, if seals wait for that one. After a
+/// failure the look is made again in its turn, and reported then.
+async fn look_ahead(
+    maintenance: &Maintenance<'_>,
+    held: &ArchiveSegment,
+) -> Option<ArchiveSegment> {
+    let next = maintenance.broker.catalog().segment_after(held)?;
+    seals_in(&next).next()?;
+    look_before(maintenance, &next, &mut BTreeSet::new()).await.ok().map(|()| next)
 }
 
 /// Keeps the archive from naming objects that went to another store, which would hinder a restore.
@@ -219,10 +258,14 @@ async fn look_after(
 
 fn seals_in(segment: &ArchiveSegment) -> impl Iterator<Item = Seal> {
     let commands = if let Body::Commands(commands) = &segment.body { &commands[..] } else { &[] };
-    commands.iter().filter_map(|it| match format::decode(&it.command) {
+    commands.iter().filter_map(seal_of)
+}
+
+fn seal_of(applied: &Applied) -> Option<Seal> {
+    match format::decode(&applied.command) {
         Ok(Command::Seal(seal)) => Some(seal),
         _ => None,
-    })
+    }
 }
 
 /// `found` names the uploads that need no second look, by their checkpoints.
@@ -254,7 +297,7 @@ async fn write(
     segment: ArchiveSegment,
     at_head: bool,
 ) -> Result<ArchiveSegment, ArchiveError> {
-    let held = fill_or_give_way(maintenance.archive(), catalog, segment).await?;
+    let held = fill_or_give_way(maintenance.archive(), catalog, segment, at_head).await?;
     maintenance.check_own(catalog, &held).await?;
     // If every disk is an old copy, the segment may have been free only because it was pruned, and
     // the catalog would accept it all the same. Once this leader has written at the archive's head,
@@ -270,13 +313,19 @@ async fn find_segments(
     archive: Archive<'_>,
     numbers: &[ArchiveSegmentNumber],
 ) -> Result<(), ArchiveError> {
-    let listed = archive.segments(numbers[0]).await?;
-    if !numbers.iter().all(|number| listed.contains(number)) {
-        archive.check_never_pruned(numbers[0].next()).await?;
-        // A listing may lag.
-        for &number in numbers {
-            archive.existing_segment(number).await?;
-        }
+    let list = || async { archive.segments(numbers[0]).await.ok() };
+    let by_reads = try_join_all(numbers.iter().map(|&it| archive.has_segment(it)));
+    let has_all = match list_or_read(list, by_reads).await {
+        Either::Left(listed) => numbers.iter().all(|number| listed.contains(number)),
+        Either::Right(found) => !found?.contains(&false),
+    };
+    if has_all {
+        return Ok(());
+    }
+    archive.check_never_pruned(numbers[0].next()).await?;
+    // A listing may lag.
+    for &number in numbers {
+        archive.existing_segment(number).await?;
     }
     Ok(())
 }
@@ -287,10 +336,17 @@ async fn fill_or_give_way(
     archive: Archive<'_>,
     catalog: &Catalog,
     segment: ArchiveSegment,
+    at_head: bool,
 ) -> Result<ArchiveSegment, ArchiveError> {
-    if segment.number.0.is_multiple_of(SEGMENTS_PER_LOOK_FOR_NOTICE)
-        && archive.has_notice(catalog.archive_end().claim).await?
-    {
+    let has_notice = async {
+        let listed = archive.has_notice(catalog.archive_end().claim);
+        // A leader that has begun to give way is not at the head, and so goes on doing so.
+        match at_head {
+            true => Ok(matches!(timeout(NOTICE_IS_SOUGHT_FOR, listed).await, Ok(Ok(true)))),
+            false => listed.await,
+        }
+    };
+    if segment.number.0.is_multiple_of(SEGMENTS_PER_LOOK_FOR_NOTICE) && has_notice.await? {
         return archive.segment(segment.number).await?.ok_or(ArchiveError::GivingWay);
     }
     archive.fill(segment).await

@@ -42,7 +42,7 @@ pub trait LocalBroker: Send + Sync {
     /// Returns once another broker has found this segment in its own bucket, or none is able to look.
     async fn seconded(&self, _: ArchiveSegmentNumber, _through: CatalogVersion) {}
 
-    /// A broker does this on another thread, since archiving runs on the same async task.
+    /// A broker does this on another thread, since all the chores run on one async task.
     async fn open(&self, front: DownloadedFront) -> Front {
         front.open()
     }

@@ -22,10 +22,13 @@ mod snapshots;
 mod standing;
 
 use std::error::Error;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join, join_all};
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 use weir_bucket::{Bucket, SharedErasure};
 use weir_catalog::{ArchiveError, Catalog};
@@ -82,23 +85,41 @@ pub async fn maintain(
     broker: Arc<dyn LocalBroker>,
     config: MaintenanceConfig,
 ) {
-    let (deleting, erasure, replacing_roots, horizon) = Default::default();
-    let maintenance = Maintenance {
-        bucket: &*bucket,
-        broker: &*broker,
-        config,
-        deleting,
-        erasure,
-        replacing_roots,
-        horizon,
+    join_all(maintenance_tasks(bucket, broker, config)).await;
+}
+
+/// [`maintain`] as two tasks: archiving, and the chores. Every seal waits for archiving, and a chore may
+/// compute for seconds, so a broker gives each its own.
+pub fn maintenance_tasks(
+    bucket: Arc<dyn Bucket>,
+    broker: Arc<dyn LocalBroker>,
+    config: MaintenanceConfig,
+) -> [BoxFuture<'static, ()>; 2] {
+    let (bucket_is_usable, usable_bucket) = oneshot::channel();
+    let own = (bucket.clone(), broker.clone(), config.clone());
+    let archiving = async move {
+        let maintenance = &Maintenance::new(&*own.0, &*own.1, own.2);
+        let work = async {
+            archiving::wait_for_usable_bucket(maintenance).await;
+            let _ = bucket_is_usable.send(());
+            futures::join!(
+                archiving::run(maintenance),
+                archiving::keep_first_segment(maintenance),
+                archiving::forestall_a_late_claim(maintenance),
+            );
+        };
+        let by = maintenance.until_fenced(work).await;
+        maintenance.broker.alarm(archiving::TASK, Some(ArchiveError::Fenced { by }.to_string()));
+        pending().await
     };
-    let by = tokio::select! {
-        biased;
-        by = maintenance.fenced() => by,
-        () = maintenance.work() => unreachable!("archiving never ends"),
+    let chores = async move {
+        if usable_bucket.await.is_ok() {
+            let maintenance = &Maintenance::new(&*bucket, &*broker, config);
+            maintenance.until_fenced(join(maintenance.tidy(), folding::run(maintenance))).await;
+        }
+        pending().await
     };
-    broker.alarm(archiving::TASK, Some(ArchiveError::Fenced { by }.to_string()));
-    std::future::pending().await
+    [archiving.boxed(), chores.boxed()]
 }
 
 /// Why a task could not finish. It is shown to the operator, and the task tries again.
@@ -116,16 +137,18 @@ struct Maintenance<'a> {
     horizon: std::sync::Mutex<Option<Arc<Catalog>>>,
 }
 
-impl Maintenance<'_> {
-    async fn work(&self) {
-        archiving::wait_for_usable_bucket(self).await;
-        futures::join!(
-            archiving::run(self),
-            archiving::keep_first_segment(self),
-            archiving::forestall_a_late_claim(self),
-            self.tidy(),
-            folding::run(self),
-        );
+impl<'a> Maintenance<'a> {
+    fn new(bucket: &'a dyn Bucket, broker: &'a dyn LocalBroker, config: MaintenanceConfig) -> Self {
+        let (deleting, erasure, replacing_roots, horizon) = Default::default();
+        Self { bucket, broker, config, deleting, erasure, replacing_roots, horizon }
+    }
+
+    async fn until_fenced(&self, work: impl Future) -> Generation {
+        tokio::select! {
+            biased;
+            by = self.fenced() => by,
+            _ = work => unreachable!("maintenance never ends"),
+        }
     }
 
     /// The tasks that delete. A restored cluster's operator may still want what they would take:

@@ -3,6 +3,9 @@
 //! Finding a partition's oldest extent takes index reads, too many to repeat for every partition
 //! on every turn. So each look is remembered, and made again only when its answer can have changed.
 //! Finding the oldest batch in that extent means reading it, and for that partitions take turns.
+//!
+//! All partitions that keep records for equally long are trimmed to the same moment. So the objects that
+//! they share are released whole, and erasure copies only those that straddle that moment.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +21,8 @@ use super::{Maintenance, Trouble};
 
 const PARALLEL_READS: usize = 16;
 const STARTS_PER_COMMAND: usize = 256;
+/// A look that finds all it needs in the catalog never waits, so the other chores need a turn.
+const LOOKS_IN_A_TURN: usize = 64;
 /// A look at every partition may outlast its leader, and only what is proposed is kept.
 const RAISE_EVERY: Duration = Duration::from_secs(10);
 /// A partition whose records expire all the time is trimmed this many times in each period of
@@ -56,7 +61,8 @@ struct Due {
 
 /// Where a partition should start, and what that was worked out from.
 struct Look {
-    at: Instant,
+    /// What was older had expired.
+    since: Option<Timestamp>,
     retention: Retention,
     sealed_end: Offset,
     front: Front,
@@ -115,12 +121,10 @@ impl Trimmer<'_> {
         let index = &Uncached(self.maintenance.bucket);
         let Some(wall) = self.maintenance.broker.wall() else { return Ok(()) };
         let look = |Due { partition, retention, start, sealed_end }| async move {
-            let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
+            let since = retention.age.map(|age| kept_since(wall, age));
+            let keep = Keep { since, bytes: retention.bytes };
             let front = find_front(catalog.history(), index, partition, start, keep).await?;
-            Ok((
-                partition,
-                Look { at: Instant::now(), retention, sealed_end, front, is_overtaken: false },
-            ))
+            Ok((partition, Look { since, retention, sealed_end, front, is_overtaken: false }))
         };
         let mut due = self.due(catalog, wall);
         // Each leader begins somewhere else, or the last partitions might never have their turn.
@@ -128,9 +132,12 @@ impl Trimmer<'_> {
             let first = self.maintenance.config.seed as usize % due.len();
             due.rotate_left(first);
         }
-        let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS);
+        let mut looks = stream::iter(due).map(look).buffer_unordered(PARALLEL_READS).enumerate();
         let (mut result, mut raised_at) = (Ok(()), Instant::now());
-        while let Some(found) = looks.next().await {
+        while let Some((count, found)) = looks.next().await {
+            if (count + 1) % LOOKS_IN_A_TURN == 0 {
+                tokio::task::yield_now().await;
+            }
             match found {
                 Ok((partition, look)) => {
                     self.looks.insert(partition, look);
@@ -239,17 +246,33 @@ impl Look {
     /// Whether another look could give a later start.
     fn is_stale(&self, sealed_end: Offset, wall: Timestamp) -> bool {
         let has_grown = self.sealed_end != sealed_end;
-        let by_time = |age: Duration| match self.front.oldest {
-            Some(oldest) => oldest < wall - age && self.has_rested(age),
-            None if self.front.unread_bytes().is_some() => self.has_rested(age),
+        let by_time = |since: Timestamp| match self.front.oldest {
+            Some(oldest) => oldest < since && self.since != Some(since),
+            None if self.front.unread_bytes().is_some() => self.since != Some(since),
             None => true,
         };
         self.is_overtaken
             || (self.retention.bytes.is_some() && has_grown)
-            || self.retention.age.is_some_and(by_time)
+            || self.retention.age.is_some_and(|age| by_time(kept_since(wall, age)))
     }
+}
 
-    fn has_rested(&self, age: Duration) -> bool {
-        self.at.elapsed() >= age / TRIMS_PER_RETENTION
+/// It moves in steps, and errs toward keeping.
+fn kept_since(wall: Timestamp, age: Duration) -> Timestamp {
+    let step = i64::try_from((age / TRIMS_PER_RETENTION).as_millis()).unwrap_or(i64::MAX).max(1);
+    let Timestamp(exact) = wall - age;
+    Timestamp(exact.saturating_sub(exact.rem_euclid(step)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn looks_within_one_step_keep_the_same_records_and_expire_none_early() {
+        let age = Duration::from_secs(1000 * 60);
+        let kept = |seconds: i64| kept_since(Timestamp(1000 * seconds) + age, age).0 / 1000;
+        assert_eq!([-1, 0, 59, 60, 119].map(kept), [-60, 0, 0, 60, 60]);
+        assert!(kept_since(Timestamp(1 << 40), Duration::MAX) < Timestamp(0));
     }
 }

@@ -17,6 +17,7 @@ mod late_objects;
 mod late_objects_and_disasters;
 mod moves;
 mod ownership;
+mod pace;
 mod recall;
 mod repeated_restores;
 mod revival;

@@ -37,6 +37,7 @@ pub struct Faults {
     pub corrupt_get_rate: f64,
     /// Listings are well formed and empty, as if they lagged far behind the writes.
     pub lists_nothing: bool,
+    pub fails_listings: bool,
     pub down: bool,
     pub denied: bool,
     pub ignores_create_only: bool,
@@ -287,6 +288,9 @@ impl Bucket for MemoryBucket {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
         self.state().counts.lists += 1;
+        if self.state().faults.fails_listings {
+            return Err(BucketError::Throttled);
+        }
         let from =
             after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
         let judge =
