@@ -4,6 +4,7 @@
 
 mod config;
 mod credentials;
+mod early_hedge;
 mod hedge;
 mod http;
 mod request;
@@ -24,6 +25,7 @@ use weir_index::Pace;
 use weir_types::{Histogram, Timestamp};
 
 pub use self::config::BucketConfig;
+use self::early_hedge::{EarlyHedges, Standstill};
 use self::hedge::Hedges;
 use self::http::{Connection, Http};
 use self::request::{Request, checksum};
@@ -38,6 +40,7 @@ const MOST_SHORT_PAGES: usize = 1000;
 pub struct S3Bucket {
     http: Http,
     hedges: Hedges,
+    early_hedges: EarlyHedges,
     counts: Mutex<BucketCounts>,
     latencies: Mutex<BucketLatencies>,
     /// The date of the last answer that was believed.
@@ -59,8 +62,8 @@ type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
-        let (hedges, counts, latencies, date) = Default::default();
-        Ok(Self { http: Http::new(config)?, hedges, counts, latencies, date })
+        let (hedges, early_hedges, counts, latencies, date) = Default::default();
+        Ok(Self { http: Http::new(config)?, hedges, early_hedges, counts, latencies, date })
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -92,10 +95,10 @@ impl S3Bucket {
     ) -> Result<(), BucketError> {
         let (size, checksum) = (parts.iter().map(|it| it.len() as u64).sum(), &checksum(parts));
         let request = &self.http.target.put(&self.with_prefix(key), size, checksum);
-        let send = |connection, pace: Option<Pacer>, sent_at: SentAt| async move {
+        let send = |connection, pace: Option<Pacer>, sent_at: SentAt, watch: Standstill| async move {
             self.count().puts += 1;
             let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
-            let pieces = pace.unwrap_or_else(at_once).dole_out(parts.to_vec());
+            let pieces = watch.watch(pace.unwrap_or_else(at_once).dole_out(parts.to_vec()));
             let pieces = pieces.inspect(move |_| sent_at.renew()).map(Ok::<_, Infallible>);
             let put = async {
                 let head = self.http.send(connection, request, Body::wrap_stream(pieces)).await?;
@@ -110,10 +113,14 @@ impl S3Bucket {
             }
         };
         let (began, sent_at, is_paced) = (Instant::now(), SentAt::now(), pace.is_some());
-        let first = unless_silent(size, &sent_at, send(Connection::Any, pace, sent_at.clone()));
-        let hedge = || send(Connection::New, None, SentAt::now());
+        let standstill = Standstill::begin();
+        let first = send(Connection::Any, pace, sent_at.clone(), standstill.clone());
+        let first = unless_silent(size, &sent_at, first);
+        let again = |connection| send(connection, None, SentAt::now(), Standstill::begin());
         let first = first.map(|it| it.unwrap_or_else(|| Err(self.failed(no_answer()))));
-        let outcome = self.hedges.race(first, &sent_at, hedge).await;
+        let first = self.hedges.race(first, &sent_at, || again(Connection::New));
+        let outcome = self.early_hedges.race(size, first, &standstill, || again(Connection::Any));
+        let outcome = outcome.await;
         self.note_latency(|it| &mut it.put, if is_paced { sent_at.get() } else { began });
         outcome.inspect(|()| self.count().put_bytes += size)
     }
