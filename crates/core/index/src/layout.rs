@@ -4,8 +4,8 @@
 //! therefore share one only if they will be released together. But each object costs a PUT, and
 //! only neighbours can be replayed with one GET, so the small ones share all the same.
 //!
-//! Invariants: the number of objects is bounded, however many topics there are. A topic shares one only
-//! if the range has too many larger topics for each to have a PUT, and likewise a retention class.
+//! Invariants: the number of objects is bounded, however many topics there are. Within an object a topic's
+//! extents lie together, and a small topic is not split between objects.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,10 @@ use crate::{Aborts, Draft, Extent, Table};
 const EXTENT_BYTES: usize = 1 << 20;
 /// A single connection to S3 carries under 100 MB/s.
 const OBJECT_BYTES: usize = 32 << 20;
+/// A partition or a topic with this much gets objects of its own. A PUT costs as much as keeping it for two days.
+const APART_BYTES: usize = 4 << 20;
+/// Smaller topics share objects of up to this much, which bounds what is copied to erase one of them.
+const SHARED_OBJECT_BYTES: usize = 8 << 20;
 /// So many of a range's largest topics get objects of their own. A topic can be deleted, or have
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
@@ -84,6 +88,10 @@ pub struct Filling {
 }
 
 impl Filling {
+    fn is_quick(self) -> bool {
+        self.age < self.interval.min(ALL_APART_AFTER)
+    }
+
     fn topics_apart(self) -> usize {
         (self.age.as_secs_f64() * TOPICS_APART_PER_S) as usize
     }
@@ -105,6 +113,15 @@ enum Owner {
     RetentionClass(RetentionClass),
     /// Times of retention that are within a factor of two, by their logarithm.
     SimilarTime(Option<u32>),
+}
+
+impl Owner {
+    fn of_class(class: RetentionClass, apart: &BTreeSet<RetentionClass>) -> Self {
+        match apart.contains(&class) {
+            true => Self::RetentionClass(class),
+            false => Self::SimilarTime(class.time.map(|it| it.as_millis().max(1).ilog2())),
+        }
+    }
 }
 
 /// Where each of a range's records goes.
@@ -130,10 +147,46 @@ pub struct ExtentDraft {
 }
 
 impl Layout {
-    /// `filling` is unknown only for the rare range that a move or a revival ends.
+    /// Since cluster version 7. A range that filled quickly is few objects, since it waits for the slowest.
+    /// Any other can afford to keep its largest topics apart, however small they are.
+    pub fn shared(mut runs: Vec<FinishedRun>, filling: Option<Filling>) -> Self {
+        runs.sort_by_key(|run| run.partition);
+        let (mut large, mut topics_apart) = (APART_BYTES, BTreeSet::new());
+        if !filling.is_some_and(Filling::is_quick) {
+            large = large.min(large_partition(&runs));
+            topics_apart = largest(&runs, *TOPICS_APART.end(), |run| Some(run.partition.topic));
+        }
+        let classes_apart = largest(&runs, *CLASSES_APART.start(), |run| Some(run.retention_class));
+        let (large, small): (Vec<_>, Vec<_>) = runs.into_iter().partition(|run| size(run) >= large);
+        let mut together = Vec::from_iter(large.into_iter().map(|run| vec![run]));
+
+        let total = |runs: &Vec<FinishedRun>| runs.iter().map(size).sum::<usize>();
+        let same_topic = |a: &FinishedRun, b: &FinishedRun| a.partition.topic == b.partition.topic;
+        let mut small_topics: BTreeMap<Owner, Vec<Vec<FinishedRun>>> = BTreeMap::new();
+        for topic in group(small.into_iter(), 0, |_| 0, same_topic) {
+            if total(&topic) >= APART_BYTES || topics_apart.contains(&topic[0].partition.topic) {
+                together.push(topic);
+            } else {
+                let owner = Owner::of_class(topic[0].retention_class, &classes_apart);
+                small_topics.entry(owner).or_default().push(topic);
+            }
+        }
+        for topics in small_topics.into_values() {
+            let groups = group(topics.into_iter(), SHARED_OBJECT_BYTES, total, |_, _| true);
+            together.extend(groups.into_iter().map(|it| it.into_iter().flatten().collect()));
+        }
+        Self::of(together.into_iter())
+    }
+
+    /// For cluster version 6, which keeps hundreds of topics apart. `filling` is unknown only for the
+    /// rare range that a move or a revival ends.
     pub fn new(runs: Vec<FinishedRun>, filling: Option<Filling>) -> Self {
+        Self::of(by_owner(runs, filling).into_values())
+    }
+
+    fn of(together: impl Iterator<Item = Vec<FinishedRun>>) -> Self {
         let mut objects = Vec::new();
-        for mut runs in by_owner(runs, filling).into_values() {
+        for mut runs in together {
             runs.sort_by_key(|run| run.partition);
             let extents = runs.into_iter().flat_map(split_into_extents);
             objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
@@ -215,8 +268,7 @@ impl ExtentDraft {
 fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner, Vec<FinishedRun>> {
     let affordable = filling.map_or(*TOPICS_APART.end(), Filling::topics_apart);
     let expiring_apart = filling.map_or(*EXPIRING_APART.end(), Filling::expiring_apart);
-    let range_bytes: usize = runs.iter().map(size).sum();
-    let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
+    let large = large_partition(&runs);
     let [few, many] =
         [TOPICS_APART, CLASSES_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
     let mut topics_apart = largest(&runs, few, |run| Some(run.partition.topic));
@@ -231,14 +283,16 @@ fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner,
             Owner::Partition(run.partition)
         } else if topics_apart.contains(&run.partition.topic) {
             Owner::Topic(run.partition.topic)
-        } else if classes_apart.contains(&run.retention_class) {
-            Owner::RetentionClass(run.retention_class)
         } else {
-            Owner::SimilarTime(run.retention_class.time.map(|it| it.as_millis().max(1).ilog2()))
+            Owner::of_class(run.retention_class, &classes_apart)
         };
         owned.entry(owner).or_default().push(run);
     }
     owned
+}
+
+fn large_partition(runs: &[FinishedRun]) -> usize {
+    (runs.iter().map(size).sum::<usize>() / PARTITIONS_APART).max(LEAST_PARTITION_APART)
 }
 
 /// The keys whose runs have the most bytes.
@@ -350,5 +404,46 @@ mod tests {
         let interval = Duration::from_millis(500);
         let layout = lay_out(512, Filling { age: interval, interval }, |_| Some(WEEK));
         assert_eq!(layout.objects.len(), 512);
+    }
+
+    /// The size of each object, in KiB. A run is its topic and its size, and odd topics are kept for longer.
+    fn shared(seconds_to_fill: u64, runs: impl IntoIterator<Item = (u32, usize)>) -> Vec<usize> {
+        let runs = runs.into_iter().zip(0..).map(|((topic, kib), index)| FinishedRun {
+            partition: PartitionId::new(TopicId(topic), index),
+            retention_class: RetentionClass {
+                time: Some(WEEK * (1 + topic % 2)),
+                ..RetentionClass::default()
+            },
+            chunks: vec![Chunk {
+                bytes: vec![0; kib << 10].into(),
+                base: Offset(0),
+                end: Offset(1),
+                max_timestamp: Timestamp(0),
+                arrival: None,
+            }],
+            aborted: Vec::new(),
+        });
+        let [age, interval] = [seconds_to_fill, 60].map(Duration::from_secs);
+        let layout = Layout::shared(runs.collect(), Some(Filling { age, interval }));
+        let size = |extents: &Vec<ExtentDraft>| extents.iter().map(|it| it.batch_bytes >> 10).sum();
+        layout.objects.iter().map(size).collect()
+    }
+
+    #[test]
+    fn thousands_of_small_topics_fill_a_few_objects_for_each_retention_class() {
+        let topics = || (0..2500).map(|topic| (topic, 8));
+        assert_eq!(shared(2, topics()), [8192, 1808, 8192, 1808]);
+        assert_eq!(shared(60, topics()).len(), 64 + 4);
+    }
+
+    #[test]
+    fn a_large_partition_and_a_large_topic_share_no_object() {
+        let runs = [(0, 1), (2, 5000), (2, 20), (4, 3000), (4, 3000), (6, 300)];
+        assert_eq!(shared(2, runs), [5000, 6000, 321]);
+    }
+
+    #[test]
+    fn a_small_topic_is_not_split_between_objects() {
+        assert_eq!(shared(2, (0..3).flat_map(|it| [(2 * it, 1500); 2])), [6000, 3000]);
     }
 }

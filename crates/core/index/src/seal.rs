@@ -49,6 +49,8 @@ pub struct Upload {
     /// The checkpoint on which its own may be a delta, and the shard's uptime there, in seconds.
     pub base: Option<(ObjectRef, u32)>,
     pub attempt: Attempt,
+    /// Whether its layout is [`Layout::shared`].
+    pub shares_objects: bool,
     /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
     pub rank: Option<u64>,
     /// What its first run made of the range. Later runs send the same bytes, though the cluster
@@ -70,6 +72,7 @@ impl Upload {
             retries_after,
             base,
             attempt,
+            shares_objects: false,
             rank,
             layout,
             progress,

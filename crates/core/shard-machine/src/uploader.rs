@@ -92,6 +92,7 @@ impl Uploader {
             (Some(failed), None) => failed,
             (None, None) => Upload {
                 log_digest: span.log_digest,
+                shares_objects: turn.catalog.cluster_version().has_wide_sealing(),
                 retries_after: span.retries_after,
                 base: turn.catalog.history().base_for(range).zip(span.changes_since.map(|it| it.0)),
                 ..Upload::new(range, span.to.term, self.next_attempt(turn, owner))

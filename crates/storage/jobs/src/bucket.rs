@@ -95,8 +95,10 @@ impl AdmittedJob {
             BucketJob::Upload { owner, mut upload, contents } => {
                 let UploadContents { runs, checkpoint, filling, since_cut, .. } = contents;
                 let recorded = upload.recorded.as_ref().map(|seal| seal.table.clone());
+                let shares_objects = upload.shares_objects;
                 let lay_out = || match recorded {
                     Some(table) => Layout::like(runs.to_vec(), &table).packed(),
+                    None if shares_objects => Layout::shared(runs.to_vec(), filling).packed(),
                     None => Layout::new(runs.to_vec(), filling).packed(),
                 };
                 let mut seal = tokio::select! {
