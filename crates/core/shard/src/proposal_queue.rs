@@ -22,6 +22,7 @@ use crate::fair_queue::{FairQueue, Queued};
 use crate::frames::{Framing, WholeFrames};
 use crate::gaps::refused::Refused;
 use crate::packing::{EntryRecords, Packer};
+use crate::sealer::rate::SealingRate;
 use crate::{Admission, Room, Shard};
 use weir_types::prefetch;
 
@@ -45,6 +46,12 @@ const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
 /// A slowed producer may use up the room that is left at a rate that would take this long. The
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
+/// Once the rate of sealing is known, producers are slowed from this share of the quota. They get exactly
+/// that rate while the next share is left, which is over two ranges.
+const RATE_COUNTS_FROM: f64 = 0.5;
+const ROOM_AT_THE_RATE_OF_SEALING: f64 = 0.14;
+/// Beside heavy users, light ones may go so many times as fast.
+const LEAD_OF_THE_LIGHT: f64 = 4.0;
 
 /// The last of the log's room is kept from those who give way, so that the light are refused last. Little is
 /// kept for light users who are not writing, or it would lie idle through an outage.
@@ -84,6 +91,8 @@ pub struct ProposalQueue<T> {
     light: Pacing,
     heavy: Pacing,
     light_writes_until: Moment,
+    /// Tell it how full the log is in every turn, also while nothing waits.
+    pub sealing_rate: SealingRate,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
     full: Option<(Moment, f64)>,
     /// Since [`Self::refuse_pipelined`] last looked.
@@ -243,6 +252,7 @@ impl<T> Default for ProposalQueue<T> {
             light: Pacing::FREE,
             heavy: Pacing::FREE,
             light_writes_until: Moment::START,
+            sealing_rate: SealingRate::default(),
             full: None,
             has_new_batches: false,
             refused,
@@ -414,8 +424,9 @@ impl<T> ProposalQueue<T> {
         pacing.note(now, fits.is_some());
         let fits = fits? - footprint(ENTRY_OVERHEAD);
         let strains_since = since.max(pacing.has_room_since.expect("it has room"));
-        let most =
-            ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
+        let stretch = self.stretch(fullness, quota);
+        let share = SHARE_OF_ROOM / stretch.unwrap_or(1.0);
+        let most = ENTRY_BYTES.min((room * share).min(fits as f64) as usize).max(first_size);
         let most_heavy = match is_light {
             true if now < self.heavy.slowed_until => 0,
             true => (heavy_room * SHARE_OF_ROOM) as usize,
@@ -470,10 +481,12 @@ impl<T> ProposalQueue<T> {
         if is_light {
             self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
         }
-        if is_short {
+        if let Some(stretch) = stretch.or(is_short.then_some(1.0)) {
+            let has_heavy = now < self.heavy.slowed_until + LIGHT_IS_IDLE_AFTER;
+            let of_light = if has_heavy { (stretch / LEAD_OF_THE_LIGHT).max(1.0) } else { stretch };
             let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
-            self.light.slow(now, stored(size - heavy_size) / room);
-            self.heavy.slow(now, stored(heavy_size) / heavy_room);
+            self.light.slow(now, of_light * stored(size - heavy_size) / room);
+            self.heavy.slow(now, stretch * stored(heavy_size) / heavy_room);
         }
         Some(Packed {
             data,
@@ -486,6 +499,13 @@ impl<T> ProposalQueue<T> {
             since,
             strains_since,
         })
+    }
+
+    /// How many times [`SLOW_OVER`] the room must last, for producers to go at the rate of sealing.
+    fn stretch(&self, fullness: f64, quota: u64) -> Option<f64> {
+        let rate = (fullness > RATE_COUNTS_FROM).then(|| self.sealing_rate.get())??;
+        let seconds = ROOM_AT_THE_RATE_OF_SEALING * quota as f64 / rate;
+        Some(seconds / SLOW_OVER.as_secs_f64()).filter(|&it| it > 1.0)
     }
 
     /// The share of the log's quota that heavy users must leave.
@@ -633,6 +653,44 @@ mod tests {
             used = used.saturating_sub(sealed_per_ms);
         }
         (used as f64 / QUOTA as f64, last_second)
+    }
+
+    /// Offers 2 MB/s for ten minutes, while an eighth of the quota is sealed at each of `seconds`.
+    /// Returns the kB that were taken in each second, and the final fullness.
+    fn offer_to_a_narrow_bucket(seconds: impl Fn(u64) -> bool) -> (Vec<u64>, f64) {
+        let batch = BatchBuilder::default().record(Timestamp(0), &[0; 20_000]).build();
+        let (mut queue, mut used, mut taken) = (ProposalQueue::default(), 0u64, vec![0; 600]);
+        let fullness = |used| used as f64 / QUOTA as f64;
+        for ms in (0..600_000).step_by(10) {
+            let now = Moment::START + Duration::from_millis(ms);
+            queue.sealing_rate.note(now, fullness(used), QUOTA);
+            queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
+            queue.expire(now, Duration::from_secs(3)).for_each(drop);
+            while let Some(entry) =
+                queue.pack(now, fullness(used), QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
+            {
+                used += footprint(entry.data.len());
+                taken[ms as usize / 1000] += entry.data.len() as u64 / 1000;
+            }
+            if ms % 1000 == 0 && seconds(ms / 1000) {
+                used = used.saturating_sub(QUOTA / 8);
+            }
+        }
+        (taken, fullness(used))
+    }
+
+    #[test]
+    fn a_bucket_that_takes_half_of_the_load_in_large_ranges_gives_a_steady_rate() {
+        let (taken, fullness) = offer_to_a_narrow_bucket(|second| second % 12 == 0);
+        assert!(taken.iter().all(|&kb| kb > 600), "{taken:?}");
+        assert!(taken[120..].iter().all(|&kb| kb < 1700), "{taken:?}");
+        assert!(fullness < 0.82, "{fullness}");
+    }
+
+    #[test]
+    fn an_outage_has_the_whole_log_whatever_the_rate_of_sealing_was() {
+        let (_, fullness) = offer_to_a_narrow_bucket(|second| second < 540 && second % 12 == 0);
+        assert!(fullness > 0.879, "{fullness}");
     }
 
     #[test]

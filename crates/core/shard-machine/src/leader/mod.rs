@@ -59,6 +59,8 @@ use crate::uploader::Uploader;
 
 /// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
 const SEAL_IS_OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// From a range's cut. A bucket that takes 2 s for every request needs about half of this.
+const RANGE_IS_OVERDUE_AFTER: Duration = Duration::from_secs(25);
 /// Several times a step of its work, since the shards of one thread may all be at it.
 const SEALER_YIELDS_FOR: Duration = Duration::from_millis(8);
 
@@ -182,7 +184,8 @@ impl ShardLeader {
         self.end_reporter.poll(turn, self.id, shard);
         self.gauge.poll(turn.now, shard);
         let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
-        self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;
+        self.is_seal_overdue = late_by / 2 > turn.config.seal.interval
+            || self.sealing.sealer.delay(turn.now) > RANGE_IS_OVERDUE_AFTER;
 
         if turn.now >= self.sealer_resumes_at {
             self.sealer_resumes_at = Moment::NEVER;
@@ -278,6 +281,15 @@ impl ShardLeader {
             (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
             (Some(error), None) => Some(format!("cannot seal: {error}")),
             (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
+            (None, None)
+                if self.is_seal_overdue && self.sealing.sealer.has_uploaded_the_oldest() =>
+            {
+                Some(
+                    "sealing is behind, as uploads wait for the catalog's archive; check the bucket, \
+                     and that the catalog has a leader"
+                        .into(),
+                )
+            }
             (None, None) if self.is_seal_overdue => Some(
                 "sealing is behind; check the bucket, and that the catalog has a leader".into(),
             ),

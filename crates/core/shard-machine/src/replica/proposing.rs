@@ -86,6 +86,10 @@ impl ShardReplica {
             turn.out
                 .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         }
+        if self.leader.is_some() {
+            let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
+            self.proposal_queue.sealing_rate.note(turn.now, fullness, quota);
+        }
         self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
             let format = EntryFormat { may_compress: self.should_compress(turn) };

@@ -11,12 +11,17 @@
 //! So for their sake the log is *kept short*: each range is cut as soon as the last is sealed, and goes
 //! up at a backlog's pace. Those bytes had to go to the bucket anyway, so that costs no link anything.
 //!
+//! As much is in flight as has landed in the last few seconds, if memory allows. Less would leave a slow
+//! bucket idle. More would share a narrow one, and then no range frees its room until all of them do.
+//!
 //! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
 //! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
 
-use std::collections::BTreeMap;
+pub(crate) mod rate;
+
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +35,8 @@ use crate::{Range, Shard, ShardCommand, Tail};
 const UPLOADS_AT_ONCE: usize = 8;
 /// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
 const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
+/// Over twice what an upload takes if every request takes 2 s, so that the number in flight can grow.
+const IN_FLIGHT_FOR: Duration = Duration::from_secs(6);
 /// The seals that wait for earlier ones are kept in memory.
 const MOST_UPLOADED_AHEAD: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -79,8 +86,8 @@ pub struct Sealer {
     rules: SealRules,
     /// When the open range took its first record.
     dirty_since: Option<Moment>,
-    /// Likewise for each closed range, by its cut, as far as this leader knows.
-    unsealed_since: BTreeMap<LogIndex, Moment>,
+    /// Likewise for each closed range, by its cut, and when that was applied, as far as this leader knows.
+    unsealed_since: BTreeMap<LogIndex, (Moment, Moment)>,
     /// When the cut that is on its way through the log was proposed.
     cut_proposed: Option<Moment>,
     /// Likewise for each closed range that this sealer cut.
@@ -93,9 +100,13 @@ pub struct Sealer {
     /// By the cut that ends the range, like the next.
     uploading: BTreeMap<LogIndex, Uploading>,
     uploaded: BTreeMap<LogIndex, Uploaded>,
+    /// When the uploads of the last [`IN_FLIGHT_FOR`] ended, and their bytes.
+    landed: VecDeque<(Moment, u64)>,
     pacing: Pacing,
     /// When the uploads end that would be hastened, if the log were to be kept short.
     leisure_ends: Moment,
+    /// When the paces of all its uploads end.
+    paces_end: Moment,
     /// The last cut that this sealer did not ask for. A move waits for it, so nothing up to it is paced.
     awaited: LogIndex,
     /// A cut has come while an upload was keeping to its pace.
@@ -146,7 +157,8 @@ pub enum SealStep<'a> {
 
 impl Sealer {
     pub fn new(now: Moment, rules: SealRules, shard: &Shard) -> Self {
-        let unsealed_since = shard.unsealed().iter().map(|range| (range.to.index, now)).collect();
+        let unsealed_since =
+            shard.unsealed().iter().map(|range| (range.to.index, (now, now))).collect();
         Self {
             rules,
             dirty_since: None,
@@ -158,8 +170,10 @@ impl Sealer {
             next_cut_for_a_client: now,
             uploading: BTreeMap::new(),
             uploaded: BTreeMap::new(),
+            landed: VecDeque::new(),
             pacing: Pacing::None,
             leisure_ends: now,
+            paces_end: now,
             awaited: LogIndex(0),
             must_hurry: false,
             has_time: false,
@@ -223,7 +237,7 @@ impl Sealer {
 
     pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
         let since = self.dirty_since.take().unwrap_or(now);
-        self.unsealed_since.insert(to, since);
+        self.unsealed_since.insert(to, (since, now));
         self.must_hurry |= std::mem::take(&mut self.pacing) == Pacing::Begun;
         self.is_urgent = false;
         if std::mem::take(&mut self.is_wanted) {
@@ -259,7 +273,18 @@ impl Sealer {
 
     /// When the oldest unsealed record arrived.
     pub fn unsealed_since(&self) -> Option<Moment> {
-        self.unsealed_since.values().next().copied().or(self.dirty_since)
+        self.unsealed_since.values().next().map(|it| it.0).or(self.dirty_since)
+    }
+
+    /// How long the oldest closed range has waited, beyond what a pace can explain.
+    pub fn delay(&self, now: Moment) -> Duration {
+        let waited = self.unsealed_since.values().next().map_or(Duration::ZERO, |it| now - it.1);
+        waited.saturating_sub(self.rules.longest_pace())
+    }
+
+    /// Whether the oldest closed range is in the bucket, and so waits for the catalog or its archive.
+    pub fn has_uploaded_the_oldest(&self) -> bool {
+        self.unsealed_since.keys().next().is_some_and(|to| self.uploaded.contains_key(to))
     }
 
     /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
@@ -274,6 +299,7 @@ impl Sealer {
     ) -> Option<SealStep<'a>> {
         self.awaited_checkpoint = None;
         if std::mem::take(&mut self.must_hurry) {
+            self.paces_end = now;
             return Some(SealStep::Hurry(Duration::ZERO));
         }
         if self.keeps_log_short && now < self.leisure_ends {
@@ -296,7 +322,8 @@ impl Sealer {
         let next = first_few.find(|&to| !self.has_begun(to));
         tail.hold(self.uploading.keys().copied(), next);
         let failed = self.uploading.iter().find(|(_, upload)| now >= upload.retry_at);
-        let to = failed.map(|(&to, _)| to).or_else(|| self.next_to_begin(tail, next?))?;
+        let to =
+            failed.map(|(&to, _)| to).or_else(|| self.next_to_begin(now, tail, next?, waiting))?;
 
         let range = shard.range(to).expect("what is not recorded is not sealed");
         let earlier = self.uploading.get(&to).map(|upload| upload.checkpoint.clone());
@@ -328,6 +355,7 @@ impl Sealer {
             (self.has_time && range.to.index > self.awaited)
                 .then(|| self.rules.pace_among(waiting, range.record_bytes, range.age))?
         };
+        self.paces_end = self.paces_end.max(now + pace.over);
         if waiting <= 2 {
             self.leisure_ends = self.leisure_ends.max(now + pace.over);
         }
@@ -346,6 +374,8 @@ impl Sealer {
         let Some(upload) = self.uploading.get_mut(&to) else { return };
         upload.retry_at = now + RETRY_AFTER;
         if let Some(seal) = seal {
+            self.landed.retain(|&(at, _)| now - at < IN_FLIGHT_FOR);
+            self.landed.push_back((now, upload.bytes));
             self.uploading.remove(&to);
             self.uploaded.insert(to, Uploaded { seal, record_at: now });
         }
@@ -362,14 +392,27 @@ impl Sealer {
 
     /// The `oldest` that has not begun, if it is in memory. A later one goes only while the bucket has
     /// nothing else to do, since it frees no room in the log.
-    fn next_to_begin(&self, tail: &Tail, oldest: LogIndex) -> Option<LogIndex> {
+    fn next_to_begin(
+        &self,
+        now: Moment,
+        tail: &Tail,
+        oldest: LogIndex,
+        waiting: usize,
+    ) -> Option<LogIndex> {
         let ready = tail.in_memory().filter(|&to| to >= oldest && !self.has_begun(to));
         let to = ready.min()?;
         let under_way: u64 = self.uploading.values().map(|upload| upload.bytes).sum();
-        let has_room = under_way <= LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2)
-            && under_way + tail.memory_of(to)? <= tail.largest_range();
+        let (own, lately) = (tail.memory_of(to)?, |it: &&(Moment, u64)| now - it.0 < IN_FLIGHT_FOR);
+        let landed: u64 = self.landed.iter().filter(lately).map(|it| it.1).sum();
+        let is_bucket_ready =
+            waiting <= 2 || under_way <= LEAST_UPLOAD_MEMORY || under_way + own / 2 <= landed;
+        let memory = under_way + own;
+        let is_little = under_way <= LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2)
+            && memory <= tail.largest_range();
+        // Beyond that, a range waits until the others have left and only await their answers.
+        let has_room = is_little || now >= self.paces_end && memory <= tail.room_for_uploads();
         let may_begin = match to == oldest {
-            true => self.uploading.is_empty() || has_room,
+            true => self.uploading.is_empty() || has_room && is_bucket_ready,
             false => self.uploading.is_empty() && self.uploaded.len() < MOST_UPLOADED_AHEAD,
         };
         may_begin.then_some(to)

@@ -32,6 +32,7 @@ use crate::{
 };
 
 /// The open one, one that is being uploaded, its packed copy, the next to be, and one for readers.
+/// Over a slow bucket the last two make way for a second upload and its copy.
 const RANGES_IN_A_BUDGET: u64 = 5;
 /// In multiples of `seal.size`. Holding more would save little, whatever the budget.
 const MOST_HELD: u64 = 12;
@@ -102,6 +103,11 @@ impl Tail {
     /// The most memory that one range should take.
     pub fn largest_range(&self) -> u64 {
         self.budget / RANGES_IN_A_BUDGET
+    }
+
+    /// The most memory that the ranges which are being uploaded should take, without their packed copies.
+    pub(crate) fn room_for_uploads(&self) -> u64 {
+        self.budget.saturating_sub(self.largest_range()) / 2
     }
 
     pub fn is_open_range_full(&self) -> bool {

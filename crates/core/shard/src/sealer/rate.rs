@@ -1,0 +1,61 @@
+//! Measures how fast sealing frees a log that has a backlog, so that producers can be admitted as fast.
+//!
+//! Room comes back a whole range at a time. Whoever takes it at once leaves the producers with nothing until
+//! the next, which on a narrow bucket is many seconds away.
+//!
+//! Invariant: there is no rate while sealing keeps up, or has stopped. So a jump in load is not held to
+//! the load before it, and an outage has the whole log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_types::Moment;
+
+/// A log that is fuller has a backlog. The rate is that of the last so much of its quota.
+const BACKLOG_FROM: f64 = 0.25;
+const MOST_RELEASES: usize = 64;
+/// Sealing has stopped after so many times its longest pause of late, and no sooner than the next.
+const PAUSES_OF_A_STOP: u32 = 3;
+const LEAST_STOP: Duration = Duration::from_secs(10);
+/// Until a second release has come.
+const LONGEST_FIRST_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct SealingRate {
+    used: f64,
+    /// When room was freed, and how many bytes.
+    releases: VecDeque<(Moment, f64)>,
+    stopped_at: Moment,
+}
+
+impl SealingRate {
+    /// `fullness` is a share of `quota`.
+    pub fn note(&mut self, now: Moment, fullness: f64, quota: u64) {
+        let (used, backlog) = (fullness * quota as f64, BACKLOG_FROM * quota as f64);
+        let freed = std::mem::replace(&mut self.used, used) - used;
+        if used < backlog || now >= self.stopped_at {
+            self.releases.clear();
+        }
+        // Less is rounding, or a change of the quota.
+        if used < backlog || freed < backlog / 1024.0 {
+            return;
+        }
+        self.releases.push_back((now, freed));
+        while self.releases.len() > MOST_RELEASES || self.freed_after(1) >= backlog {
+            self.releases.pop_front();
+        }
+        let pauses = self.releases.iter().zip(self.releases.iter().skip(1)).map(|(a, b)| b.0 - a.0);
+        let patience = pauses.max().map_or(LONGEST_FIRST_PAUSE, |it| it * PAUSES_OF_A_STOP);
+        self.stopped_at = now + patience.max(LEAST_STOP);
+    }
+
+    /// In bytes a second.
+    pub fn get(&self) -> Option<f64> {
+        let time = self.releases.back()?.0 - self.releases.front()?.0;
+        (!time.is_zero()).then(|| self.freed_after(0) / time.as_secs_f64())
+    }
+
+    fn freed_after(&self, release: usize) -> f64 {
+        self.releases.iter().skip(release + 1).map(|it| it.1).sum()
+    }
+}
