@@ -148,13 +148,17 @@ pub struct ExtentDraft {
 
 impl Layout {
     /// Since cluster version 7. A range that filled quickly is few objects, since it waits for the slowest.
-    /// Any other can afford to keep its largest topics apart, however small they are.
+    /// Any other can afford to keep its largest topics apart, however small they are, and one that
+    /// lasted its whole interval hundreds of them.
     pub fn shared(mut runs: Vec<FinishedRun>, filling: Option<Filling>) -> Self {
         runs.sort_by_key(|run| run.partition);
         let (mut large, mut topics_apart) = (APART_BYTES, BTreeSet::new());
         if !filling.is_some_and(Filling::is_quick) {
             large = large.min(large_partition(&runs));
             topics_apart = largest(&runs, *TOPICS_APART.end(), |run| Some(run.partition.topic));
+        }
+        if filling.is_some_and(|it| it.age >= it.interval) {
+            topics_apart.extend(largest(&runs, *EXPIRING_APART.end(), topic_if_expiring));
         }
         let classes_apart = largest(&runs, *CLASSES_APART.start(), |run| Some(run.retention_class));
         let (large, small): (Vec<_>, Vec<_>) = runs.into_iter().partition(|run| size(run) >= large);
@@ -272,8 +276,7 @@ fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner,
     let [few, many] =
         [TOPICS_APART, CLASSES_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
     let mut topics_apart = largest(&runs, few, |run| Some(run.partition.topic));
-    let expiring = |run: &FinishedRun| run.retention_class.time.map(|_| run.partition.topic);
-    topics_apart.extend(largest(&runs, expiring_apart, expiring));
+    topics_apart.extend(largest(&runs, expiring_apart, topic_if_expiring));
     let classes_apart = largest(&runs, many, |run| {
         (!topics_apart.contains(&run.partition.topic)).then_some(run.retention_class)
     });
@@ -289,6 +292,10 @@ fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner,
         owned.entry(owner).or_default().push(run);
     }
     owned
+}
+
+fn topic_if_expiring(run: &FinishedRun) -> Option<TopicId> {
+    run.retention_class.time.map(|_| run.partition.topic)
 }
 
 fn large_partition(runs: &[FinishedRun]) -> usize {
@@ -433,7 +440,7 @@ mod tests {
     fn thousands_of_small_topics_fill_a_few_objects_for_each_retention_class() {
         let topics = || (0..2500).map(|topic| (topic, 8));
         assert_eq!(shared(2, topics()), [8192, 1808, 8192, 1808]);
-        assert_eq!(shared(60, topics()).len(), 64 + 4);
+        assert_eq!([8, 60].map(|seconds| shared(seconds, topics()).len()), [64 + 4, 512 + 2]);
     }
 
     #[test]
