@@ -33,7 +33,7 @@ def test_records_are_sealed_while_every_listing_is_refused(start_cluster):
 
 
 def test_two_ranges_go_up_at_once_though_each_takes_a_fifth_of_the_tail(start_cluster):
-    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "1GB", "memory": "128MiB", "seal.size": "12MiB"})
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "1GB", "memory": "128MiB"})
     ranges, released = set(), threading.Event()
 
     def hold_records(_, line):

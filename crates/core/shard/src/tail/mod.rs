@@ -106,8 +106,9 @@ impl Tail {
     }
 
     /// The most memory that the ranges which are being uploaded should take, without their packed copies.
+    /// That is two of the largest, each of which grew a little while its cut was on its way.
     pub(crate) fn room_for_uploads(&self) -> u64 {
-        self.budget.saturating_sub(self.largest_range()) / 2
+        self.largest_range() / 4 * 9
     }
 
     pub fn is_open_range_full(&self) -> bool {
