@@ -83,6 +83,7 @@ pub(crate) struct ShardLeader {
     assignment_proposer: AssignmentProposer,
     end_reporter: EndReporter,
     is_seal_overdue: bool,
+    is_archive_overdue: bool,
     sealer_resumes_at: Moment,
 }
 
@@ -113,6 +114,7 @@ impl ShardLeader {
                 .succeeding(turn.view.shard(id)),
             end_reporter: EndReporter::default(),
             is_seal_overdue: false,
+            is_archive_overdue: false,
             sealer_resumes_at: Moment::NEVER,
             transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, (id, incarnation), term, shard),
@@ -186,6 +188,8 @@ impl ShardLeader {
         let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
         self.is_seal_overdue = late_by / 2 > turn.config.seal.interval
             || self.sealing.sealer.delay(turn.now) > RANGE_IS_OVERDUE_AFTER;
+        self.is_archive_overdue =
+            self.sealing.sealer.wait_for_the_archive(turn.now) > RANGE_IS_OVERDUE_AFTER;
 
         if turn.now >= self.sealer_resumes_at {
             self.sealer_resumes_at = Moment::NEVER;
@@ -281,15 +285,11 @@ impl ShardLeader {
             (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
             (Some(error), None) => Some(format!("cannot seal: {error}")),
             (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
-            (None, None)
-                if self.is_seal_overdue && self.sealing.sealer.has_uploaded_the_oldest() =>
-            {
-                Some(
-                    "sealing is behind, as uploads wait for the catalog's archive; check the bucket, \
-                     and that the catalog has a leader"
-                        .into(),
-                )
-            }
+            (None, None) if self.is_archive_overdue => Some(
+                "sealing is behind, as uploads wait for the catalog's archive; check the bucket, \
+                 and that the catalog has a leader"
+                    .into(),
+            ),
             (None, None) if self.is_seal_overdue => Some(
                 "sealing is behind; check the bucket, and that the catalog has a leader".into(),
             ),

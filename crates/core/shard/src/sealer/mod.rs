@@ -137,6 +137,7 @@ struct Uploading {
 
 struct Uploaded {
     seal: Seal,
+    since: Moment,
     record_at: Moment,
 }
 
@@ -282,9 +283,10 @@ impl Sealer {
         waited.saturating_sub(self.rules.longest_pace())
     }
 
-    /// Whether the oldest closed range is in the bucket, and so waits for the catalog or its archive.
-    pub fn has_uploaded_the_oldest(&self) -> bool {
-        self.unsealed_since.keys().next().is_some_and(|to| self.uploaded.contains_key(to))
+    /// How long the oldest closed range has been in the bucket, waiting for the catalog or its archive.
+    pub fn wait_for_the_archive(&self, now: Moment) -> Duration {
+        let oldest = self.unsealed_since.keys().next().and_then(|to| self.uploaded.get(to));
+        oldest.map_or(Duration::ZERO, |it| now - it.since)
     }
 
     /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
@@ -309,7 +311,7 @@ impl Sealer {
         let unsealed = shard.unsealed();
         let unrecorded = unsealed.range(unsealed.partition_point(|it| it.to.index <= recorded)..);
         if let Some(oldest) = unrecorded.clone().next().filter(|range| range.from == recorded)
-            && let Some(Uploaded { seal, record_at }) = self.uploaded.get_mut(&oldest.to.index)
+            && let Some(Uploaded { seal, record_at, .. }) = self.uploaded.get_mut(&oldest.to.index)
             && now >= *record_at
         {
             *record_at = now + RETRY_AFTER;
@@ -377,7 +379,7 @@ impl Sealer {
             self.landed.retain(|&(at, _)| now - at < IN_FLIGHT_FOR);
             self.landed.push_back((now, upload.bytes));
             self.uploading.remove(&to);
-            self.uploaded.insert(to, Uploaded { seal, record_at: now });
+            self.uploaded.insert(to, Uploaded { seal, since: now, record_at: now });
         }
     }
 
