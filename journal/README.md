@@ -86,6 +86,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Believing only what an answer of the bucket proves](what-an-answer-proves.md). A redirect that lost records, hedged PUTs, and SlowDown on reads.
 - [One uploader for leaders, drains and revivals](one-uploader.md).
 - [Draining a backlog into a throttled bucket](sealing-under-a-throttle.md). A backlog that grew with requests to spare.
+- [Sealing 1 GB/s on 2,500 topics over a slow bucket](sealing-a-whole-company.md). Shared objects, ranges in flight, overlapped looks, and a gap that stays too long.
 - [Searching petabytes for orphaned objects](searching-for-orphans.md). Sixteen listings, merged.
 
 ## Clients
