@@ -247,3 +247,21 @@ def test_a_revival_that_loses_nothing_just_after_the_upgrade_takes_no_group_back
     with closing(Consumer(client | {"group.id": "copiers"})) as consumer:
         (position,) = consumer.committed([TopicPartition(source.name, 0)], 60)
     assert position.offset == 10, f"the group went back to {position.offset}"
+
+
+def test_the_status_names_the_topics_that_ask_for_compaction_and_still_keep_every_record(old_cluster):
+    run = lambda line: weir(*line.split(), f"--dir={old_cluster.dir}")
+    for name in "abcdef":
+        run(f"topic create {name} --partitions 1 --set cleanup.policy=compact")
+    run("topic create scans --partitions 1")
+    for broker in old_cluster.brokers:
+        restart(broker, NEW)
+    old_cluster.wait_for_all(lambda seen: all(map(is_new, seen["brokers"])), "the new build")
+    assert "compact" not in run("status")
+    finish(old_cluster)
+    wait_until(lambda: "max.compaction.lag.ms: a, b, c, d, e and 1 more." in run("status"), "the old topics", 30)
+    assert "compacted topics hold" not in run("status")
+
+    for name in "abcd":
+        run(f"topic alter {name} --set max.compaction.lag.ms=60000")
+    wait_until(lambda: "max.compaction.lag.ms: e, f.\n\nThe other compacted topics hold" in run("status"), "the rest", 30)

@@ -136,6 +136,19 @@ fn print_logs(status: &Status) {
 
 fn print_compaction(status: &Status) {
     let Some(it) = &status.compaction else { return };
+    if it.exempt_topics > 0 {
+        let mut names = printable(&it.exempt_names.join(", "));
+        if it.exempt_topics > it.exempt_names.len() {
+            names += &format!(" and {} more", it.exempt_topics - it.exempt_names.len());
+        }
+        println!(
+            "\nThese topics had `compact` before cluster version 7, and keep every record \
+             until they are given a max.compaction.lag.ms: {names}."
+        );
+    }
+    if it.topics == 0 {
+        return;
+    }
     let [compacted, dirty] =
         [it.compacted_bytes, it.dirty_bytes].map(|it| ByteSize(it).display().si());
     let rest = match &it.dirtiest_topic {
@@ -144,7 +157,8 @@ fn print_compaction(status: &Status) {
         }
         None => "All their sealed records are compacted".into(),
     };
-    println!("\nThe compacted topics hold {compacted} after compaction. {rest}.");
+    let other = if it.exempt_topics > 0 { "other " } else { "" };
+    println!("\nThe {other}compacted topics hold {compacted} after compaction. {rest}.");
 }
 
 /// Offsets stay until they are deleted, so abandoned groups add up.

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use weir_bucket::top_extents;
 use weir_catalog::Catalog;
 
+const NAMED_TOPICS: usize = 5;
+
 /// Sizes are those of sealed batches, as a fetch returns them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CompactionStatus {
@@ -13,10 +15,14 @@ pub struct CompactionStatus {
     pub dirty_bytes: u64,
     /// The topic that has most of that.
     pub dirtiest_topic: Option<String>,
+    /// How many others have had `compact` since before cluster version 7, and still keep every record.
+    pub exempt_topics: usize,
+    /// The first few of those.
+    pub exempt_names: Vec<String>,
 }
 
 impl CompactionStatus {
-    /// `None` if no topic is compacted.
+    /// `None` if no topic is compacted, or could be.
     pub(crate) fn of(catalog: &Catalog) -> Option<Self> {
         let (mut all, mut most) = (Self::default(), 0);
         for topic in catalog.topics().filter(|it| it.settings.cleaning().is_some()) {
@@ -38,6 +44,12 @@ impl CompactionStatus {
                 (most, all.dirtiest_topic) = (dirty, Some(topic.name.to_string()));
             }
         }
-        (all.topics > 0).then_some(all)
+        let mut exempt = catalog.topics().filter(|it| {
+            let asks = it.settings.batch_rules().needs_keys;
+            asks && it.settings.cleaning().is_none() && catalog.cluster_version().has_compaction()
+        });
+        all.exempt_names.extend(exempt.by_ref().take(NAMED_TOPICS).map(|it| it.name.to_string()));
+        all.exempt_topics = all.exempt_names.len() + exempt.count();
+        (all.topics + all.exempt_topics > 0).then_some(all)
     }
 }

@@ -48,7 +48,7 @@ pub struct Status {
     pub catalog_incarnation: Incarnation,
     pub brokers: Vec<BrokerStatus>,
     pub shards: Vec<ShardStatus>,
-    /// Only where some topic is compacted.
+    /// Only where some topic is compacted, or could be.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub compaction: Option<CompactionStatus>,
     pub moves: Vec<MoveStatus>,
