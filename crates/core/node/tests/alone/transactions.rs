@@ -785,11 +785,13 @@ async fn a_batch_that_waits_for_room_goes_when_its_transaction_ends() {
 #[tokio::test(start_paused = true)]
 async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_shards() {
     let broker = &mut two_shards().await;
+    // A partition with so many producers arrives only once its hand-over is archived.
+    for id in 0..65 {
+        broker.produce_as(1000 + id, 0, 0).await.unwrap();
+    }
     let mut producer = Producer::start(broker, "biller", EpochForEach).await;
     producer.write(broker, SCANS).await;
     producer.commit_offset(broker, 1).await;
-    // A move that meets one in the other direction waits for the archive.
-    broker.ask(Request::Catalog(Command::Move { partitions: vec![PARCELS], to: SHARD })).await;
     broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
     // The archive stops at the hand-over, so the partition does not arrive.
     for turns in 0.. {
@@ -814,8 +816,8 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
 
     broker.run_and_archive().await;
     broker.run().await;
-    let Fetched { end, isolation, .. } = fetch(broker, SCANS, Offset(0)).await;
-    assert_eq!((end, isolation.map_or(end, |it| it.stable)), (Offset(2), Offset(2)));
+    let Fetched { end, isolation, .. } = fetch(broker, SCANS, Offset(65)).await;
+    assert_eq!((end, isolation.map_or(end, |it| it.stable)), (Offset(67), Offset(67)));
 }
 
 #[tokio::test(start_paused = true)]
