@@ -22,7 +22,7 @@ use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
-use crate::descriptors::{for_clients, for_small_gets, threads_within_limit};
+use crate::descriptors::{for_clients, for_gets, threads_within_limit};
 use crate::driver::{Driver, Outlets};
 use crate::entry_ticks::EntryTicks;
 use crate::log_thread::LogThread;
@@ -80,7 +80,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let broker = Broker::new(settings, &pools, config, handle)?;
 
     let routes = broker.admin_routes(log.reader())?;
-    let files = for_clients(log.most_files(), cold_config(settings).small_downloads);
+    let files = for_clients(log.most_files(), cold_config(settings).connections());
     let (hand_back, idle_log) = oneshot::channel();
     broker.security.iter().for_each(|security| hold_readiness(&broker.node, security));
     let outlets = broker.start_machines(node, views, log, hand_back)?;
@@ -448,8 +448,9 @@ fn compaction_config(settings: &Settings) -> CompactionConfig {
 fn cold_config(settings: &Settings) -> ColdConfig {
     let bytes_per_s = settings.cold.bandwidth.map(|size| size.0);
     let for_copies = settings.cold_memory() / weir_kafka::COLD_COPIES_PART as u64;
-    let config = ColdConfig::for_process_within(settings.cold_memory() - for_copies);
-    ColdConfig { bytes_per_s, small_downloads: for_small_gets(config.small_downloads), ..config }
+    let (memory, connection) = (settings.cold_memory(), settings.bucket.bytes_of_a_connection());
+    let config = ColdConfig::for_process_within(memory - for_copies, connection);
+    ColdConfig { bytes_per_s, ..config.with_connections(for_gets()) }
 }
 
 fn wire_config(settings: &Settings) -> WireConfig {

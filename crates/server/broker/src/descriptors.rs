@@ -12,6 +12,8 @@ use tokio::time::sleep;
 
 /// From Kafka's clients, unless that is over half of all. Half of them are for the log's segments.
 const KEPT: u64 = 2048;
+/// Of those, for cold reads.
+const KEPT_FOR_GETS: usize = 160;
 /// The unauthenticated clients on one port may have this fraction of what is kept.
 const UNAUTHENTICATED_SHARE: u64 = 8;
 
@@ -23,15 +25,16 @@ const KEPT_FOR_EACH_THREAD: u64 = 48;
 pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 /// `for_log` is how many the log may come to hold. The clients always have half of all.
-pub(crate) fn for_clients(for_log: usize, for_small_gets: usize) -> usize {
+pub(crate) fn for_clients(for_log: usize, for_gets: usize) -> usize {
     let all = weir_process::allow_many_files();
-    let kept = kept().max(kept() / 2 + for_log as u64) + for_small_gets as u64;
+    let kept =
+        kept().max(kept() / 2 + for_log as u64) + for_gets.saturating_sub(KEPT_FOR_GETS) as u64;
     (all - kept.min(all / 2)) as usize
 }
 
-/// These only make some replays faster, so they come on top of what is kept, and a low limit allows none.
-pub(crate) fn for_small_gets(wanted: usize) -> usize {
-    wanted.min((weir_process::allow_many_files() / 2 - kept()) as usize / 8)
+/// The most that cold reads may have. Those beyond what is kept only make some replays faster, so a low limit allows none.
+pub(crate) fn for_gets() -> usize {
+    KEPT_FOR_GETS + (weir_process::allow_many_files() / 2 - kept()) as usize / 8
 }
 
 /// The most segments that a log may have, whatever its capacity. A small one has 64.

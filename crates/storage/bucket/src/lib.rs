@@ -37,7 +37,7 @@ pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
     Answer, Backoff, Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE,
     LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
-    SMALL_GET_BYTES, UploadWindow, probe, retry,
+    UploadWindow, probe, retry,
 };
 pub use erasure::{Erased, SharedErasure, erase};
 pub use finding::{find_upload, list_or_read};

@@ -140,7 +140,7 @@ fn measure(
         .on_thread_stop(note_cpu)
         .build()?;
     let bucket = Arc::new(S3Bucket::new(config)?);
-    let limits = ColdConfig::for_process_within(memory);
+    let limits = ColdConfig::for_process_within(memory, config.bytes_of_a_connection());
     let cold = ColdReader::new(bucket.clone(), cold_threads.handle().clone(), limits);
 
     let (started, mut most_memory) = (Instant::now(), 0);

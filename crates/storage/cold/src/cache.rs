@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use weir_index::{Extent, ReadFailure};
 
 use crate::budget::{Budget, Reservation};
@@ -52,6 +53,7 @@ struct Block {
     outcomes: Vec<Outcome>,
     /// By the cache's `seconds`.
     arrived_at: u64,
+    get_ended: Option<Instant>,
     watchers: Vec<Arc<Notify>>,
     /// Claims, and one for the GET while it lasts.
     holds: usize,
@@ -141,14 +143,14 @@ impl Cache {
     }
 
     /// A failure reaches those who claimed the extent. Whoever asks next gets a new GET.
-    pub fn arrive(&mut self, id: BlockId, outcomes: Vec<Outcome>) {
+    pub fn arrive(&mut self, now: Instant, id: BlockId, outcomes: Vec<Outcome>) {
         let block = self.blocks.get_mut(&id).expect("its GET holds it");
         for (extent, outcome) in block.extents.iter().zip(&outcomes) {
             if outcome.is_err() {
                 self.places.remove(extent);
             }
         }
-        (block.outcomes, block.arrived_at) = (outcomes, self.seconds);
+        (block.outcomes, block.arrived_at, block.get_ended) = (outcomes, self.seconds, Some(now));
         for watcher in std::mem::take(&mut block.watchers) {
             watcher.notify_waiters();
         }
@@ -182,6 +184,11 @@ impl Cache {
     /// Of an extent that has arrived.
     pub fn seconds_here(&self, claim: &Claim) -> u64 {
         self.seconds - self.blocks[&claim.block].arrived_at
+    }
+
+    /// `None` while it is on its way.
+    pub fn arrival_of(&self, claim: &Claim) -> Option<Instant> {
+        self.blocks[&claim.block].get_ended
     }
 
     pub fn unclaim(&mut self, claim: Claim) {

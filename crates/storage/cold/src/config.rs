@@ -7,36 +7,43 @@ pub struct ColdConfig {
     pub memory: u64,
     /// A cap on downloads of records, retries and hedges included.
     pub bytes_per_s: Option<u64>,
-    /// How many blocks are fetched at once. An eighth of it while sealing is behind.
+    /// The most blocks that are ever fetched at once. Each takes a connection.
     pub downloads: usize,
-    /// How many small ones may be fetched beside those, while nothing calls for restraint. A quiet
-    /// partition has a small extent in each range, and each costs a GET.
-    pub small_downloads: usize,
 }
 
 impl Default for ColdConfig {
     fn default() -> Self {
-        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128, small_downloads: 384 }
+        Self { memory: 1 << 30, bytes_per_s: None, downloads: 1152 }
     }
 }
 
-/// The HTTP library lets a connection's read buffer grow to 408 KiB, and keeps it while idle.
-const CONNECTION_BYTES: u64 = 512 << 10;
-/// Of one that carries only small GETs.
-const SMALL_CONNECTION_BYTES: u64 = 64 << 10;
+/// So many downloads share one connection for hedges.
+const DOWNLOADS_FOR_A_HEDGE: usize = 4;
 
 impl ColdConfig {
     /// For a broker, whose whole process should grow by no more than `memory`. The HTTP connections
     /// are paid for out of it, and so is the allocator, which rounds blocks up, keeps part-used
     /// pages for each size, and keeps freed ones for a while. That was seen to add a half.
-    pub fn for_process_within(memory: u64) -> Self {
-        let usual = Self::default();
-        let downloads = (memory / 4 / CONNECTION_BYTES).clamp(1, usual.downloads as u64);
-        let spare = (memory / 4).saturating_sub(usual.downloads as u64 * CONNECTION_BYTES);
-        let small = (spare / SMALL_CONNECTION_BYTES).min(usual.small_downloads as u64);
-        let connections = downloads * CONNECTION_BYTES + small * SMALL_CONNECTION_BYTES;
-        let memory = memory.saturating_sub(connections) / 5 * 3;
-        Self { memory, downloads: downloads as usize, small_downloads: small as usize, ..usual }
+    pub fn for_process_within(memory: u64, bytes_of_a_connection: u64) -> Self {
+        let config =
+            Self::default().with_connections((memory / 8 / bytes_of_a_connection) as usize);
+        let connections = config.connections() as u64 * bytes_of_a_connection;
+        Self { memory: memory.saturating_sub(connections) / 5 * 3, ..config }
+    }
+
+    /// The same, with no more downloads than so many connections allow.
+    pub fn with_connections(self, connections: usize) -> Self {
+        let downloads = connections - connections / (DOWNLOADS_FOR_A_HEDGE + 1);
+        Self { downloads: downloads.clamp(1, self.downloads), ..self }
+    }
+
+    /// For downloads and their hedges.
+    pub fn connections(&self) -> usize {
+        self.downloads + self.hedges()
+    }
+
+    pub(crate) fn hedges(&self) -> usize {
+        self.downloads.div_ceil(DOWNLOADS_FOR_A_HEDGE)
     }
 
     /// Pages of the index have a part of their own, so that records never push them out.
@@ -85,8 +92,8 @@ mod tests {
 
     #[test]
     fn connections_and_the_allocator_are_paid_for_out_of_the_memory_that_was_given() {
-        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 561)] {
-            let config = ColdConfig::for_process_within(given_mib << 20);
+        for (given_mib, downloads, left_mib) in [(24, 39, 12), (96, 154, 50), (1024, 1152, 560)] {
+            let config = ColdConfig::for_process_within(given_mib << 20, 64 << 10);
             assert_eq!((config.downloads, config.memory >> 20), (downloads, left_mib));
         }
     }

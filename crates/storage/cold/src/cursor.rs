@@ -14,7 +14,7 @@ use weir_types::{BatchView, ColdRecords, Limit, Offset, PartitionId, batches};
 
 use crate::cache::{Cache, Claim};
 use crate::eviction::Standpoint;
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{ReadAhead, Wait};
 
 /// How many extents a plan holds when memory is short.
 pub(crate) const SHORTEST_PLAN: usize = 4;
@@ -150,6 +150,13 @@ impl Cursor {
             }
             _ => Ok(ColdRecords { pieces: served, gaps }),
         }
+    }
+
+    /// Of a read that is about to be served.
+    pub fn wait(&self, now: Instant, cache: &Cache) -> Wait {
+        let arrival = self.claims.front().and_then(|claim| cache.arrival_of(claim));
+        let until = |time: Instant| time.saturating_duration_since(self.awaited_since);
+        Wait { in_all: until(now), for_the_bucket: arrival.map_or(Duration::ZERO, until) }
     }
 
     /// The planned extents that it has not claimed.

@@ -29,7 +29,7 @@ pub(crate) async fn download(
         let started = Instant::now();
         let fetched = get_hedged(shared, object, &range).await;
         let took = started.elapsed();
-        shared.throttle().note_duration(took);
+        shared.throttle().note_duration(range.end - range.start, took);
         match fetched {
             Ok(block) => {
                 let parts: Vec<_> =
@@ -76,6 +76,7 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
     let hedge = async {
         sleep(patience).await;
         if !shared.is_sealing_behind()
+            && let Ok(_connection) = shared.hedges.try_acquire()
             && shared.throttle().allows_hedge(Instant::now(), bytes)
             && let Some(_room) = shared.reserve(bytes)
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_bucket::{IndexSource, SMALL_GET_BYTES, locate, pointers_ahead};
+use weir_bucket::{IndexSource, locate, pointers_ahead};
 
 use crate::abort_lists::download_list;
 use crate::cache::stored_bytes;
@@ -14,6 +14,7 @@ use crate::download::download;
 use crate::pages::PagesFor;
 use crate::schedule::{Grant, Lookup};
 use crate::shared::Shared;
+use crate::throttle::Room;
 
 /// A fetch asks for its partitions one after another. Waiting for the last lets them share a GET.
 const GATHER: Duration = Duration::from_millis(1);
@@ -27,12 +28,11 @@ const PAGES_AHEAD: usize = 32;
 
 pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
-    let (mut small_downloads, mut lists) = (JoinSet::new(), JoinSet::new());
+    let mut lists = JoinSet::new();
     let mut next_tidy = Instant::now();
     loop {
         // A task counts as running until it has been joined.
         while downloads.try_join_next().is_some() {}
-        while small_downloads.try_join_next().is_some() {}
         while lookups.try_join_next().is_some() {}
         while pages.try_join_next().is_some() {}
         while lists.try_join_next().is_some() {}
@@ -65,11 +65,11 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         {
             lists.spawn(download_list(shared.clone(), key));
         }
-        while let Some(grant) = next_grant(&shared, downloads.len(), small_downloads.len(), now) {
-            let is_small = stored_bytes(&grant.extents) <= SMALL_GET_BYTES;
-            let tasks = if is_small { &mut small_downloads } else { &mut downloads };
-            tasks.spawn(run_download(shared.clone(), grant));
+        while let Some(grant) = next_grant(&shared, now) {
+            downloads.spawn(run_download(shared.clone(), grant));
         }
+        let is_short = shared.schedule().is_short_for_reading_ahead();
+        shared.throttle().is_short_of_memory = is_short;
 
         let cursor_bytes = shared.schedule().weight();
         shared.metrics.cursor_bytes.set(cursor_bytes);
@@ -79,7 +79,6 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             biased;
             () = shared.work.notified() => {}
             Some(_) = downloads.join_next() => {}
-            Some(_) = small_downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
             Some(_) = pages.join_next() => {}
             Some(_) = lists.join_next() => {}
@@ -90,34 +89,27 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
     }
 }
 
-fn next_grant(shared: &Shared, large: usize, small: usize, now: Instant) -> Option<Grant> {
-    let downloads = shared.config.downloads;
-    let most = if shared.is_sealing_behind() { downloads / 8 } else { downloads }.max(1);
-    let most = most.min(shared.throttle().window());
-    let earned = if most == downloads { shared.throttle().earned_beside_the_window() } else { 0 };
-    let beside = earned.min(shared.config.small_downloads);
-    let running = large + small.saturating_sub(beside);
-    if running >= most || shared.throttle().opens_at() > now {
+fn next_grant(shared: &Shared, now: Instant) -> Option<Grant> {
+    let room = shared.throttle().room(now, shared.is_sealing_behind());
+    if room == Room::None {
         return None;
     }
-    // The last quarter is kept for consumers that are waiting.
-    let may_read_ahead = running < most - most / 4;
-    let grant = shared.schedule().grant(may_read_ahead)?;
-    shared.throttle().charge(now, stored_bytes(&grant.extents));
+    let grant = shared.schedule().grant(room == Room::ForAny)?;
+    shared.throttle().note_started(now, stored_bytes(&grant.extents));
     Some(grant)
 }
 
 async fn run_download(shared: Arc<Shared>, grant: Grant) {
     let outcomes = download(&shared, &grant.extents, grant.reservation).await;
-    shared.schedule().arrive(grant.block, outcomes, grant.share);
+    shared.throttle().note_ended(stored_bytes(&grant.extents));
+    shared.schedule().arrive(Instant::now(), grant.block, outcomes, grant.share);
 }
 
 async fn run_lookup(shared: Arc<Shared>, lookup: Lookup) {
     let pages = PagesFor(&shared.pages, lookup.consumer.user.for_cursors());
     let Lookup { ref history, partition, from, bytes_ahead, .. } = lookup;
     let found = locate(history, &pages, partition, from).await;
-    let looks_ahead =
-        found.is_ok() && bytes_ahead > 0 && shared.throttle().earned_beside_the_window() > 0;
+    let looks_ahead = found.is_ok() && bytes_ahead > 0 && shared.throttle().has_proved_itself();
     shared.schedule().finish_lookup(&lookup, found);
     // The cursor finds these in the cache. One that fails here is read again when it is needed.
     if looks_ahead

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Bucket, read_once};
 use weir_index::{ObjectKey, ReadFailure};
@@ -28,13 +28,14 @@ use crate::throttle::Throttle;
 const LOCK_TRIES: usize = 1000;
 
 pub(crate) struct Shared {
-    pub config: ColdConfig,
     bucket: Arc<dyn Bucket>,
     pub pages: Pages,
     pub metrics: ColdMetrics,
     /// Wakes the driver.
     pub work: Arc<Notify>,
     pub budget: Arc<Budget>,
+    /// The connections that hedges may take.
+    pub hedges: Semaphore,
     schedule: Mutex<Schedule>,
     throttle: Mutex<Throttle>,
     is_sealing_behind: AtomicBool,
@@ -53,11 +54,11 @@ impl Shared {
             pages: Pages::new(config.page_bytes(), work.clone()),
             schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()), searches)),
             throttle: Mutex::new(Throttle::new(&config, now)),
+            hedges: Semaphore::new(config.hedges()),
             metrics: ColdMetrics::default(),
             is_sealing_behind: AtomicBool::new(false),
             is_jammed: AtomicBool::new(false),
             unjammed: Notify::new(),
-            config,
             bucket,
             work,
             budget,
@@ -111,8 +112,9 @@ impl Shared {
 
     /// One GET, of a block or of pages. The throttle learns how the bucket took it.
     pub async fn read(&self, object: ObjectKey, range: Range<u64>) -> Result<Bytes, ReadFailure> {
+        let began = Instant::now();
         let outcome = within_timeout(object, read_once(&*self.bucket, object, range)).await;
-        let rest = self.throttle().note_outcome(outcome.as_ref().err());
+        let rest = self.throttle().note_outcome(outcome.as_ref().err(), began.elapsed());
         if !rest.is_zero() {
             sleep(rest).await;
         }

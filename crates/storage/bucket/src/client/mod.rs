@@ -59,8 +59,6 @@ pub trait Bucket: Send + Sync {
 }
 
 pub const LISTING_PAGE: usize = 1000;
-/// A GET of up to this much goes over a connection that takes little memory.
-pub const SMALL_GET_BYTES: u64 = 16 << 10;
 /// The most that S3 deletes in one request.
 pub const KEYS_PER_DELETE: usize = 1000;
 

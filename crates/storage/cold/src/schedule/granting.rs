@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use weir_index::Extent;
 
 use super::{Delivery, Schedule, Searches};
@@ -45,13 +46,24 @@ impl Schedule {
     }
 
     /// Puts a block in the cache, and wakes all who wait for it.
-    pub fn arrive(&mut self, block: BlockId, outcomes: Vec<Outcome>, share: Option<Reservation>) {
+    pub fn arrive(
+        &mut self,
+        now: Instant,
+        block: BlockId,
+        outcomes: Vec<Outcome>,
+        share: Option<Reservation>,
+    ) {
         let share = share.map(Arc::new);
         for (extent, outcome) in self.cache.extents(block).iter().zip(&outcomes) {
             let delivery = || Delivery { batches: outcome.clone(), _share: share.clone() };
             self.searches.waiting.answer(extent, delivery);
         }
-        self.cache.arrive(block, outcomes);
+        self.cache.arrive(now, block, outcomes);
+    }
+
+    /// Whether reading ahead has taken nearly all that it may.
+    pub fn is_short_for_reading_ahead(&self) -> bool {
+        self.cache.pinned() > self.config.ahead_bytes() / 8 * 7
     }
 
     fn grant_to_searches(&mut self) -> Result<Option<Grant>, NoMemory> {

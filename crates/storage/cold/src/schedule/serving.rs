@@ -160,6 +160,7 @@ impl Schedule {
             cursor.read_ahead.demanded = read.demand.max_bytes as u64;
         }
         self.plan(read, cursor, pages);
+        let wait = cursor.wait(now, &self.cache);
         let batches = cursor.serve(&mut self.cache, offset, read.demand.max_bytes)?;
         cursor.is_awaited = batches.pieces.is_empty();
         if cursor.is_awaited {
@@ -172,7 +173,7 @@ impl Schedule {
         cursor.news.notify_waiters();
         cursor.turn = self.next_turn();
         let bytes = batches.pieces.iter().map(|b| b.len() as u64).sum();
-        cursor.read_ahead.note(now, read.offset, bytes, now - cursor.awaited_since);
+        cursor.read_ahead.note(now, read.offset, bytes, wait);
         self.plan(read, cursor, pages);
         Ok(Some(batches))
     }

@@ -7,6 +7,7 @@ mod replays;
 mod sealed;
 mod searches;
 mod sharing;
+mod slow_bucket;
 mod slow_consumers;
 mod slow_link;
 mod stage;

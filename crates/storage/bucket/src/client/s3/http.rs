@@ -3,7 +3,6 @@
 //! Invariant: the answer is to the request that was sent. No redirect is followed, since a PUT
 //! would go on as a GET of some page, and that page's 200 would be taken for the PUT's.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,15 +15,16 @@ use weir_index::BucketError;
 
 use super::config::{BucketConfig, Variables, misconfigured};
 use super::credentials::{Credentials, root_cause};
+use super::lean_client::LeanClient;
 use super::request::{Request, Target};
 use super::resolver::Resolver;
-use crate::client::SMALL_GET_BYTES;
 use crate::client::answer::Answer;
 use crate::client::silence::{LONGEST_SILENCE, no_answer};
 
 /// Left to itself the system waits up to a minute between tries to connect, and would be that late
 /// to notice that a bucket is back.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const USER_AGENT: &str = concat!("weir/", env!("CARGO_PKG_VERSION"));
 /// Memory for a longer body is taken as it arrives, and not on the word of a header.
 const MOST_RESERVED_BYTES: u64 = 64 << 20;
 
@@ -32,8 +32,8 @@ pub(super) struct Http {
     pub target: Target,
     pub credentials: Credentials,
     pooled: Client,
-    /// A connection keeps a buffer as large as its largest answer, so small GETs have their own.
-    pooled_for_small_gets: Client,
+    /// `None` behind a proxy.
+    for_gets: Option<LeanClient>,
     unpooled: Client,
 }
 
@@ -55,7 +55,7 @@ impl Http {
             Client::builder()
                 .http1_only()
                 .redirect(Policy::none())
-                .user_agent(concat!("weir/", env!("CARGO_PKG_VERSION")))
+                .user_agent(USER_AGENT)
                 .dns_resolver(resolver.clone())
                 .connect_timeout(CONNECT_TIMEOUT)
                 .pool_max_idle_per_host(idle_connections)
@@ -64,7 +64,7 @@ impl Http {
         };
         Ok(Self {
             pooled: client(usize::MAX)?,
-            pooled_for_small_gets: client(usize::MAX)?,
+            for_gets: LeanClient::new(&target.url, (*resolver).clone())?,
             unpooled: client(0)?,
             credentials: Credentials::new(config, &variables, &target.region, resolver)?,
             target,
@@ -89,16 +89,14 @@ impl Http {
             .with_request_payer(self.target.requester_pays)
             .try_authorize(&mut signed, None)
             .map_err(|error| misconfigured(format!("cannot sign: {}", root_cause(&error))))?;
-        let is_small =
-            |range: &Range<u64>| range.end.saturating_sub(range.start) <= SMALL_GET_BYTES;
-        let client = match connection {
-            Connection::Any if request.range.as_ref().is_some_and(is_small) => {
-                &self.pooled_for_small_gets
-            }
-            Connection::Any => &self.pooled,
-            Connection::New => &self.unpooled,
-        };
         let (head, _) = signed.into_parts();
+        let client = match (connection, &self.for_gets) {
+            (Connection::Any, Some(lean)) if request.range.is_some() => {
+                return lean.get(head.uri, head.headers).await;
+            }
+            (Connection::Any, _) => &self.pooled,
+            (Connection::New, _) => &self.unpooled,
+        };
         let request = client.request(head.method, url).headers(head.headers);
         request.body(body).send().await.map_err(broken)
     }

@@ -7,6 +7,7 @@ mod credentials;
 mod early_hedge;
 mod hedge;
 mod http;
+mod lean_client;
 mod request;
 mod resolver;
 

@@ -7,14 +7,18 @@
 #![expect(clippy::disallowed_methods, reason = "this is the real network")]
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use hyper_util::client::legacy::connect::dns as legacy;
 use object_store::client::{DnsFuture, DnsResolver};
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tower_service::Service;
 
 type LookUp = Shared<BoxFuture<'static, Result<Vec<IpAddr>, String>>>;
 
@@ -22,6 +26,13 @@ type LookUp = Shared<BoxFuture<'static, Result<Vec<IpAddr>, String>>>;
 pub(super) struct Resolver(Arc<Mutex<BTreeMap<String, LookUp>>>);
 
 impl Resolver {
+    fn addresses(&self, host: &str) -> Resolving {
+        let look_up = DnsResolver::resolve(self, host);
+        Box::pin(async move {
+            Ok(Box::new(look_up.await?.into_iter().map(|it| SocketAddr::new(it, 0))) as Addrs)
+        })
+    }
+
     fn look_up(&self, host: &str) -> LookUp {
         let start = || {
             let (under_way, host) = (self.0.clone(), host.to_owned());
@@ -56,9 +67,21 @@ impl DnsResolver for Resolver {
 /// For requests to the bucket.
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let look_up = DnsResolver::resolve(self, name.as_str());
-        Box::pin(async move {
-            Ok(Box::new(look_up.await?.into_iter().map(|it| SocketAddr::new(it, 0))) as Addrs)
-        })
+        self.addresses(name.as_str())
+    }
+}
+
+/// For the client that makes GETs.
+impl Service<legacy::Name> for Resolver {
+    type Response = Addrs;
+    type Error = Box<dyn Error + Send + Sync>;
+    type Future = Resolving;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Self::Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: legacy::Name) -> Resolving {
+        self.addresses(name.as_str())
     }
 }

@@ -1,0 +1,94 @@
+//! Makes GETs over connections that take little memory, so that a replay can afford a thousand.
+//!
+//! reqwest lets a connection's buffer grow to 408 KiB, keeps it while idle, and has no setting for that.
+//! This is the library beneath it, with the same trust and timeouts. It follows no redirect, and
+//! knows no proxy, so it is not used behind one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{self, HeaderMap, HeaderValue};
+use hyper::{Request, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use reqwest::{Body, Response};
+use rustls::ClientConfig;
+use rustls::crypto::CryptoProvider;
+use rustls_platform_verifier::Verifier;
+use weir_index::BucketError;
+
+use super::config::{BucketConfig, Variables, misconfigured};
+use super::credentials::root_cause;
+use super::http::{CONNECT_TIMEOUT, USER_AGENT};
+use super::resolver::Resolver;
+
+/// It stays in the processor's cache on its way from the socket to the block.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+/// With what it takes to write a request, and for TLS.
+const CONNECTION_BYTES: u64 = 64 << 10;
+const CONNECTION_BYTES_OF_REQWEST: u64 = 512 << 10;
+const PROBE_EVERY: Duration = Duration::from_secs(15);
+const PROBES: u32 = 3;
+
+pub(super) struct LeanClient(Client<HttpsConnector<HttpConnector<Resolver>>, String>);
+
+impl LeanClient {
+    /// `None` if the way to `url` leads through a proxy.
+    pub fn new(url: &str, resolver: Resolver) -> Result<Option<Self>, BucketError> {
+        if !is_direct(url) {
+            return Ok(None);
+        }
+        let mut tcp = HttpConnector::new_with_resolver(resolver);
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.set_keepalive(Some(PROBE_EVERY));
+        tcp.set_keepalive_interval(Some(PROBE_EVERY));
+        tcp.set_keepalive_retries(Some(PROBES));
+        let cryptography = CryptoProvider::get_default().expect("Http has installed one");
+        let verifier = Verifier::new(cryptography.clone()).map_err(misconfigured)?;
+        let tls = ClientConfig::builder_with_provider(cryptography.clone());
+        let tls = tls.with_safe_default_protocol_versions().map_err(misconfigured)?;
+        // It is the system's own verifier, though rustls calls any but its own dangerous.
+        let tls = tls.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+        let connector = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .http1_read_buf_exact_size(READ_BUFFER_BYTES)
+            .build(connector.https_or_http().enable_http1().wrap_connector(tcp));
+        Ok(Some(Self(client)))
+    }
+
+    /// Returns once the head of the answer has come.
+    pub async fn get(&self, uri: Uri, mut headers: HeaderMap) -> Result<Response, BucketError> {
+        headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
+        let mut request = Request::new(String::new());
+        (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
+        match self.0.request(request).await {
+            Ok(response) => Ok(response.map(Body::wrap).into()),
+            Err(error) => Err(BucketError::Unavailable(format!(
+                "error sending request: {}",
+                root_cause(&error)
+            ))),
+        }
+    }
+}
+
+impl BucketConfig {
+    /// The memory that a connection for GETs may come to take.
+    pub fn bytes_of_a_connection(&self) -> u64 {
+        let target = self.target(&Variables::of_this_process());
+        match target.is_ok_and(|it| is_direct(&it.url)) {
+            true => CONNECTION_BYTES,
+            false => CONNECTION_BYTES_OF_REQWEST,
+        }
+    }
+}
+
+/// By the same rules as reqwest's.
+fn is_direct(url: &str) -> bool {
+    url.parse().is_ok_and(|uri| Matcher::from_system().intercept(&uri).is_none())
+}
