@@ -42,7 +42,7 @@ pub use bad_batch::BadBatch;
 pub use batch::{Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, stamp};
 pub use builder::BatchBuilder;
 pub use checksum::{Crc32c, crc32c};
-pub use cold_records::ColdRecords;
+pub use cold_records::{ColdRecords, Span};
 pub use compression::{Compression, Effort};
 pub use flow::Flow;
 pub use histogram::Histogram;

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_index::{Extent, ReadFailure};
+use weir_types::Span;
 
 use crate::budget::{Budget, Reservation};
 use crate::eviction::{Eviction, Ticket};
@@ -17,7 +18,15 @@ use crate::eviction::{Eviction, Ticket};
 /// The memory that it takes to keep track of an extent. It matters for tiny ones.
 const EXTENT_OVERHEAD: u64 = 512;
 
-pub(crate) type Outcome = Result<Bytes, ReadFailure>;
+pub(crate) type Outcome = Result<Checked, ReadFailure>;
+
+/// An extent's batches.
+#[derive(Clone)]
+pub(crate) struct Checked {
+    pub bytes: Bytes,
+    /// `None` if it is compacted.
+    pub span: Option<Span>,
+}
 
 pub(crate) struct Cache {
     budget: Arc<Budget>,

@@ -10,9 +10,9 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_index::{Extent, ReadFailure};
-use weir_types::{BatchView, ColdRecords, Limit, Offset, PartitionId, batches};
+use weir_types::{BatchView, ColdRecords, Limit, Offset, PartitionId, Span, batches};
 
-use crate::cache::{Cache, Claim};
+use crate::cache::{Cache, Checked, Claim};
 use crate::eviction::Standpoint;
 use crate::read_ahead::{ReadAhead, Wait};
 
@@ -109,7 +109,7 @@ impl Cursor {
         offset: &mut Offset,
         max_bytes: usize,
     ) -> Result<ColdRecords, ReadFailure> {
-        let (mut served, mut gaps) = (Vec::new(), Vec::new());
+        let (mut served, mut gaps, mut spans) = (Vec::new(), Vec::new(), Vec::new());
         let mut limit = Limit { bytes: max_bytes, at_least_one: true };
         while let Some(&extent) = self.plan.front() {
             // Only the first extent is ever served in part, since that means visiting its batches.
@@ -119,8 +119,8 @@ impl Cursor {
             if self.claims.is_empty() && !self.claim_next(cache) {
                 break;
             }
-            let bytes = match cache.get(&self.claims[0]) {
-                Some(Ok(bytes)) => bytes,
+            let Checked { bytes, span } = match cache.get(&self.claims[0]) {
+                Some(Ok(checked)) => checked,
                 Some(Err(failure)) if served.is_empty() => return Err(failure.clone()),
                 Some(Err(_)) | None => break,
             };
@@ -130,11 +130,16 @@ impl Cursor {
                 return Err(ReadFailure::Corrupt(extent.object));
             }
             served.push(bytes.slice(start..end));
-            if extent.is_compacted() {
-                let first = BatchView::first_of(&bytes[start..]).expect("some batch was taken");
-                gaps.push(*offset..first.base_offset());
+            let base = BatchView::first_of(&bytes[start..]).expect("it was taken").base_offset();
+            let next = BatchView::first_of(&bytes[end..]);
+            match *span {
+                Some(whole) => {
+                    let next = next.map_or(whole.end, BatchView::base_offset);
+                    spans.push(Span { base, end: next, bytes: end - start, ..whole });
+                }
+                None => gaps.push(*offset..base),
             }
-            if let Some(next) = BatchView::first_of(&bytes[end..]) {
+            if let Some(next) = next {
                 // The consumer asks next for where its last batch ends, though no record may be there.
                 let last = extent.is_compacted().then(|| batches(&bytes[start..end]).last());
                 *offset = last.flatten().map_or(next.base_offset(), BatchView::end_offset);
@@ -148,7 +153,7 @@ impl Cursor {
             LookupState::Failed(failure) if served.is_empty() && self.plan.is_empty() => {
                 Err(failure.clone())
             }
-            _ => Ok(ColdRecords { pieces: served, gaps }),
+            _ => Ok(ColdRecords { pieces: served, gaps, spans }),
         }
     }
 

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 use weir_bucket::Backoff;
 use weir_index::{Extent, ObjectKey, ReadFailure};
+use weir_types::Span;
 
 use crate::budget::Reservation;
-use crate::cache::{Outcome, weight};
+use crate::cache::{Checked, Outcome, weight};
 use crate::retry::{TIMEOUT, TRIES};
 use crate::shared::Shared;
 
@@ -32,8 +33,11 @@ pub(crate) async fn download(
         shared.throttle().note_duration(range.end - range.start, took);
         match fetched {
             Ok(block) => {
-                let parts: Vec<_> =
-                    extents.iter().map(|it| it.batches_in(&block, range.start)).collect();
+                let open = |it: &Extent| {
+                    let bytes = it.batches_in(&block, range.start);
+                    check(it, bytes?)
+                };
+                let parts: Vec<_> = extents.iter().map(open).collect();
                 if is_last || parts.iter().all(Result::is_ok) {
                     return cover(reservation, block, extents, parts);
                 }
@@ -49,6 +53,15 @@ pub(crate) async fn download(
     }
 }
 
+/// The checksum says that these bytes were stored. This says that they have the offsets that the index gives.
+fn check(extent: &Extent, bytes: Bytes) -> Outcome {
+    if extent.is_compacted() {
+        return Ok(Checked { bytes, span: None });
+    }
+    let span = Span::of(&bytes, extent.base).filter(|span| span.end == extent.end);
+    Ok(Checked { span: Some(span.ok_or(ReadFailure::Corrupt(extent.object))?), bytes })
+}
+
 /// A packed extent's batches have memory of their own. The rest of the reservation goes with the
 /// block, which is freed at once unless a plain extent lies in it.
 fn cover(
@@ -60,9 +73,13 @@ fn cover(
     let own_share = |it: &Extent| it.is_packed().then(|| reservation.split_off(weight(&[*it])));
     let own_shares = Vec::from_iter(extents.iter().map(own_share));
     let block = reservation.cover(block);
-    let covered = |(part, own_share): (Outcome, Option<Reservation>)| match own_share {
-        Some(own_share) => Ok(own_share.cover(part?)),
-        None => Ok(block.slice_ref(&part?)),
+    let covered = |(part, own_share): (Outcome, Option<Reservation>)| {
+        let Checked { bytes, span } = part?;
+        let bytes = match own_share {
+            Some(own_share) => own_share.cover(bytes),
+            None => block.slice_ref(&bytes),
+        };
+        Ok(Checked { bytes, span })
     };
     parts.into_iter().zip(own_shares).map(covered).collect()
 }
@@ -70,7 +87,11 @@ fn cover(
 /// One GET, and a second beside it (a *hedge*) if the first is slow.
 ///
 /// The loser is dropped before this returns, so one reservation covers whichever wins.
-async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Outcome {
+async fn get_hedged(
+    shared: &Shared,
+    object: ObjectKey,
+    range: &Range<u64>,
+) -> Result<Bytes, ReadFailure> {
     let (started, bytes) = (Instant::now(), range.end - range.start);
     let patience = shared.throttle().patience();
     let hedge = async {

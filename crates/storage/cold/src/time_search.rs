@@ -98,7 +98,7 @@ impl TimeSearch {
         self.shared.work.notify_one();
         let delivery = delivery.await.map_err(|_| ColdError::Stopped)?;
         let _turn = opener.lock().await;
-        Ok(look(delivery.batches.as_ref().map_err(Clone::clone)?))
+        Ok(look(&delivery.batches.as_ref().map_err(Clone::clone)?.bytes))
     }
 
     /// Opening a batch may mean inflating it. The best comes first, so that its record rules out the

@@ -48,8 +48,7 @@ pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part],
 
 async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
     cut(served, served.stable);
-    // A compacted prefix has no transaction's records.
-    if !served.uncompacted_batches().any(|it| it.is_transactional()) {
+    if !served.has_transactions() {
         return Some(());
     }
     // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
@@ -86,7 +85,7 @@ async fn look_up_below<B: Backend>(
     end: Offset,
 ) -> Option<()> {
     cut(served, end);
-    let end_of_records = end_of(&served.records)?;
+    let end_of_records = served.end_of_records()?;
     // The lookup fails if a prefix has replaced these meanwhile. What follows them may then lack their markers.
     let Some(first) = served.uncompacted_batches().next() else { return Some(()) };
     let (user, offsets) =
@@ -105,7 +104,7 @@ async fn find_marker<B: Backend>(
 ) -> Option<()> {
     let (user, connection, partition) =
         (call.client.sharer(), call.client.connection, served.asked.partition);
-    let (mut next, mut left) = (end_of(&served.records)?, MOST_BYTES_TO_A_MARKER);
+    let (mut next, mut left) = (served.end_of_records()?, MOST_BYTES_TO_A_MARKER);
     loop {
         next = Some(call.view().catalog.past_holes(partition, next)).filter(|&it| it < end)?;
         let demand = Demand { max_bytes: 1 << 20, fills: false };
@@ -142,7 +141,7 @@ fn of_unknown_fate(served: &Served) -> BTreeMap<Option<ProducerId>, Offset> {
 }
 
 fn cut(served: &mut Served, end: Offset) {
-    if end_of(&served.records) > Some(end) {
+    if served.end_of_records() > Some(end) {
         served.records.iter_mut().for_each(|it| it.truncate(batches_below(it, end)));
         served.records.retain(|it| !it.is_empty());
     }
@@ -192,7 +191,7 @@ pub(super) fn aborted_among(served: &Served) -> Vec<Aborted> {
     if served.aborted.is_empty() {
         return Vec::new();
     }
-    let offsets: Range<_> = served.asked.offset..end_of(&served.records).unwrap_or_default();
+    let offsets: Range<_> = served.asked.offset..served.end_of_records().unwrap_or_default();
     let touching = served.aborted.iter().filter(|it| it.touches(&offsets));
     let mut unmet = BTreeMap::from_iter(touching.map(|&it| ((it.producer, it.marker), it)));
     let mut in_order = Vec::with_capacity(unmet.len());

@@ -3,6 +3,7 @@
 //!
 //! Invariant: a partition's first batch holds the offset that was asked for, and each other begins where the one
 //! before it ends. Only a hole may lie between, or a gap in a compacted prefix for which the cold reader vouches.
+//! Within a piece that has a `Span`, the cold reader has made this check.
 
 use weir_catalog::Catalog;
 use weir_types::batches;
@@ -27,12 +28,17 @@ fn is_continuous(served: &Served, catalog: &Catalog) -> bool {
     let follows = |due, at| at == due || at == catalog.past_holes(served.asked.partition, due);
     served.records.iter().enumerate().all(|(nth_piece, piece)| {
         let gap = served.gap_before(piece);
-        batches(piece).enumerate().all(|(nth, batch)| {
-            let (base, due) =
-                (batch.base_offset(), std::mem::replace(&mut next, batch.end_offset()));
+        let mut goes_on = |nth, base, end| {
+            let due = std::mem::replace(&mut next, end);
             follows(due, base)
-                || (nth_piece + nth == 0 && (base..next).contains(&due))
+                || (nth_piece + nth == 0 && (base..end).contains(&due))
                 || gap.is_some_and(|gap| base > due && (nth > 0 || follows(due, gap.start)))
-        })
+        };
+        match served.span_of(piece) {
+            Some(span) if span.base >= served.asked.offset => goes_on(0, span.base, span.end),
+            _ => (0..)
+                .zip(batches(piece))
+                .all(|(nth, it)| goes_on(nth, it.base_offset(), it.end_offset())),
+        }
     })
 }

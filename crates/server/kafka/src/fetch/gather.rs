@@ -29,7 +29,7 @@ use super::{Limits, Part, Served, racks, record_bytes, served};
 use crate::Backend;
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
-use crate::fetcher::{Position, Positions, end_of};
+use crate::fetcher::{Position, Positions};
 
 /// The cold reader has made its own retries by the time that a read fails.
 pub(super) const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -452,9 +452,14 @@ fn take_cold(
     match read {
         // Compaction has just joined batches, of which the part has the first. The client asks again.
         Ok(records) if records.begins_with_an_overlap() && !served.records.is_empty() => {}
-        Ok(ColdRecords { pieces, gaps }) => {
+        Ok(ColdRecords { pieces, gaps, spans }) => {
             let had = served.record_bytes();
+            if !gaps.is_empty() {
+                // A compacted piece could pass for one that was taken back, and had its place and size.
+                served.spans.clear();
+            }
             served.gaps.extend(gaps);
+            served.spans.extend(spans);
             served.is_cold = !portions.give(place, served, pieces);
             served.cold_bytes += served.record_bytes() - had;
         }
@@ -485,7 +490,7 @@ async fn read_cold<B: Backend>(
 
 /// What comes after the part's records, within what is left of its limit.
 fn continuation<B: Backend>(call: &Call<B>, served: &Served) -> FetchPartition {
-    let Some(end) = end_of(&served.records) else { return served.asked };
+    let Some(end) = served.end_of_records() else { return served.asked };
     let partition = served.asked.partition;
     let offset = call.view().catalog.past_holes(partition, end);
     FetchPartition { partition, offset, max_bytes: served.room() }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
-use weir_types::{Aborted, BatchView, BrokerId, Offset, batches, marker_before};
+use weir_types::{Aborted, BatchView, BrokerId, Offset, Span, batches, marker_before};
 
 use super::{Position, Wanted};
 use crate::codes::Code;
@@ -43,6 +43,7 @@ pub struct Served {
     pub cold_bytes: usize,
     /// Those of the cold reader's [`ColdRecords`](weir_types::ColdRecords).
     pub gaps: Vec<Range<Offset>>,
+    pub spans: Vec<Span>,
     /// How many of the first pieces of `records` are copies.
     copies: usize,
 }
@@ -113,6 +114,7 @@ impl Served {
             is_full: false,
             cold_bytes: 0,
             gaps: Vec::new(),
+            spans: Vec::new(),
             copies: 0,
         }
     }
@@ -145,6 +147,31 @@ impl Served {
         self.gaps.iter().rfind(|gap| Some(gap.end) == base())
     }
 
+    /// `None` unless the cold reader has given just this piece. Its batches must then be visited.
+    #[inline]
+    pub fn span_of(&self, piece: &[u8]) -> Option<&Span> {
+        self.spans.iter().rfind(|span| span.describes(piece))
+    }
+
+    /// The offset after the last of its records.
+    pub fn end_of_records(&self) -> Option<Offset> {
+        let span = self.span_of(self.records.last()?);
+        span.map(|it| it.end).or_else(|| end_of(&self.records))
+    }
+
+    /// A compacted prefix has no transaction's records.
+    pub fn has_transactions(&self) -> bool {
+        let may_have = |piece: &&Bytes| {
+            self.gap_before(piece).is_none()
+                && self.span_of(piece).is_none_or(|it| it.has_transactions)
+        };
+        self.records
+            .iter()
+            .filter(may_have)
+            .flat_map(|it| batches(it))
+            .any(|it| it.is_transactional())
+    }
+
     pub fn uncompacted_batches(&self) -> impl Iterator<Item = BatchView<'_>> {
         self.records.iter().filter(|it| self.gap_before(it).is_none()).flat_map(|it| batches(it))
     }
@@ -167,6 +194,9 @@ impl Served {
 
     /// Of those that it read last.
     pub fn largest_batch(&self) -> usize {
+        if let Some(span) = self.records.last().and_then(|piece| self.span_of(piece)) {
+            return span.largest_batch;
+        }
         let batches = self.records.last().into_iter().flat_map(|records| batches(records));
         batches.map(|batch| batch.bytes().len()).max().unwrap_or(0)
     }

@@ -334,7 +334,9 @@ impl Backend for Fake {
                 std::mem::replace(&mut reached, all.last().unwrap().end_offset())
                     ..all[0].base_offset()
             });
-            ColdRecords { gaps: gaps.collect(), pieces }
+            let span = |it: &Bytes| Span::of(it, batches(it).next()?.base_offset());
+            let spans = pieces.iter().filter(|_| !self.is_compacted.get()).filter_map(span);
+            ColdRecords { gaps: gaps.collect(), spans: spans.collect(), pieces }
         });
         async move {
             if !delay.is_zero() {

@@ -11,9 +11,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Faults, MemoryBucket};
-use weir_cold::{ColdConfig, ColdError, UserId};
+use weir_cold::{ColdConfig, ColdError, ConsumerId, UserId};
 use weir_index::ReadFailure;
-use weir_types::{LeaderEpoch, Offset, RecordTime, Since, Timestamp};
+use weir_types::{Demand, LeaderEpoch, Offset, RecordTime, Since, Span, Timestamp};
 
 use crate::sealed::{Sealed, partition, time_of};
 use crate::stage::*;
@@ -31,6 +31,36 @@ async fn any_offset_gives_whole_batches_within_the_limit_and_at_least_one() {
         assert!(served.iter().map(Bytes::len).sum::<usize>() <= max_bytes || next <= offset + 2);
     }
     assert_eq!(stage.read(0, SCANS, end, MIB).await, Err(ColdError::NotSealed(SCANS, Offset(end))));
+}
+
+/// A fetch believes the span, and does not visit the batches.
+#[tokio::test(start_paused = true)]
+async fn each_piece_comes_with_the_span_that_a_walk_would_find() {
+    let stage = Stage::new(31, &[(SCANS, 5000)], ColdConfig::default()).await;
+    let (mut rng, end) = (StdRng::seed_from_u64(1), stage.history.sealed_end(SCANS).0);
+    let consumer = ConsumerId { connection: 0, user: UserId::of("") };
+    for _ in 0..300 {
+        let demand = Demand { max_bytes: rng.random_range(0..20_000), fills: false };
+        let offset = Offset(rng.random_range(0..end));
+        let read = stage.cold.read_as(stage.history.clone(), consumer, SCANS, offset, demand);
+        let records = read.await.unwrap();
+        assert_eq!(records.spans.len(), records.pieces.len());
+        for (span, piece) in records.spans.iter().zip(&records.pieces) {
+            let walked = Span::of(piece, span.base).unwrap();
+            assert!(span.describes(piece) && span.end == walked.end);
+            assert!(span.largest_batch >= walked.largest_batch);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_extent_whose_offsets_do_not_follow_each_other_is_corrupt_though_its_checksum_holds() {
+    let bucket = MemoryBucket::new(1);
+    let mut sealed = Sealed::new(Arc::new(bucket.clone()), 3);
+    sealed.misnumbers = true;
+    sealed.seal(&[(SCANS, 3300)], 0).await;
+    let read = Stage::over(bucket, sealed, ColdConfig::default()).read(0, SCANS, 0, MIB).await;
+    assert!(matches!(read, Err(ColdError::Read(ReadFailure::Corrupt(_)))), "{read:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,6 +16,8 @@ pub struct Sealed {
     pub history: Arc<History>,
     /// Whether the next range's extents are packed, as they are since cluster version 2.
     pub packs: bool,
+    /// Whether the second batch of each run claims to be the third, as only a bug could make it.
+    pub misnumbers: bool,
     /// Those of the next run.
     pub aborted: Vec<Aborted>,
     bucket: Arc<dyn Bucket>,
@@ -24,7 +26,14 @@ pub struct Sealed {
 
 impl Sealed {
     pub fn new(bucket: Arc<dyn Bucket>, fanout: usize) -> Self {
-        Self { history: Arc::default(), packs: false, aborted: Vec::new(), bucket, fanout }
+        Self {
+            history: Arc::default(),
+            packs: false,
+            misnumbers: false,
+            aborted: Vec::new(),
+            bucket,
+            fanout,
+        }
     }
 
     /// Seals one range with about so many bytes of each partition, after a hole of `skip` offsets.
@@ -32,8 +41,10 @@ impl Sealed {
         let (history, shard) = (Arc::make_mut(&mut self.history), ShardId(0));
         let runs = sizes.iter().map(|&(partition, bytes)| {
             let first = history.sealed_end(partition) + skip;
-            let bases: Vec<_> =
-                (0..bytes.div_ceil(BATCH_BYTES)).map(|n| first + n * RECORDS_A_BATCH).collect();
+            let number = |n| n + u64::from(self.misnumbers && n == 1);
+            let bases: Vec<_> = (0..bytes.div_ceil(BATCH_BYTES))
+                .map(|n| first + number(n) * RECORDS_A_BATCH)
+                .collect();
             let chunks = bases.chunks(BATCHES_A_CHUNK).map(|bases| chunk(partition, bases));
             FinishedRun {
                 partition,
