@@ -12,6 +12,7 @@ import selectors
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from statistics import fmean
 
 import pytest
@@ -538,3 +539,44 @@ def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, c
     assert found, "every call has failed"
     assert [it.offset for it in found] == [1] * len(sought)
     assert time.monotonic() - started > 15, "it was too quick to tell"
+
+
+def bytes_written_by(broker, kind):
+    """Of its threads of that kind, with their nice values above the process's."""
+    threads = [it for it in Path(f"/proc/{broker.pid}/task").iterdir() if (it / "comm").read_text().startswith(kind)]
+    nicer = {os.getpriority(os.PRIO_PROCESS, int(it.name)) - os.getpriority(os.PRIO_PROCESS, broker.pid) for it in threads}
+    return sum(int(re.search(r"wchar: (\d+)", (it / "io").read_text())[1]) for it in threads), nicer
+
+
+def test_a_consumer_is_served_at_the_lowest_priority_only_while_it_replays(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.size": "4MiB", "seal.interval": "1h"})
+    broker, size = cluster.brokers[0], 500_000
+    wire.create_topic(broker.kafka, "scans", 1)
+
+    def write(connection):
+        connection.send_produce([("scans", 0, wire.batch(wire.record(NOISE[:size])))])
+        return (result := connection.receive_produce()[0]).error == 0 and [result.base]
+
+    def read(connection, offset):
+        fetch = lambda: list(wire.batches(connection.fetch("scans", 0, offset).records))
+        found = wait_until(fetch, f"offset {offset}")
+        assert [it.base for it in found] == list(range(offset, offset + len(found)))
+        return offset + len(found)
+
+    producer = wire.Connection(broker.kafka)
+    for _ in range(40):
+        wait_until(lambda: write(producer), "an acknowledgement")
+    broker.kill()
+    broker.restart()
+    cluster.wait_in_sync()
+    cluster.wait_sealed()
+
+    producer, consumer, offset = wire.Connection(broker.kafka), wire.Connection(broker.kafka), 0
+    while offset < 40:
+        offset = read(consumer, offset)
+    replayed, nicer = bytes_written_by(broker, "replayers-")
+    assert replayed > 30 * size and nicer == {10}
+
+    for _ in range(5):
+        read(consumer, *wait_until(lambda: write(producer), "an acknowledgement"))
+    assert bytes_written_by(broker, "replayers-")[0] < replayed + 2 * size

@@ -1,5 +1,5 @@
-//! The threads that serve Kafka connections: some for producers, as many for consumers, and one more
-//! that answers everybody's admin requests.
+//! The threads that serve Kafka connections: some for producers, as many for consumers, as many for
+//! consumers that replay, and one more that answers everybody's admin requests.
 //!
 //! Every connection begins among the producers, and moves if it comes to consume. It also moves when
 //! the number of threads in use changes.
@@ -55,6 +55,7 @@ pub(crate) struct LoggedIn {
 pub(crate) struct Dealer {
     producers: Threads,
     consumers: Threads,
+    replayers: Threads,
 }
 
 /// The threads of one role.
@@ -81,10 +82,11 @@ impl ClientThreads {
         })?;
         let routes = Routes { admin: Some(admin), consumers: None };
 
-        let ((producers, to_producers), (consumers, to_consumers)) =
-            (Threads::new(of_each_role), Threads::new(of_each_role));
-        let dealer = Arc::new(Dealer { producers, consumers });
-        for (number, (producing, consuming)) in zip(to_producers, to_consumers).enumerate() {
+        let [(producers, to_producers), (consumers, to_consumers), (replayers, to_replayers)] =
+            std::array::from_fn(|_| Threads::new(of_each_role));
+        let dealer = Arc::new(Dealer { producers, consumers, replayers });
+        let doors = zip(zip(to_producers, to_consumers), to_replayers);
+        for (number, ((producing, consuming), replaying)) in doors.enumerate() {
             let here = |role| Here { role, number, dealer: dealer.clone() };
             let (consumers, requests) = mpsc::unbounded_channel();
 
@@ -104,6 +106,12 @@ impl ClientThreads {
                 }
                 spawn_local(answer_forwarded(wire.clone(), requests));
                 at.serve_all(wire, pauses, consuming).await;
+            })?;
+
+            let (name, at) = (format!("replayers-{number}"), here(Role::Replayer));
+            self.spawn_one(name, routes.clone(), at.awake(), None, async move |wire, pauses| {
+                threads::take_only_spare_time();
+                at.serve_all(wire, pauses, replaying).await;
             })?;
         }
         Ok(dealer)
@@ -143,7 +151,12 @@ impl Dealer {
     }
 
     pub async fn follow_the_load(self: Arc<Self>) {
-        tokio::join!(self.producers.in_use.adjust(), self.consumers.in_use.adjust());
+        let Self { producers, consumers, replayers } = &*self;
+        tokio::join!(
+            producers.in_use.adjust(),
+            consumers.in_use.adjust(),
+            replayers.in_use.adjust()
+        );
     }
 
     /// The longest that any of the role's threads has now gone without sleep.
@@ -156,6 +169,7 @@ impl Dealer {
         match role {
             Role::Producer => &self.producers,
             Role::Consumer => &self.consumers,
+            Role::Replayer => &self.replayers,
         }
     }
 }
@@ -175,7 +189,7 @@ impl Here {
         mut arrivals: mpsc::Receiver<LoggedIn>,
     ) {
         // A watch that has just begun shows a pause. Only a busy broker uses its other threads.
-        let _always = (self.number == 0).then(|| pauses.watch());
+        let _always = (self.number == 0 && self.role != Role::Replayer).then(|| pauses.watch());
         while let Some(connection) = arrivals.recv().await {
             spawn_local(self.clone().serve(wire.clone(), connection, pauses.watch()));
         }

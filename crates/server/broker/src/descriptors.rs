@@ -17,8 +17,8 @@ const KEPT_FOR_GETS: usize = 160;
 /// The unauthenticated clients on one port may have this fraction of what is kept.
 const UNAUTHENTICATED_SHARE: u64 = 8;
 
-/// Every thread that waits for sockets or timers takes four, and there are three kinds that can be many.
-/// So this leaves them a quarter of what is kept.
+/// Every thread that waits for sockets or timers takes four, and there are four kinds that can be many.
+/// So this leaves them a third of what is kept.
 const KEPT_FOR_EACH_THREAD: u64 = 48;
 
 /// After a failure to accept, which would otherwise repeat at once.

@@ -3,11 +3,11 @@
 use anyhow::Result;
 use tokio::runtime::Runtime;
 
-use crate::{Settings, threads};
+use crate::Settings;
+use crate::threads::{self, MUCH_NICER};
 
 const POOL_WORKERS: usize = 2;
 const A_LITTLE_NICER: i32 = 3;
-const MUCH_NICER: i32 = 10;
 const NICEST: i32 = 19;
 
 /// The threads that are not on the way to an acknowledgement.
@@ -28,7 +28,7 @@ impl Pools {
     pub fn start(settings: &Settings) -> Result<Self> {
         Ok(Self {
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
-            cold: threads::seldom_busy_pool("cold", settings.cold_threads(), MUCH_NICER)?,
+            cold: threads::replay_pool("cold", settings.cold_threads())?,
             compaction: threads::seldom_busy_pool("compaction", POOL_WORKERS, NICEST)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
             peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,

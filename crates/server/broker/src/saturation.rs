@@ -55,7 +55,7 @@ impl Gauges {
         let signs = [
             (is_full(Role::Producer), "a producers' thread is full"),
             (is_full(Role::Consumer), "a consumers' thread is full"),
-            (downloads_per_s > most as f64, "history is being replayed"),
+            (downloads_per_s > most as f64 || is_full(Role::Replayer), "history is being replayed"),
             (has_bucket && view.logs.values().any(is_filling), "sealing is behind"),
             (connections.serving > connections.limit / 2, "half of its connections are taken"),
         ];

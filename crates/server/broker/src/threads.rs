@@ -10,6 +10,8 @@ use tokio::task::LocalSet;
 use crate::awake_time::AwakeTime;
 use crate::poll_coalescing::PollCoalescing;
 
+pub(crate) const MUCH_NICER: i32 = 10;
+
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
 pub(crate) fn dedicated<F: Future<Output = ()>>(
     name: String,
@@ -81,6 +83,22 @@ pub(crate) fn seldom_busy_pool(
     nicer: i32,
 ) -> io::Result<&'static Runtime> {
     start(pool_builder(name, workers, nicer).on_thread_park(weir_process::collect_own_memory))
+}
+
+/// Likewise, for the downloads of replays.
+pub(crate) fn replay_pool(name: &str, workers: usize) -> io::Result<&'static Runtime> {
+    let mut builder = pool_builder(name, workers, 0);
+    start(
+        builder
+            .on_thread_start(take_only_spare_time)
+            .on_thread_park(weir_process::collect_own_memory),
+    )
+}
+
+/// For a thread that replays. On a full machine it still gets a tenth of another thread's share.
+pub(crate) fn take_only_spare_time() {
+    weir_process::lower_thread_priority(MUCH_NICER);
+    weir_process::ask_for_long_turns();
 }
 
 /// Lets a runtime's blocking work outlast a time in which the system starts no thread.

@@ -8,6 +8,8 @@ mod memory;
 mod signals;
 pub mod sockets;
 
+use std::time::Duration;
+
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::cgroup::memory_limit;
@@ -31,16 +33,26 @@ pub fn hostname() -> String {
 /// Says that this thread runs for moments at a time, so that it need not wait for a busy thread's
 /// turn to end when it wakes. It gets no more of the processor than before. Linux heeds this from
 /// 6.12 on.
+pub fn ask_for_short_turns() {
+    ask_for_turns(Duration::from_micros(100), false);
+}
+
+/// The opposite: when this thread wakes it takes the processor from nobody, and every thread with the usual
+/// turn may take it from this one. It gets no less of the processor than before.
+pub fn ask_for_long_turns() {
+    ask_for_turns(Duration::from_millis(5), true);
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps sched_setattr")]
-pub fn ask_for_short_turns() {
+fn ask_for_turns(turn: Duration, is_batch: bool) {
     let wish = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
+        sched_policy: if is_batch { libc::SCHED_BATCH } else { libc::SCHED_OTHER } as u32,
         sched_flags: 0,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: 100_000,
+        sched_runtime: turn.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };
@@ -49,7 +61,7 @@ pub fn ask_for_short_turns() {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn ask_for_short_turns() {}
+fn ask_for_turns(_: Duration, _: bool) {}
 
 /// How often this thread has gone to sleep, as opposed to having its processor taken away. Only Linux says.
 #[cfg(target_os = "linux")]

@@ -45,6 +45,19 @@ pub struct ThreadWish {
 pub enum Role {
     Producer,
     Consumer,
+    /// A consumer, for as long as it reads in bulk from the bucket.
+    Replayer,
+}
+
+impl Role {
+    /// What a connection that has come for this is doing now.
+    pub(super) fn at_present(self, client: &Client) -> Self {
+        if self == Self::Consumer && client.fetcher.is_replaying.get() {
+            Self::Replayer
+        } else {
+            self
+        }
+    }
 }
 
 impl Api {
@@ -132,7 +145,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
 
     /// One that has yet to show it counts as a producer.
     pub fn role(&self) -> Role {
-        self.role.unwrap_or(Role::Producer)
+        self.role.unwrap_or(Role::Producer).at_present(&self.client)
     }
 
     pub fn wish(&self) -> ThreadWish {
@@ -161,7 +174,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
 pub(super) fn goes_apart<B>(wire: &Wire<B>, client: &Client, role: Option<Role>) -> bool {
     let direction = match role {
         Some(Role::Producer) => Direction::Writing,
-        Some(Role::Consumer) => Direction::Reading,
+        Some(Role::Consumer | Role::Replayer) => Direction::Reading,
         None => return false,
     };
     client.last_account().is_some_and(|it| wire.config.accounts.goes_apart(&it, direction))

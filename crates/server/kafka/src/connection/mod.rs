@@ -564,6 +564,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let goes_apart =
             arrival::goes_apart(self.wire, self.client, self.machine.role().or(api.role()));
         let belongs_here = |role| (self.belongs_here)(ThreadWish { role, goes_apart });
-        self.machine.stays_for(api, |role| belongs_here(role) || must_stay)
+        self.machine.stays_for(api, |role| belongs_here(role.at_present(self.client)) || must_stay)
     }
 }

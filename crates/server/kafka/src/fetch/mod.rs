@@ -36,6 +36,8 @@ const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
 const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 /// A response of this size is worth a round of heartbeats of its own.
 const LEAST_LIMITED: usize = 32 << 10;
+/// A smaller response holds up nobody, and is not worth a move to another thread.
+const LEAST_REPLAYED_BYTES: usize = 64 << 10;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
@@ -129,7 +131,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     locating::locate_again(call, judged_on, &mut parts);
     continuity::withhold_mismatches(call, &mut parts);
     let (taken, took) = (record_bytes(&parts), began.elapsed());
-    let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
+    let cold_bytes: usize = served(&parts).map(|it| it.cold_bytes).sum();
+    let is_from_the_tail = taken > 0 && cold_bytes == 0;
+    let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
+    call.client.fetcher.is_replaying.update(|was| is_bulk || (was && !is_from_the_tail));
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());
     is_at_its_limit.set(taken >= LEAST_LIMITED && served(&parts).any(is_limited));
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
