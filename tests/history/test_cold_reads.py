@@ -511,9 +511,9 @@ FAILS_ITS_CALLER = pytest.mark.xfail(
     [("kafka-python", 1, 1), ("librdkafka", 5, 1), ("librdkafka", 1, 3), pytest.param("librdkafka", 1, 1, marks=FAILS_ITS_CALLER)],
 )
 def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, client, calls, brokers):
-    """No two of the 160 extents adjoin, and so little memory allows 16 GETs at once. So it takes 20 s."""
+    """No two of the 480 extents adjoin, and so little memory allows 48 GETs at once. So it takes 20 s."""
     cluster = start_cluster(brokers=brokers, shards=1, settings={"cold.memory": "32MiB", "seal.interval": "1s"})
-    topic, date = Topic(cluster, partitions=320), int(time.time() * 1000)
+    topic, date = Topic(cluster, partitions=960), int(time.time() * 1000)
     producer = topic.producer()
     for offset, partition in itertools.product(range(2), topic.partitions):
         producer.produce(topic.name, b"a scan", partition=partition, timestamp=date + offset)
@@ -521,7 +521,7 @@ def test_a_search_by_time_outlasts_a_request_over_a_slow_bucket(start_cluster, c
     cluster.wait_sealed()
     cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
 
-    sought, started, found = range(0, 320, 2), time.monotonic(), []
+    sought, started, found = range(0, 960, 2), time.monotonic(), []
     if client == "librdkafka":
         with topic.consumer() as consumer:
             while calls and not found:
