@@ -2,7 +2,7 @@
 
 **Problem.** History stays cut by range for ever. At 1 GB/s on 2,500 topics and nine shards, a topic has 107 kB in each range of 256 MiB.
 So its replay costs a GET for each 107 kB, and to erase it copies 332 bytes for each of its own. To delete it reads the whole index.
-[Replay in place](replay-at-a-companys-size.md) is now fast enough, but it takes 6,500 GETs a second for 700 MB/s, and S3 promises 5,500 for a prefix.
+[Replay in place](replay-at-a-companys-size.md) is now five times as fast, but it takes 6,500 GETs a second for 700 MB/s, and S3 promises 5,500 for a prefix.
 
 Every figure here is arithmetic. Only the model was run.
 
@@ -41,7 +41,7 @@ Each of nine brokers downloads and uploads 111 MB/s more, which doubles its uplo
 | GETs for 2 GB/s of replay | 18,700 a second | 480, at 4 MiB each |
 | their price, if that replay never stops | $19,400 a month | $500 |
 | bytes copied to erase one byte of an average topic | 332, or 82 with smaller shared objects | 0 |
-| the same for a topic of 100 kB in a root | 64 objects | 20 |
+| the same for a topic of 100 kB in a root | more still | 20 |
 | the index that is read to delete a topic | all of it | its own pages |
 | rows of the index | 340 billion | the same |
 
@@ -57,7 +57,7 @@ With five rules, 131,496 states lose no record and keep no erased one. Each rule
 
 | rule | without it |
 |---|---|
-| A root is replaced only by one that was made from it. | A late worker's root names objects that were deleted as orphans. |
+| A root is replaced only by one that was made from it. | A late worker's objects are deleted as orphans, though its root is recorded. |
 | A worker reads only what is archived. | It leaves out a topic whose release is then lost. |
 | Deletion goes by an archived catalog. | A restore names deleted objects. |
 | An object that was made from the present root is no orphan yet. | It is deleted before it is recorded. |
