@@ -86,6 +86,8 @@ The price shows on a machine that other programs have filled. At a load average 
 
 The slowest group's pace was 0.00 in all ten runs. `SCHED_IDLE` about halved the replay, and was dropped.
 
+On a crowded machine, librdkafka read the quiet partition at 3.8 MB/s over its first 30 s, and at 7.2 in the last 15 of them. That was one run, whose records compressed.
+
 So 700 MB/s is shown only in simulated time. **The targets for `half-replay` and for cores are not shown to be met,** and the replayers' threads have no measured gain yet. They need a quiet machine.
 With extents of 107 kB, the downloads take half of a broker's time. That is the cost of each request, spread over the kernel, the allocator, HTTP and signing, and only larger GETs will cut it much.
 
