@@ -27,6 +27,7 @@ The rest is flat: no function has 3%. By the code, a broker that leads one shard
 **Client threads compress.** A router compresses neighbouring batches into a zstd frame, and sends it along with them. The leader still admits, holds, withdraws and interleaves single batches.
 It copies each frame whose batches it has packed together, and compresses what lies between. We had expected to need a new kind of entry, but zstd inflates frames that lie end to end as one.
 Small frames compress worse, so a shard asks for frames only while its entries are over 48 KiB and compress, and none has under 8 KiB. A flow that gives way gets none, since its window would break them up.
+A client thread that is over 90% busy makes none either. Otherwise a small broker's only such thread, which is its limit with small batches, would have had a third more to do.
 
 **A follower inflates in a job,** between an entry's arrival and its commit. That is only for entries over 64 KiB, and while somebody reads. If the job is late, the shard inflates the entry itself.
 

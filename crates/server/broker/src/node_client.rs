@@ -121,6 +121,7 @@ impl Shared {
 async fn post_mail(shared: Rc<Shared>) {
     loop {
         shared.has_mail.notified().await;
+        shared.router.borrow_mut().is_short_of_time = poll_coalescing::is_full();
         shared.router.borrow_mut().take_mail().for_each(|envelope| shared.node.post(envelope));
         shared.is_due.set(false);
     }

@@ -41,6 +41,8 @@ pub struct Router<T> {
     /// The keys of the open produces that were abandoned since then.
     abandoned: BTreeSet<usize>,
     blocks: Blocks,
+    /// Its thread is full, so the shards are left to compress their records.
+    pub is_short_of_time: bool,
     framer: Framer,
     /// The shards whose records are compressed here.
     framed: BTreeSet<ShardId>,
@@ -82,6 +84,7 @@ impl<T> Router<T> {
             produces: Vec::new(),
             abandoned: BTreeSet::new(),
             blocks: Blocks::default(),
+            is_short_of_time: false,
             framer: Framer::default(),
             framed: BTreeSet::new(),
             mail: Vec::new(),
@@ -208,7 +211,7 @@ impl<T> Router<T> {
         let withdrawals =
             withdrawn.into_iter().map(|(shard, it)| ShardEvent::Withdraw(it).to(shard));
         let produces = self.produces.drain(..).map(|(shard, mut produce)| {
-            if self.framed.contains(&shard) {
+            if self.framed.contains(&shard) && !self.is_short_of_time {
                 produce.frames = self.framer.frames(&produce.batches, |(_, batch, _)| batch);
             }
             ShardEvent::Produce(produce).to(shard)

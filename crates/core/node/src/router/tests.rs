@@ -122,6 +122,21 @@ fn each_batch_gets_its_own_result_whichever_shard_answers_first() {
 }
 
 #[test]
+fn a_router_compresses_only_for_a_shard_that_asks_and_while_it_has_the_time() {
+    let mut stage = Stage::new();
+    for (shard, asks, is_short_of_time, frames) in
+        [(1, true, false, 0), (0, true, false, 1), (0, true, true, 0), (0, false, false, 0)]
+    {
+        let wants_frames = Some((ShardId(shard), asks));
+        stage.router.receive(NOW, Answers { wants_frames, ..Answers::default() });
+        stage.router.is_short_of_time = is_short_of_time;
+        stage.produce("large", &[0; 200]);
+        let [ShardEvent::Produce(produce)] = &stage.mail()[..] else { panic!() };
+        assert_eq!(produce.frames.len(), frames);
+    }
+}
+
+#[test]
 fn records_on_one_shard_end_the_wait_on_the_other() {
     let mut stage = Stage::new();
     stage.fetch(1, 1 << 20);
