@@ -4,6 +4,7 @@
 // And if it holds the text in the file $VOLATILE_DISK/hold-PID, it neither reaches the file nor returns
 // while that file exists. It makes $VOLATILE_DISK/held-PID to say so.
 // With $VOLATILE_DISK_US set, each write takes that long to reach the file, and several may be on their way.
+// Linux tells of a failed write-back only once for each opening of a file, so two writes that share one end the process.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -49,7 +50,12 @@ static void hold_if_asked(const void *bytes, size_t size) {
 ssize_t pwrite64(int file, const void *bytes, size_t size, off64_t at) {
     if (!is_segment(file)) return syscall(SYS_pwrite64, file, bytes, size, at);
     hold_if_asked(bytes, size);
-    if (getenv("VOLATILE_DISK_US")) usleep(atoi(getenv("VOLATILE_DISK_US")));
+    if (getenv("VOLATILE_DISK_US")) {
+        static _Atomic char writes[1 << 20];
+        if (writes[file]++) abort();
+        usleep(atoi(getenv("VOLATILE_DISK_US")));
+        writes[file]--;
+    }
     if (fcntl(file, F_GETFL) & O_DSYNC) return syscall(SYS_pwrite64, file, bytes, size, at);
 
     struct cached *write = malloc(sizeof *write), **last = &cache;
