@@ -14,7 +14,8 @@ Each frame's header says how many earlier writes were still in flight, up to thr
 - The next start writes where the broken one lay. Frames with lower numbers after that place have always been skipped, so the dropped write stays dropped.
 - The mark is level with a disk that is ahead of it by the writes in flight.
 
-**The price.** After a reboot, damage to the last write passed for a torn end. Now damage to the writes that it overlapped does too. The replica is unproven, as before.
+**The price.** After a reboot, damage to the last write passed for a torn end. Now damage to the writes that it overlapped does too. The replica is unproven, as before, and gets them back from its peers.
+A single broker [has none](bugs/two-flaws-of-overlapping-writes.md), so its writes do not overlap. Each overlapping write opens its file anew, which the figures below do not include.
 
 Writes overlap only if one takes 0.3 ms or more, and only while those that overlap take under 1.25 times as long as the others (`broker/overlapping_writes.rs`).
 

@@ -606,3 +606,4 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Over a slow bucket a log holds twice as much as it did](what-the-looks-cost-over-a-slow-bucket.md).
 - [A late copy of an aborted batch was stored after an undeletion](a-late-copy-after-an-undeletion.md).
 - [Shards that crowded three short disks were not spread again](shards-that-crowded-three-short-disks.md).
+- [Overlapping writes hid a failure, and damage on a single broker](two-flaws-of-overlapping-writes.md).

@@ -28,9 +28,10 @@ from kits.file_systems import (
     forget_if_ended,
     run,
     said_by,
+    troubles_of,
 )
 from kits.late_commands import sleep_until
-from kits.old_disks import holds_within, reboot
+from kits.old_disks import holds_within, kill_at_once, reboot
 from kits.topics import create
 from traffic import Topic
 
@@ -157,6 +158,40 @@ def test_a_write_that_overtakes_a_lost_one_is_neither_acknowledged_nor_recovered
     disks, monkeypatch, start_cluster, is_rebooted
 ):
     monkeypatch.setenv("VOLATILE_DISK_US", "20000")
+    cluster = start_cluster(shards=1, settings=LARGE_LOGS_ALONE | {"log.compress": "false"})
+    topic, later = Topic(cluster, partitions=1), b"Yt3-overtakes_5Lp"
+    topic.write(100)
+    cluster.wait_in_sync()
+    leader = cluster.leader()
+
+    disks.hold(cluster.brokers)
+    with ThreadPoolExecutor() as threads:
+        try:
+            answers = [threads.submit(acknowledged_at, leader, topic.name, MARKER.encode())]
+            wait_until(lambda: disks.are_holding(cluster.brokers), "the write to reach the disks")
+            answers.append(threads.submit(acknowledged_at, leader, topic.name, later))
+            wait_until(lambda: all(segments_hold(it, later) for it in cluster.brokers), "the next write to overtake it")
+            assert not wait(answers, timeout=1).done
+        finally:
+            kill_at_once(*cluster.brokers)
+    disks.release()
+
+    # The second start is after more writes.
+    for _ in range(2):
+        if is_rebooted:
+            cluster.lose_marks(*cluster.brokers)
+        for broker in cluster.brokers:
+            broker.restart()
+        cluster.wait_in_sync()
+        topic.write(10)
+        assert topic.bounds(0) == (0, topic.count())
+        topic.check()
+        kill_at_once(*cluster.brokers)
+
+
+def test_a_single_broker_notices_damage_to_any_write_but_its_last(disks, monkeypatch, start_cluster):
+    """It has no peer from which to get back a write that it took for torn, so its writes do not overlap."""
+    monkeypatch.setenv("VOLATILE_DISK_US", "20000")
     cluster = start_cluster(brokers=1, shards=1, settings=LARGE_LOGS_ALONE | {"log.compress": "false"})
     (broker,), topic, later = cluster.brokers, Topic(cluster, partitions=1), b"Yt3-overtakes_5Lp"
     topic.write(100)
@@ -167,23 +202,25 @@ def test_a_write_that_overtakes_a_lost_one_is_neither_acknowledged_nor_recovered
             answers = [threads.submit(acknowledged_at, broker, topic.name, MARKER.encode())]
             wait_until(lambda: disks.are_holding([broker]), "the write to reach the disk")
             answers.append(threads.submit(acknowledged_at, broker, topic.name, later))
-            wait_until(lambda: segments_hold(broker, later), "the next write to overtake it")
-            assert not wait(answers, timeout=1).done
+            holds_within(1, lambda: segments_hold(broker, later))
         finally:
-            broker.kill()
-    disks.release()
-
-    # The second start is after more writes.
-    for _ in range(2):
-        if is_rebooted:
-            cluster.lose_marks(broker)
-        broker.restart()
-        cluster.wait_in_sync()
-        topic.write(10)
-        assert topic.bounds(0) == (0, topic.count())
-        topic.check()
+            disks.release()
+        # No further write may show that these two were durable.
+        assert [it.result() for it in answers] == [100, 101]
         broker.kill()
+    cluster.lose_marks(broker)
+    for file in broker.data_dir.glob("segment-*"):
+        if (at := file.read_bytes().find(MARKER.encode())) >= 0:
+            with open(file, "r+b") as opened:
+                os.pwrite(opened.fileno(), b"?", at)
+
     broker.restart()
+
+    def names_the_damage():
+        assert acknowledged_at(broker, topic.name, b"a probe") is None, "it has dropped acknowledged records in silence"
+        return "damaged in entry" in str(troubles_of(broker))
+
+    wait_until(names_the_damage, "it to name the damage")
 
 
 def cut_the_power(cluster, drives, seed):

@@ -65,6 +65,9 @@ struct State {
     /// The log's thread has let go of the log to make a write.
     is_away: bool,
     is_helped: bool,
+    /// After a reboot, damage to a write that the last one overlapped passes for a torn end. Only a peer can
+    /// give back what that drops, so a single broker's writes do not overlap.
+    has_peers: bool,
     /// How many threads wait for the log with a write that they have made.
     returning: usize,
     flushes: Vec<(Address, Flush)>,
@@ -137,6 +140,7 @@ impl LogThread {
             is_lent: false,
             is_away: false,
             is_helped: false,
+            has_peers: false,
             returning: 0,
             flushes: Vec::new(),
             is_wanted: true,
@@ -189,6 +193,8 @@ impl LogThread {
             let (now, told) = (Instant::now(), log.space());
             if now >= look_at {
                 log.look_at_disk()?;
+                let brokers = self.node.view().catalog.brokers().len();
+                self.lock().has_peers = brokers > 1;
                 look_at = now + LOOK_AT_DISK_EVERY;
             }
             let quiet_for = now.saturating_duration_since(self.lock().written_at);
@@ -390,7 +396,7 @@ impl State {
     }
 
     fn may_overlap(&self, now: Instant) -> bool {
-        !self.is_closed && self.overlapping_writes.are_allowed(now)
+        !self.is_closed && self.has_peers && self.overlapping_writes.are_allowed(now)
     }
 
     /// The log is free, and a write that began now would not have to wait for those in flight.
