@@ -56,6 +56,11 @@ At twice its rate, `one-shard` took only 162 of 219 MB/s. The shard threads were
 
 **A spare follower,** which is sent its entries in runs, was left out. It cannot hold back a follower that has readers, and in `production` all have.
 
+## Reads that ride on the replication
+
+This was built for `production`, and is not in. On a busy log, a follower asks for the read index when it acknowledges, and the leader answers when it next appends. Fetches and their timers wait for the follower's next turn.
+Two pairs of small runs on a crowded machine showed nothing. The shard threads took 1.94 and 1.62 cores without it, and 1.73 and 1.75 with it.
+
 ## What was not built
 
 | option | why not |
