@@ -20,7 +20,7 @@ A single broker [has none](bugs/two-flaws-of-overlapping-writes.md), so its writ
 Writes overlap only if one takes 0.3 ms or more, and only while those that overlap take under 1.25 times as long as the others (`broker/overlapping_writes.rs`).
 
 **Checks.** The log's model of faults and the simulator make the writes in any order. The log's tests caught six new planted bugs.
-A seventh let a segment's first write be overlapped, and no test failed. Recovery seems to cope with that, so the rule is only a precaution, and no test holds it.
+A seventh let a segment's first write be overlapped, and no test failed. Recovery seems to cope with that, so the rule is only a precaution. `no_write_overlaps_the_first_of_a_segment` now holds it.
 
 ## Figures
 

@@ -57,6 +57,22 @@ fn no_write_overlaps_another_until_version_7_is_on_the_disk() {
 }
 
 #[test]
+fn no_write_overlaps_the_first_of_a_segment() {
+    let (disk, mut log) = at_version(ClusterVersion::SEVENTH);
+    let segment_of = |index| disk.find(label(A, 1, index).as_bytes()).unwrap().0;
+    let mut alone = 0;
+    for index in 2.. {
+        drop(begin(&mut log, index..=index));
+        alone += u32::from(!log.may_overlap());
+        log.finish_all_writes().unwrap();
+        if segment_of(index) != segment_of(1) {
+            break;
+        }
+    }
+    assert_eq!(alone, 1);
+}
+
+#[test]
 fn a_crash_keeps_the_writes_before_the_first_that_is_lost_and_doubts_nothing() {
     for (landed, loses_power) in (0..16u32).flat_map(|it| [(it, false), (it, true)]) {
         let (disk, mut log) = at_version(ClusterVersion::SEVENTH);
