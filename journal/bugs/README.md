@@ -607,3 +607,4 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A late copy of an aborted batch was stored after an undeletion](a-late-copy-after-an-undeletion.md).
 - [Shards that crowded three short disks were not spread again](shards-that-crowded-three-short-disks.md).
 - [Overlapping writes hid a failure, and damage on a single broker](two-flaws-of-overlapping-writes.md).
+- [Overload caused elections](overload-and-elections.md).

@@ -7,6 +7,7 @@
 //! Invariant (I12): only a replica whose disk is current campaigns or votes.
 
 mod ouster;
+mod starvation;
 mod timer;
 
 use weir_log::{Standing, footprint};
@@ -157,6 +158,13 @@ impl Election {
                 raft.raft_rs.step_down();
             }
             self.timer.give_way(raft.now, withdraws);
+        } else if campaign == Campaign::PreVote
+            && last < raft.store().last
+            && !has_live_leader
+            && raft.raft_rs.leader().is_some()
+        {
+            // Both miss the leader, and only this one can win.
+            self.timer.campaign_now(raft.now);
         }
     }
 

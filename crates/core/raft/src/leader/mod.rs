@@ -144,10 +144,16 @@ impl LeaderState {
     }
 
     /// Looked at once in each heartbeat, and not before the voters have had the time to answer.
-    pub fn has_lost_quorum(&self, raft: &RaftCore, patient_until: Moment) -> bool {
-        let grace = (self.since + raft.config.timing.election_max).max(patient_until);
+    pub fn has_lost_quorum(
+        &self,
+        raft: &RaftCore,
+        timeout: Duration,
+        patient_until: Moment,
+    ) -> bool {
+        let grace = (self.since + timeout).max(patient_until);
+        let is_live = |(_, it): &(_, &Follower)| it.was_heard_within(timeout, raft.now);
         raft.now >= self.heartbeat_at.max(grace)
-            && !is_quorum(raft, self.followers().live_voters(raft).count())
+            && !is_quorum(raft, self.followers().voters(raft).filter(is_live).count())
     }
 
     /// Voters whose disks are full or stalled still answer heartbeats. Whoever waits for an entry,

@@ -193,6 +193,7 @@ impl Replica {
     /// proves nothing. Not twice running, or a loop that is always late would never time out.
     fn excuse_oversleeping(&mut self) {
         let (now, heartbeat) = (self.raft.now, self.raft.config.timing.heartbeat);
+        self.election.timer.note_turn(now, self.wake);
         self.overslept = !self.overslept && now - self.wake > heartbeat;
         if self.overslept {
             self.election.timer.be_patient_until(now + heartbeat);
@@ -246,7 +247,8 @@ impl Replica {
 
     fn run_leader(&mut self) -> Moment {
         let Role::Leader(leader) = &mut self.role else { return Moment::NEVER };
-        if leader.has_lost_quorum(&self.raft, self.election.timer.patient_until()) {
+        let timer = &self.election.timer;
+        if leader.has_lost_quorum(&self.raft, timer.quorum_timeout(), timer.patient_until()) {
             let silent = leader.silent_voters(&self.raft);
             self.step_down(StepDownReason::LostQuorum { silent });
             return self.raft.now;

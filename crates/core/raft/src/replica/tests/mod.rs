@@ -4,6 +4,7 @@
 //! failed too. A cluster seldom gets there, so it would not notice if the rule were gone.
 
 mod disks;
+mod elections;
 mod raft;
 mod rejoining;
 mod repairing;
