@@ -608,3 +608,4 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Shards that crowded three short disks were not spread again](shards-that-crowded-three-short-disks.md).
 - [Overlapping writes hid a failure, and damage on a single broker](two-flaws-of-overlapping-writes.md).
 - [Overload caused elections](overload-and-elections.md).
+- [Bringing clients back from a silent machine](a-silent-machine.md).

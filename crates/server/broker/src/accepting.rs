@@ -37,7 +37,7 @@ use crate::node_handle::NodeHandle;
 use crate::security::{Certified, ClientTls};
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
-use crate::{descriptors, silent_peers};
+use crate::{descriptors, silent_leaders, silent_peers};
 
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.
@@ -109,6 +109,7 @@ impl Acceptor {
         if ports.iter().any(|port| port.listener.methods.certificate) {
             tokio::spawn(acceptor.clone().hang_up_on_revoked_certificates());
         }
+        tokio::spawn(silent_leaders::watch(acceptor.node.clone()));
         tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }

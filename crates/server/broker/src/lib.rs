@@ -12,7 +12,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_peers` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_leaders`, `silent_peers` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
@@ -62,6 +62,7 @@ mod security;
 mod settings;
 mod shard_threads;
 mod short_pauses;
+mod silent_leaders;
 mod silent_peers;
 mod socket;
 mod status;

@@ -178,6 +178,10 @@ impl Backend for NodeClient {
         self.shared.node.probed.borrow().get(&silent).copied().unwrap_or(Probed::NotYet)
     }
 
+    fn silent_leader_is_replaced(&self) -> impl Future<Output = ()> + 'static {
+        crate::silent_leaders::next_replacement(self.shared.node.silent_leader_replaced.subscribe())
+    }
+
     fn received(&self, not_before: Option<Instant>) -> Received {
         self.pauses.received(self.view().catalog.version(), not_before)
     }

@@ -29,6 +29,7 @@ pub(crate) struct NodeHandle {
     pub versions: Versions,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
+    pub silent_leader_replaced: watch::Sender<()>,
     /// Whether the port of `[kafka]` listens.
     pub listens: watch::Sender<bool>,
     mailboxes: Arc<Mailboxes>,
@@ -61,8 +62,9 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, probed, listens, mailboxes) = Default::default();
-        let this = Self { me, clock, views, versions, probed, listens, mailboxes };
+        let (versions, probed, silent_leader_replaced, listens, mailboxes) = Default::default();
+        let this =
+            Self { me, clock, views, versions, probed, silent_leader_replaced, listens, mailboxes };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);

@@ -31,6 +31,8 @@ pub enum Closed {
     Replaced,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
+    #[error("another broker has gone silent, and closing makes the client ask who leads now")]
+    LeaderWentSilent,
     #[error(
         "the client sat on memory, with requests or unread responses, and its user had no more"
     )]
@@ -116,6 +118,7 @@ impl Closed {
             | Self::SearchUnfinished
             | Self::Replaced
             | Self::CutOff
+            | Self::LeaderWentSilent
             | Self::Behind => "sent_elsewhere",
         }
     }

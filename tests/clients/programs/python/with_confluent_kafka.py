@@ -108,7 +108,8 @@ def produce():
     for line in sys.stdin:
         for _, timestamp, fields in parse_records(line):
             producer.produce(job.topic, timestamp=timestamp, on_delivery=report, **fields)
-        producer.flush()
+        producer.flush(-1 if getattr(job, "flush", True) else 0)
+    producer.flush()
 
 
 def consume():

@@ -10,6 +10,7 @@
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
 //! | `last_commits` | aiokafka | never join again, if it is put out while it holds a partition that no longer exists |
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
+//! | `silent_leaders` | librdkafka, franz-go, kafka-python, aiokafka | wait out its timeout at a leader that is frozen or off |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
@@ -25,6 +26,7 @@ pub mod last_commits;
 pub mod pipelining;
 pub mod profile;
 pub mod reconnecting;
+pub mod silent_leaders;
 pub mod stranded;
 pub mod unheard_coordinators;
 pub mod unsent_offsets;

@@ -1,0 +1,86 @@
+"""Clients leave a broker that is frozen, and so closes no connection, without waiting out their timeouts."""
+
+import contextlib
+import re
+
+import pytest
+from confluent_kafka import Consumer, Producer, TopicPartition
+
+import raw_kafka
+from cluster import SMALL_LOG, http, wait_until
+from stock import LIBRDKAFKA
+from topic import PARTITIONS, Topic
+
+pytestmark = pytest.mark.weir_only
+
+
+def wait_until_leads_are_home(cluster):
+    cluster.wait_in_sync()
+    cluster.wait_for_all(lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the leads")
+
+
+def hang_ups(broker):
+    counts = re.findall(r'reason="sent_elsewhere"[^ ]* (\d+)', http(f"{broker.admin}/metrics"))
+    assert counts
+    return sum(map(int, counts))
+
+
+def test_librdkafka_reads_past_a_frozen_leader_and_an_idle_client_keeps_its_connection(start_cluster):
+    def write_and_read(value):
+        producer, read = Producer({"bootstrap.servers": survivor.kafka}), set()
+        for partition in range(PARTITIONS):
+            producer.produce(topic.name, value, partition=partition)
+        assert producer.flush(100) == 0
+
+        def has_read_all():
+            read.update((it.partition(), it.value()) for it in consumer.consume(10, 0.1))
+            return read == {(partition, value) for partition in range(PARTITIONS)}
+
+        wait_until(has_read_all, "the reader")
+
+    cluster = start_cluster(settings=SMALL_LOG)
+    wait_until_leads_are_home(cluster)
+    survivor, frozen, _ = cluster.brokers
+    with Topic(cluster.bootstrap).create() as topic, raw_kafka.connect(survivor.kafka) as idle:
+        # By itself it would wait for longer than the test does.
+        settings = {"bootstrap.servers": cluster.bootstrap, "group.id": topic.group, "socket.timeout.ms": 300_000}
+        with contextlib.closing(Consumer(settings | {"enable.auto.commit": False})) as consumer:
+            consumer.assign([TopicPartition(topic.name, it, 0) for it in range(PARTITIONS)])
+            write_and_read(b"before")
+            frozen.pause()
+            wait_until(lambda: hang_ups(survivor), "a hang-up")
+            write_and_read(b"after")
+            frozen.resume()
+        idle.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            idle.recv(1)
+
+
+@pytest.mark.parametrize("idempotent", [False, True])
+def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_cluster, idempotent):
+    def stream_until_acknowledged():
+        def stream():
+            producer.tell(topic.new_records(20))
+            return wanted <= {it["key"] for it in producer.events("acked")}
+
+        producer.tell(topic.new_records(40))
+        wanted = set(topic.given)
+        wait_until(stream, "acknowledgements before the client's own timeout", seconds=55, every=0.05)
+
+    cluster = start_cluster(settings=SMALL_LOG)
+    wait_until_leads_are_home(cluster)
+    with Topic(cluster.bootstrap).create() as topic:
+        producer = topic.start(LIBRDKAFKA, "produce", flush=False, idempotent=idempotent)
+        stream_until_acknowledged()
+        partitions = topic.observer.admin.list_topics(topic.name, timeout=60).topics[topic.name].partitions
+        cluster.brokers[1].pause()
+        stream_until_acknowledged()
+        producer.finish()
+        cluster.brokers[1].kill()
+        assert not producer.events("failed")
+        topic.acks = producer.events("acked")
+        stored = topic.check_stored(LIBRDKAFKA, repeats_allowed=not idempotent)
+        firsts = list(dict.fromkeys((it.partition, int(it.key[1:])) for it in stored))
+        assert firsts == sorted(firsts)
+        healthy = [it.key for it in stored if partitions[it.partition].leader != 1]
+        assert healthy and len(healthy) == len(set(healthy)), "a leader that stayed has a record twice"
