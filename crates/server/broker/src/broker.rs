@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use weir_archive::{CompactionConfig, CompactionStats, MaintenanceConfig, compact};
-use weir_bucket::S3Bucket;
+use weir_bucket::{S3Bucket, Uplink};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{Accounts, BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
 use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
@@ -126,6 +126,7 @@ struct Broker<'a> {
     cold: ColdReader,
     /// Likewise, and so that no other work waits for a connection that its threads serve.
     compaction_bucket: Arc<S3Bucket>,
+    uplink: Uplink,
     compaction: Arc<std::sync::Mutex<CompactionStats>>,
     bytes_by_rack: BytesByRack,
     meters: Meters,
@@ -144,7 +145,8 @@ impl<'a> Broker<'a> {
         config: NodeConfig,
         node: NodeHandle,
     ) -> Result<Self> {
-        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let uplink = Uplink::default();
+        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink));
         let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
         let cold_threads = pools.cold.handle().clone();
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
@@ -161,7 +163,8 @@ impl<'a> Broker<'a> {
             bucket,
             cold_bucket,
             cold,
-            compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?),
+            compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink)),
+            uplink,
             compaction: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
@@ -204,6 +207,7 @@ impl<'a> Broker<'a> {
             connections: self.connections.clone(),
         };
         pools.background.spawn(gauges.report());
+        pools.background.spawn(crate::link_watch::watch(node.clone(), self.uplink.clone()));
         Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))
     }
 

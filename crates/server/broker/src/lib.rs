@@ -15,6 +15,7 @@
 //! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_leaders`, `silent_peers` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
+//! | what is nearly used up | `saturation`, `congestion`, `link_watch` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
 //! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
@@ -32,6 +33,7 @@ mod client_threads;
 mod clock;
 mod cold_alarm;
 mod compaction;
+mod congestion;
 mod connection_counts;
 mod connection_slots;
 mod costly_sum;
@@ -40,6 +42,7 @@ mod driver;
 mod entry_ticks;
 mod founding;
 mod last_heard;
+mod link_watch;
 mod log_thread;
 mod mailbox;
 mod maintenance;

@@ -12,6 +12,7 @@ use weir_node::{
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
+use crate::congestion::Congestion;
 use crate::mailbox::Mailbox;
 use crate::versions::Versions;
 
@@ -27,6 +28,7 @@ pub(crate) struct NodeHandle {
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
+    pub congestion: Congestion,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     pub silent_leader_replaced: watch::Sender<()>,
@@ -62,9 +64,19 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, probed, silent_leader_replaced, listens, mailboxes) = Default::default();
-        let this =
-            Self { me, clock, views, versions, probed, silent_leader_replaced, listens, mailboxes };
+        let (versions, congestion, probed, silent_leader_replaced, listens, mailboxes) =
+            Default::default();
+        let this = Self {
+            me,
+            clock,
+            views,
+            versions,
+            congestion,
+            probed,
+            silent_leader_replaced,
+            listens,
+            mailboxes,
+        };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);

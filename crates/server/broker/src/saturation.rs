@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::Role;
-use weir_node::{Event, LogReport};
+use weir_node::Event;
 
 use crate::client_threads::Dealer;
 use crate::connection_counts::ConnectionCounts;
@@ -48,15 +48,13 @@ impl Gauges {
         let ColdConfig { memory, bytes_per_s, .. } = self.cold_config;
         let most = (memory / QUICKEST_TURNOVER.as_secs()).min(bytes_per_s.unwrap_or(!0) / 2);
         let (view, connections) = (self.node.view(), self.connections.totals());
-        let is_filling =
-            |it: &LogReport| it.leader == Some(self.node.me) && it.fullness > FULLEST_LOG;
         // While the bucket is down, no other leader could seal either.
         let has_bucket = view.brokers.get(&self.node.me).is_some_and(|it| it.bucket.is_in_reach);
         let signs = [
             (is_full(Role::Producer), "a producers' thread is full"),
             (is_full(Role::Consumer), "a consumers' thread is full"),
             (downloads_per_s > most as f64 || is_full(Role::Replayer), "history is being replayed"),
-            (has_bucket && view.logs.values().any(is_filling), "sealing is behind"),
+            (has_bucket && view.fullest_log(self.node.me) > FULLEST_LOG, "sealing is behind"),
             (connections.serving > connections.limit / 2, "half of its connections are taken"),
         ];
         signs.into_iter().find_map(|(holds, sign)| holds.then_some(sign))

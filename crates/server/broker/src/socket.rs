@@ -6,7 +6,7 @@
 //! Invariant: only the thread that last used a socket watches it, so no other is woken for its bytes.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -85,6 +85,10 @@ impl Tcp {
         let watcher = Handle::current().id();
         let (last_heard, must_reset, last_read, ahead) = Default::default();
         Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, ahead }
+    }
+
+    pub fn descriptor(&self) -> Option<RawFd> {
+        self.stream.as_ref().map(AsRawFd::as_raw_fd)
     }
 
     /// As a stream that the caller's runtime watches.

@@ -29,6 +29,34 @@ pub fn since_last_bytes(_socket: RawFd) -> Option<Duration> {
     None
 }
 
+/// How a socket's sending has gone so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sending {
+    /// Bytes that have been written, and that TCP still holds back.
+    pub unsent: u64,
+    pub acknowledged: u64,
+    /// For how long in all the other end has had no room.
+    pub waited_for_receiver: Duration,
+    /// The shortest of late.
+    pub round_trip: Duration,
+}
+
+#[cfg(target_os = "linux")]
+pub fn sending(socket: RawFd) -> Option<Sending> {
+    let info = tcp_info(socket)?;
+    Some(Sending {
+        unsent: info.tcpi_notsent_bytes.into(),
+        acknowledged: info.tcpi_bytes_acked,
+        waited_for_receiver: Duration::from_micros(info.tcpi_rwnd_limited),
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn sending(_socket: RawFd) -> Option<Sending> {
+    None
+}
+
 /// False if the other end has reset it, and `None` if that has not ended it.
 #[cfg(target_os = "linux")]
 pub fn has_ended_in_order(socket: RawFd) -> Option<bool> {

@@ -31,6 +31,8 @@ pub enum Event {
     WroteSegment(SegmentEnd),
     /// What a leader needs and this broker has nearly used up, outside the machines.
     Saturated(Option<&'static str>),
+    /// Entries for several peers are waiting for this broker's link.
+    LinkFull,
     /// Whether some peer hears another process under this broker's id, and so turns this one away.
     Duplicate(bool),
     /// A broker of a later generation of this cluster has been turned away.

@@ -225,6 +225,12 @@ impl LogReport {
 }
 
 impl View {
+    /// The largest share of its quota that a log which this broker leads has used.
+    pub fn fullest_log(&self, leader: BrokerId) -> f32 {
+        let led = self.logs.values().filter(|it| it.leader == Some(leader));
+        led.map(|it| it.fullness).fold(0.0, f32::max)
+    }
+
     /// Two of three voters can keep a leader in a corner of a large cluster. If it misses as many
     /// brokers as it hears, the fault is more likely here than there, and it plans nothing.
     ///

@@ -19,6 +19,8 @@ const TOO_MUCH: u32 = 28;
 #[derive(Default)]
 pub(crate) struct Pressure {
     level: u32,
+    /// Since the last tick.
+    has_filled_link: bool,
     /// What the broker's threads say is nearly used up.
     pub saturated: Option<&'static str>,
 }
@@ -26,6 +28,7 @@ pub(crate) struct Pressure {
 impl Pressure {
     /// Call once in each tick, with the longest wait that a peer would have been spared.
     pub fn tick(&mut self, queueing: Duration) {
+        self.has_filled_link = false;
         let late = MOST_IN_A_TICK.min(queueing.div_duration_f32(QUEUE) as u32);
         self.level = match late.max(self.saturated.map_or(0, |_| SATURATED)) {
             0 => self.level.saturating_sub(EASES_BY),
@@ -33,8 +36,16 @@ impl Pressure {
         };
     }
 
+    /// That is no hiccup, and its queue grows with every moment that the leads stay.
+    pub fn link_is_full(&mut self) {
+        self.has_filled_link = true;
+    }
+
     /// Its cause, if the broker has too much to do.
     pub fn too_much(&self) -> Option<&'static str> {
+        if self.has_filled_link {
+            return Some("its link is full");
+        }
         (self.level == TOO_MUCH).then(|| self.saturated.unwrap_or("producers wait in a queue"))
     }
 }

@@ -168,6 +168,15 @@ fn leads_come_to_rest_under_a_heavy_load_and_under_bursts() {
 }
 
 #[test]
+fn a_full_link_is_too_much_at_once_and_only_while_it_lasts() {
+    let mut pressure = Pressure::default();
+    pressure.link_is_full();
+    assert_eq!(pressure.too_much(), Some("its link is full"));
+    pressure.tick(Duration::ZERO);
+    assert_eq!(pressure.too_much(), None);
+}
+
+#[test]
 fn only_a_lasting_queue_is_pressure() {
     let too_much_after_ms = |waits_ms: &[u64], saturated| {
         let mut pressure = Pressure::default();

@@ -212,6 +212,10 @@ impl Machine for Node {
                 self.bucket_check.has_segment(end);
             }
             Event::Saturated(what) => self.health.pressure.saturated = what,
+            Event::LinkFull => {
+                self.health.pressure.link_is_full();
+                self.housekeeping_at = now;
+            }
             Event::Duplicate(duplicate) => {
                 self.weigh(now, Evidence::Duplicate(duplicate));
                 self.announce_at = now;

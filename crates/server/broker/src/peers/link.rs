@@ -17,6 +17,7 @@ use weir_node::{Event, Lane, PeerMessage};
 use weir_types::BrokerId;
 
 use super::{Peers, Socket, frame, receipts};
+use crate::congestion::Watched;
 use crate::mailbox::Mailbox;
 
 const QUEUE_BYTES: usize = 128 << 20;
@@ -80,11 +81,13 @@ impl Link {
             }
             let address = peers.shared.known.borrow()[&to].addresses.to_dial(dials);
             if !peers.is_switched_off(to)
-                && let Ok((answered, stream)) = peers.dial(&address).await
+                && let Ok((answered, mut stream)) = peers.dial(&address).await
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let traffic = self.clone().carry(stream);
+                let socket = super::tcp(&mut stream).descriptor().filter(|_| lane == Lane::Data);
+                let watched = socket.map(|it| peers.shared.node.congestion.watch(it));
+                let traffic = self.clone().carry(stream, watched);
                 let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
@@ -98,8 +101,9 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, stream: Socket) -> io::Error {
-        let (reader, writer) = tokio::io::split(stream);
+    async fn carry(self: Arc<Self>, mut stream: Socket, _watched: Option<Watched>) -> io::Error {
+        // Borrowed, so that the watch ends before the socket's number is free.
+        let (reader, writer) = tokio::io::split(&mut stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
         let ping = || self.push(vec![Bytes::from_static(&frame::PING)]);

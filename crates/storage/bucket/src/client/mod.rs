@@ -6,6 +6,7 @@ mod memory;
 mod pace;
 mod s3;
 mod silence;
+mod uplink;
 mod window;
 
 use std::ops::Range;
@@ -22,6 +23,7 @@ pub use backoff::{Backoff, retry};
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pacer;
 pub use s3::{BucketConfig, BucketLatencies, S3Bucket};
+pub use uplink::Uplink;
 pub(crate) use window::Rank;
 pub use window::UploadWindow;
 

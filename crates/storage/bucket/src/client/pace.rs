@@ -22,7 +22,7 @@ const PIECE_BYTES: usize = 64 << 10;
 const LEAST_TURN: Duration = Duration::from_millis(4);
 const MOST_PIECES_IN_A_TURN: u64 = 4;
 /// Timers ring late, and at a high rate several pieces fall due meanwhile.
-const TIMER_SLACK: Duration = Duration::from_millis(2);
+pub(super) const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// Keeps an upload to its [`Pace`]. Shared by all the PUTs of that upload, and by whoever may
 /// want to hurry it.
@@ -123,9 +123,6 @@ struct Paced<'a> {
 #[async_trait]
 impl Bucket for Paced<'_> {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
-        if self.pace.time_left().is_zero() {
-            return self.bucket.create(key, parts).await;
-        }
         self.bucket.create_at(self.pace.clone(), key, parts).await
     }
 

@@ -32,7 +32,9 @@ use self::http::{Connection, Http};
 use self::request::{Request, checksum};
 use super::answer::{Answer, Ending, Receipt, WHOLE};
 use super::silence::{SHORTEST_SILENCE, SentAt, no_answer, unless_silent};
-use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
+use super::{
+    Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer, Uplink,
+};
 
 /// After many deletions S3 gives short or empty pages that are not the last. More than this is a loop.
 const MOST_SHORT_PAGES: usize = 1000;
@@ -46,6 +48,7 @@ pub struct S3Bucket {
     latencies: Mutex<BucketLatencies>,
     /// The date of the last answer that was believed.
     date: Mutex<Option<Timestamp>>,
+    uplink: Uplink,
 }
 
 /// Of the requests that have ended, well or not. A PUT that Weir paces is timed from its last byte.
@@ -63,8 +66,13 @@ type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
-        let (hedges, early_hedges, counts, latencies, date) = Default::default();
-        Ok(Self { http: Http::new(config)?, hedges, early_hedges, counts, latencies, date })
+        let (hedges, early_hedges, counts, latencies, date, uplink) = Default::default();
+        Ok(Self { http: Http::new(config)?, hedges, early_hedges, counts, latencies, date, uplink })
+    }
+
+    /// Its PUTs that have a pace also give way on that link, even once they are hurried.
+    pub fn behind(self, uplink: &Uplink) -> Self {
+        Self { uplink: uplink.clone(), ..self }
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -99,7 +107,10 @@ impl S3Bucket {
         let send = |connection, pace: Option<Pacer>, sent_at: SentAt, watch: Standstill| async move {
             self.count().puts += 1;
             let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
-            let pieces = watch.watch(pace.unwrap_or_else(at_once).dole_out(parts.to_vec()));
+            let uplink = if pace.is_some() { self.uplink.clone() } else { Uplink::default() };
+            let pieces = pace.unwrap_or_else(at_once).dole_out(parts.to_vec());
+            // To give way is no standstill, or a full link would get hedges too.
+            let pieces = watch.watch(pieces.then(move |piece| uplink.clone().pass(piece)));
             let pieces = pieces.inspect(move |_| sent_at.renew()).map(Ok::<_, Infallible>);
             let put = async {
                 let head = self.http.send(connection, request, Body::wrap_stream(pieces)).await?;
