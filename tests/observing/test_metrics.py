@@ -7,6 +7,7 @@ import shutil
 import ssl
 import struct
 import subprocess
+import time
 import urllib.error
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +65,24 @@ def test_every_alert_names_a_runbook_that_exists():
     assert set(re.findall(r"runbook: (.*)", ALERTS.read_text())) <= set(headings)
 
 
+def test_an_acknowledgement_is_timed_from_its_arrival_in_the_socket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(1)
+    request = raw_kafka.produce_frame(topic.name, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
+    with raw_kafka.connect(broker.kafka) as link, link.makefile("rb") as answers:
+        link.sendall(request)
+        assert raw_kafka.produce_error(topic.name, raw_kafka.receive(answers)) == 0
+        before = totals(cluster)
+        broker.pause()
+        link.sendall(request)
+        time.sleep(1)
+        broker.resume()
+        assert raw_kafka.produce_error(topic.name, raw_kafka.receive(answers)) == 0
+    wait_for(cluster, "weir_ack_seconds_count", lambda count: count == 3)
+    assert totals(cluster)["weir_ack_seconds_sum"] - before["weir_ack_seconds_sum"] >= 1
+
+
 def test_what_is_produced_sealed_and_read_is_counted(start_cluster):
     cluster = start_cluster(settings={"seal.interval": "1s"})
     topic = Topic(cluster, partitions=6)
@@ -72,8 +91,9 @@ def test_what_is_produced_sealed_and_read_is_counted(start_cluster):
     wait_for(cluster, "weir_ack_seconds_count", lambda batches: 600 <= batches < 700)
     now = totals(cluster)
     assert 600_000 < now["weir_produced_bytes_total"] < 800_000
-    stages = now["weir_ack_intake_seconds_sum"] + now["weir_ack_commit_seconds_sum"]
-    assert stages > 0 and abs(now["weir_ack_seconds_sum"] - stages) < 1e-6
+    for stage in ["intake", "commit"]:
+        assert now[f"weir_ack_{stage}_seconds_count"] == now["weir_ack_seconds_count"]
+    assert 0 < now["weir_ack_commit_seconds_sum"] < now["weir_ack_seconds_sum"]
     assert now["weir_log_write_seconds_sum"] > 0
 
     cluster.wait_sealed()

@@ -85,6 +85,10 @@ impl Kernel for ClientSocket {
         })
     }
 
+    fn age_of_last_read(&self) -> Duration {
+        self.last_read.get().and_then(|stamp| stamp.elapsed().ok()).unwrap_or_default()
+    }
+
     fn has_unread_bytes(&self) -> bool {
         sockets::has_unread_bytes(self.socket)
     }

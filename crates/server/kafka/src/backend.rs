@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
@@ -31,6 +32,11 @@ pub enum Probed {
 pub trait Kernel: Send {
     /// When the bytes that were last read had come, at the latest.
     fn last_bytes(&self) -> Option<Received>;
+
+    /// The age of the newest of the bytes that were last read. It makes no system call, and is only for metrics.
+    fn age_of_last_read(&self) -> Duration {
+        Duration::ZERO
+    }
 
     fn has_unread_bytes(&self) -> bool;
 

@@ -38,6 +38,8 @@ struct Registry {
 pub struct ClientTotals {
     /// By API, from a request's arrival until its response is ready. Every API is there.
     pub requests: BTreeMap<String, Histogram>,
+    /// Of each acknowledged batch, from its request's arrival in the socket, or from the end of a quota's hold.
+    pub acks: Histogram,
     /// Of fetches, by `FetchSource::name`.
     pub fetches: BTreeMap<Cow<'static, str>, Histogram>,
     /// By API and then by Kafka's name for the error: the partitions of produces and fetches.
@@ -76,6 +78,7 @@ pub(crate) struct ThreadMeters(Arc<Mutex<Box<Tally>>>);
 #[derive(Debug)]
 pub(crate) struct Tally {
     requests: [Histogram; Api::ALL.len()],
+    acks: Histogram,
     fetches: [Histogram; FetchSource::ALL.len()],
     errors: BTreeMap<(Api, i16), u64>,
     denials: [u64; RESOURCES.len()],
@@ -109,8 +112,10 @@ impl Meters {
 
 impl ClientTotals {
     fn add(&mut self, tally: Tally, catalog: &Catalog) {
-        let Tally { requests, fetches, errors, denials, mismatches, topics, displaced } = tally;
+        let Tally { requests, acks, fetches, errors, denials, mismatches, topics, displaced } =
+            tally;
         self.mismatches += mismatches;
+        self.acks.add(acks);
         for (api, histogram) in Api::ALL.iter().zip(requests) {
             self.requests.entry(format!("{api:?}")).or_default().add(histogram);
         }
@@ -148,6 +153,10 @@ impl ThreadMeters {
 impl Tally {
     pub fn answered(&mut self, api: Api, took: Duration) {
         self.requests[api as usize].record(took, 1);
+    }
+
+    pub fn acknowledged(&mut self, batches: usize, took: Duration) {
+        self.acks.record(took, batches as u64);
     }
 
     pub fn withheld_a_mismatch(&mut self) {
@@ -188,6 +197,7 @@ impl Default for Tally {
     fn default() -> Self {
         Self {
             requests: std::array::from_fn(|_| Histogram::default()),
+            acks: Histogram::default(),
             fetches: Default::default(),
             errors: BTreeMap::new(),
             denials: Default::default(),

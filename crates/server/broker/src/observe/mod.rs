@@ -123,7 +123,11 @@ pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
     pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
     let slowdowns = Slowdowns::default();
-    pool.spawn(slowdowns.clone().watch(parts.node.clone(), parts.accounts.clone()));
+    pool.spawn(slowdowns.clone().watch(
+        parts.node.clone(),
+        parts.accounts.clone(),
+        parts.meters.clone(),
+    ));
     let observer = Observer {
         slowdowns,
         parts,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use weir_kafka::Accounts;
+use weir_kafka::{Accounts, Meters};
 use weir_node::NodeMetrics;
 use weir_types::Histogram;
 
@@ -43,13 +43,15 @@ impl Slowdowns {
         self.0.lock().expect("a panic ends the process").clone()
     }
 
-    pub async fn watch(self, node: NodeHandle, accounts: Accounts) {
-        let mut before = NodeMetrics::default();
+    pub async fn watch(self, node: NodeHandle, accounts: Accounts, meters: Meters) {
+        let (mut before, mut acks_before) = (NodeMetrics::default(), Histogram::default());
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let now = node.sample().await.metrics;
             let writers = |least| heaviest_writers(Busiest::here(&accounts).users, least);
-            let slow = slow_acks(&before, &now, || writers(LEAST_FLOOD));
+            let acks = meters.totals(&node.view().catalog).acks;
+            let slow = slow_acks(&before, &now, || writers(LEAST_FLOOD))
+                .or_else(|| slow_outside_the_shards(&acks_before, &acks));
             let found = [slow, filling(&node, || writers(LEAST_HEAVY))];
             let here = |it: Slowdown| Slowdown {
                 words: format!("at broker {}, {}", node.me, it.words),
@@ -57,7 +59,7 @@ impl Slowdowns {
             };
             let found = found.into_iter().flatten().map(here).collect();
             *self.0.lock().expect("a panic ends the process") = found;
-            before = now;
+            (before, acks_before) = (now, acks);
         }
     }
 }
@@ -67,18 +69,11 @@ fn slow_acks(
     now: &NodeMetrics,
     writers: impl Fn() -> Option<String>,
 ) -> Option<Slowdown> {
-    let count = |of: fn(&NodeMetrics) -> &Histogram, from: usize| {
-        let sum = |it: &NodeMetrics| of(it).counts[from..].iter().sum::<u64>();
-        sum(now).saturating_sub(sum(before))
-    };
+    let share = slow_share(&before.ack, &now.ack)?;
     let mean_millis = |of: fn(&NodeMetrics) -> &Histogram| {
-        (of(now).seconds - of(before).seconds) * 1e3 / count(of, 0).max(1) as f64
+        let count = of(now).count().saturating_sub(of(before).count());
+        (of(now).seconds - of(before).seconds) * 1e3 / count.max(1) as f64
     };
-    let first_slow = Histogram::BOUNDS_US.partition_point(|&it| it <= SLOW_MILLIS * 1000);
-    let (all, slow) = (count(|it| &it.ack, 0), count(|it| &it.ack, first_slow));
-    if all < FEWEST_JUDGED || slow * 100 <= all {
-        return None;
-    }
     let (turn, commit, write) = (
         mean_millis(|it| &it.intake),
         mean_millis(|it| &it.commit),
@@ -91,9 +86,29 @@ fn slow_acks(
         None if write > commit / 2.0 => format!("its disk takes {write:.0} ms for a write"),
         None => format!("its followers, or the links to them, take {commit:.0} ms"),
     };
-    let share = slow * 100 / all;
     let words = format!("{share}% of acknowledgements take over {SLOW_MILLIS} ms, because {why}");
     Some(Slowdown { words, is_flood: flood.is_some() })
+}
+
+/// For acknowledgements as the sockets see them, while the shards commit in good time.
+fn slow_outside_the_shards(before: &Histogram, now: &Histogram) -> Option<Slowdown> {
+    let share = slow_share(before, now)?;
+    let words = format!(
+        "{share}% of acknowledgements take over {SLOW_MILLIS} ms, because requests wait to be read \
+         or answered; it may be short of processors"
+    );
+    Some(Slowdown { words, is_flood: false })
+}
+
+/// In percent, if too many of the acknowledgements between the two readings were slow.
+fn slow_share(before: &Histogram, now: &Histogram) -> Option<u64> {
+    let count = |from: usize| {
+        let sum = |it: &Histogram| it.counts[from..].iter().sum::<u64>();
+        sum(now).saturating_sub(sum(before))
+    };
+    let first_slow = Histogram::BOUNDS_US.partition_point(|&it| it <= SLOW_MILLIS * 1000);
+    let (all, slow) = (count(0), count(first_slow));
+    (all >= FEWEST_JUDGED && slow * 100 > all).then(|| slow * 100 / all)
 }
 
 fn filling(node: &NodeHandle, writers: impl Fn() -> Option<String>) -> Option<Slowdown> {

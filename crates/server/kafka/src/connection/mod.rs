@@ -86,7 +86,7 @@ struct Connection<'a, B: Backend, S> {
     backlog: Option<Backlog>,
     /// Its last produce asked for an acknowledgement. Otherwise a hang-up gives nothing up.
     wants_acks: bool,
-    /// It keeps each request with when that was read.
+    /// It keeps each request with when that reached the socket.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
     belongs_here: &'a dyn Fn(ThreadWish) -> bool,
@@ -96,7 +96,9 @@ struct Connection<'a, B: Backend, S> {
     old_rules: OldRules,
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
-    last_read_at: Instant,
+    last_came_at: Instant,
+    /// A wait for a quota is meant, and so is no part of an acknowledgement's time.
+    throttled_until: Instant,
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
     has_had_change: bool,
@@ -143,7 +145,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             unsent_offsets: UnsentOffsets::default(),
             old_rules: OldRules::default(),
             turn_began: Instant::now(),
-            last_read_at: Instant::now(),
+            last_came_at: Instant::now(),
+            throttled_until: Instant::now(),
             has_new_change: false,
             has_had_change: false,
             tables_may_have_changed: true,
@@ -342,6 +345,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let mut busy = false;
         if self.throttled.take_if(|it| it.poll_unpin(cx).is_ready()).is_some() {
             self.backlog.iter_mut().for_each(Backlog::note_stop);
+            self.throttled_until = self.turn_began;
         }
         if self.throttled.is_none()
             && !self.machine.waits_for_a_flow()
@@ -381,7 +385,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 return Ok(());
             }
         }
-        self.last_read_at = self.turn_began;
+        let unread_for = self.client.dating.kernel.as_ref().map(|it| it.age_of_last_read());
+        self.last_came_at =
+            unread_for.and_then(|it| self.turn_began.checked_sub(it)).unwrap_or(self.turn_began);
         self.client.choose_account(&self.wire.config.accounts, &frame);
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
             let bytes = frame.bytes.len();
@@ -424,7 +430,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.machine.begin(
                 Kind::InTurn(api),
                 bytes,
-                (Queued::Other(running), self.last_read_at),
+                (Queued::Other(running), self.last_came_at),
             );
         }
         Ok(())
@@ -456,7 +462,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let bytes = checking.bytes();
             let held = self.backlog.as_ref().map(Backlog::since);
             let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, held));
-            self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
+            self.machine.begin(Kind::Produce, bytes, (produce, self.last_came_at));
         } else {
             checking.keep();
             self.machine.hold(checking.bytes());
@@ -487,7 +493,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        while let Some((api, (request, read_at))) = self
+        while let Some((api, (request, came_at))) = self
             .machine
             .next_to_answer(self.response_queue.is_held(), || self.share.account.has_room())
         {
@@ -495,7 +501,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 !matches!(request, Queued::Produce(it) if !it.is_remembered());
             let answered = match request {
                 Queued::Produce(produce) => {
-                    produce.poll(cx, self.wire, self.client, self.response_queue.open())?
+                    let took = self.turn_began - self.throttled_until.max(*came_at);
+                    produce.poll(cx, self.wire, self.client, took, self.response_queue.open())?
                 }
                 Queued::Other(..) if busy && turn_is_over() => break,
                 Queued::Other(running) => running.poll_unpin(cx)?.map(|response| {
@@ -508,7 +515,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if answered.is_pending() {
                 break;
             }
-            self.wire.meters.tally().answered(api, self.turn_began - *read_at);
+            self.wire.meters.tally().answered(api, self.turn_began - *came_at);
             let profile = self.client.profile.get();
             self.silent_leaders.note_answered(&self.wire.backend, api, profile, self.turn_began);
             if matches!(api, Api::Metadata | Api::FindCoordinator) {

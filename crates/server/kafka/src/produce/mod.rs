@@ -472,12 +472,13 @@ impl<B: Backend> Producing<B> {
             || self.request.lists.parts.iter().any(|it| it.validity.is_err())
     }
 
-    /// Appends the response to `out` once the node has answered.
+    /// Appends the response to `out` once the node has answered. The metrics then say that it `took` so long.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         wire: &Wire<B>,
         client: &Client,
+        took: Duration,
         out: &mut Vec<u8>,
     ) -> Poll<Result<(), Closed>> {
         let results = match &mut self.answer {
@@ -487,7 +488,7 @@ impl<B: Backend> Producing<B> {
             },
             None => Vec::new(),
         };
-        self.request.count(&results, &mut wire.meters.tally());
+        self.request.count(&results, took, &mut wire.meters.tally());
         let behind = &client.producer.behind_refusals;
         if !behind.is_empty() || results.contains(&Err(Refusal::UnknownProducer)) {
             self.request.note_answered(behind, &results);

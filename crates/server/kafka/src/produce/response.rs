@@ -1,5 +1,7 @@
 //! Writes the response to a Produce, and counts it.
 
+use std::time::Duration;
+
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal, RefusedBatch};
 use weir_types::{Offset, PartitionId, Timestamp};
@@ -81,7 +83,13 @@ impl Produce {
         put_size(&mut out[start..], size);
     }
 
-    pub(super) fn count(&self, results: &[Result<Appended, Refusal>], tally: &mut Tally) {
+    pub(super) fn count(
+        &self,
+        results: &[Result<Appended, Refusal>],
+        took: Duration,
+        tally: &mut Tally,
+    ) {
+        tally.acknowledged(results.iter().flatten().count(), took);
         let mut results = results.iter();
         for part in &self.lists.parts {
             match part.validity.map(|it| (it, results.next().expect("one result for each batch"))) {

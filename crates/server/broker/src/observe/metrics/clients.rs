@@ -32,7 +32,7 @@ pub(super) fn requests(out: &mut Exposition, totals: &ClientTotals) {
     out.family("weir_requests_total", "Requests that have been answered.")
         .by("api", totals.requests.iter().map(|(api, times)| (api, times.count())));
     let help =
-        "From reading a request until its response is ready, with any wait that it asked for.";
+        "From a request's arrival until its response is ready, with any wait that it asked for.";
     let used = totals.requests.iter().filter(|(_, times)| times.count() > 0);
     out.histograms("weir_request_seconds", help, "api", used);
     let help =

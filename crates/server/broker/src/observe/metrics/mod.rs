@@ -87,9 +87,8 @@ fn health(out: &mut Exposition, view: &View, status: &Status, parts: &Parts) {
 
 fn acknowledgements(out: &mut Exposition, own: &Reading) {
     let metrics = &own.totals.meters.node;
-    let help =
-        "From the arrival of an entry's oldest batch to its commit, for each of its batches.";
-    out.histogram("weir_ack_seconds", help, &metrics.ack);
+    let help = "From a produce's arrival in the socket until its response is ready, for each acknowledged batch.";
+    out.histogram("weir_ack_seconds", help, &own.totals.clients.acks);
     let help = "The part of an acknowledgement that is spent waiting for an entry.";
     out.histogram("weir_ack_intake_seconds", help, &metrics.intake);
     let help = "The part of an acknowledgement that is spent waiting for a majority's disks.";
