@@ -12,7 +12,9 @@ use tokio::time::sleep;
 use weir_archive::{CompactionConfig, CompactionStats, MaintenanceConfig, compact};
 use weir_bucket::{S3Bucket, Uplink};
 use weir_cold::{ColdConfig, ColdReader};
-use weir_kafka::{Accounts, BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
+use weir_kafka::{
+    Accounts, BytesByRack, Fairness, Listener, Meters, Security, StaleMetadata, WireConfig,
+};
 use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
@@ -130,6 +132,7 @@ struct Broker<'a> {
     compaction: Arc<std::sync::Mutex<CompactionStats>>,
     bytes_by_rack: BytesByRack,
     meters: Meters,
+    stale_metadata: StaleMetadata,
     accounts: Accounts,
     connections: ConnectionCounts,
     expiries: Expiries,
@@ -168,6 +171,7 @@ impl<'a> Broker<'a> {
             compaction: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
+            stale_metadata: StaleMetadata::default(),
             accounts: Accounts::default(),
             connections: ConnectionCounts::default(),
         })
@@ -185,6 +189,7 @@ impl<'a> Broker<'a> {
                 fairness,
                 bytes_by_rack: self.bytes_by_rack.clone(),
                 meters: self.meters.clone(),
+                stale_metadata: self.stale_metadata.clone(),
                 accounts: self.accounts.clone(),
                 ..wire_config(settings)
             },
@@ -383,7 +388,8 @@ impl<'a> Broker<'a> {
             weir_kafka::audit::close_window();
         };
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
-        let stopping = stopping::stop_when_told(told, &self.node, &*self.bucket, &self.config, log);
+        let Self { node, bucket, config, stale_metadata, .. } = self;
+        let stopping = stopping::stop_when_told(told, node, &**bucket, config, stale_metadata, log);
         tokio::select! {
             failed = accepting => failed?,
             stopped = stopping => stopped,

@@ -3,17 +3,20 @@
 //!
 //! Invariant: no step waits without a limit, and one that is given up leaves things as a crash would.
 
+use std::cell::Cell;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_bucket::Bucket;
 use weir_jobs::publish_proof;
+use weir_kafka::StaleMetadata;
 use weir_log::CleanStop;
 use weir_node::{Event, NodeConfig, Proofs, View};
-use weir_types::{BootId, assert_ascending};
+use weir_types::{BootId, LogId, assert_ascending};
 use weir_wal::Log;
 
 use crate::node_handle::{Input, NodeHandle};
@@ -22,7 +25,7 @@ use crate::node_handle::{Input, NodeHandle};
 const SEAL_WITHIN: Duration = Duration::from_secs(5);
 const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 /// After transferring leadership, so that clients are told where to go instead of finding a closed
-/// socket.
+/// socket. For some clients it is longer, as far as `LEAVES_WITHIN` allows.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
 /// The proof is published during those three steps.
 const PUBLISH_WITHIN: Duration = Duration::from_secs(5);
@@ -44,9 +47,39 @@ pub(crate) async fn stop_when_told(
     node: &NodeHandle,
     bucket: &dyn Bucket,
     config: &NodeConfig,
+    stale_metadata: &StaleMetadata,
     log: oneshot::Receiver<Log>,
 ) -> Result<()> {
-    told.await;
+    let led_until = Cell::new(None);
+    let redirects_until = || Some(led_until.get()? + stale_metadata.lasts());
+    let stopping = async {
+        told.await;
+        stop(node, bucket, config, redirects_until, log).await
+    };
+    tokio::select! {
+        stopped = stopping => stopped,
+        never = note_last_lead(node, &led_until) => match never {},
+    }
+}
+
+async fn note_last_lead(node: &NodeHandle, led_until: &Cell<Option<Instant>>) -> Infallible {
+    let leads_a_shard = |view: &View| {
+        view.logs.iter().any(|(&log, it)| log != LogId::Catalog && it.leader == Some(node.me))
+    };
+    loop {
+        node.wait_for(leads_a_shard).await;
+        node.wait_for(|view| !leads_a_shard(view)).await;
+        led_until.set(Some(Instant::now()));
+    }
+}
+
+async fn stop(
+    node: &NodeHandle,
+    bucket: &dyn Bucket,
+    config: &NodeConfig,
+    redirects_until: impl Fn() -> Option<Instant>,
+    log: oneshot::Receiver<Log>,
+) -> Result<()> {
     tracing::info!("handing over, then stopping");
     let (told_at, bucket_failed) = (Instant::now(), Notify::new());
     node.tell(Event::PrepareToLeave);
@@ -56,6 +89,11 @@ pub(crate) async fn stop_when_told(
             () = bucket_failed.notified() => {}
         }
         transfer_leadership(node).await;
+        if let Some(until) = redirects_until() {
+            // When all brokers stop together, there is nowhere to send a client.
+            let is_alone = |view: &View| !view.brokers.values().any(|it| it.ready);
+            let _ = timeout_at(until.min(told_at + LEAVES_WITHIN), node.wait_for(is_alone)).await;
+        }
     };
     let publishing = async {
         let within =

@@ -36,6 +36,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
             let has_transactions = call.client.listener.offers_transactions(&call.view());
             let response = api_versions(&call.frame, is_secured, has_transactions, &mut profile);
             call.client.profile.set(profile);
+            call.wire.config.stale_metadata.note_greeting(profile);
             async { response }.boxed_local()
         }
         Api::InitProducerId => run(call, producer_id::init),

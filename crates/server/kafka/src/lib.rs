@@ -93,6 +93,7 @@ pub use login::{log_in, log_in_by_certificate};
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
 pub use quirks::kafkajs::RecentRewinds;
+pub use quirks::stale_metadata::StaleMetadata;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
@@ -142,6 +143,7 @@ pub struct WireConfig {
     pub routes: Routes,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
+    pub stale_metadata: StaleMetadata,
     pub waiting_users: WaitingUsers,
 }
 
@@ -170,6 +172,7 @@ impl Default for WireConfig {
             routes: Routes::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
+            stale_metadata: StaleMetadata::default(),
             waiting_users: WaitingUsers::default(),
         }
     }

@@ -178,6 +178,11 @@ impl ClientProfile {
         }
     }
 
+    /// Even if a leader refuses its connections: see `stale_metadata`.
+    pub fn reads_metadata_seldom(self) -> bool {
+        self.0 == Library::FranzGo
+    }
+
     /// To the broker that it tries next, after a hang-up.
     pub fn ends_if_it_cannot_connect(self) -> bool {
         self.0 == Library::KafkaPython
