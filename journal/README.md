@@ -142,6 +142,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Copying a large catalog to a peer in parts](copying-a-large-catalog.md). Gigabytes in parts, beside the acknowledgements.
 - [Placement: repair, joining, draining and even load](placement.md).
 - [Spreading a lost broker's load, and relieving one that is behind](spreading-a-lost-brokers-load.md). More shards and wider placement, against moving partitions.
+- [Short of processors](short-of-processors.md). Acknowledgements are timed from the socket, and what did not cause the wait.
+- [Restarts that stock clients do not notice](restarts-that-clients-do-not-notice.md). A stopping leader stays for franz-go.
 - [Thin links](thin-links.md). Uploads give way to entries, and a host with a full link spreads its leads.
 - [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.

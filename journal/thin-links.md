@@ -59,3 +59,14 @@ The end-to-end p99 was 584 ms in the fourth run, and 6,296 in the last. We did n
 
 - A load that outgrows a host's link still waits about 0.2 s for the spread.
 - While a link is full, records stay unsealed for longer.
+
+## At cluster version 7, without the trial
+
+Three runs of each build in turn, beside other clusters. The generator's own lag at p99 was 80 to 116 ms in all six, so the best figures are too high.
+
+| `peak-thin-links`, ms | before | after |
+|---|---|---|
+| ack p99 | 2,392; 214; 187 | 267; 222; 220 |
+| end-to-end p99 | 3,557; 1,043; 1,195 | 460; 353; 310 |
+
+A piece that gives way does not count as standing still, so it brings on no early hedge. These runs were made before those hedges and the shared objects came.

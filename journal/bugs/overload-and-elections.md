@@ -36,3 +36,5 @@ No read depends on when a leader notices that it has lost its quorum. There are 
 **Cost.** If a leader freezes while both of its followers are starved, they replace it up to 2 s later.
 
 **Tests.** `a_starved_follower_waits_longer_for_its_leader_but_not_for_good` and its neighbours. `scripts/figures overload` runs the load.
+
+**At cluster version 7.** Three brokers on one core carried 99, 102 and 78 MB/s without this, and 105, 111 and 128 with it. Neither build elected anybody there. [On nine brokers](../short-of-processors.md) only the old build had storms.
