@@ -1,4 +1,4 @@
-"""librdkafka's producer and a group's consumer on default settings. usage: stock.py BOOTSTRAP TOPIC RATE OUT"""
+"""librdkafka's producer and a group's consumer on default settings. usage: librdkafka.py BOOTSTRAP TOPIC RATE OUT"""
 
 import os
 import sys
