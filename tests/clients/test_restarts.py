@@ -27,7 +27,7 @@ def test_a_stopping_leader_stays_until_franz_go_may_read_metadata_again(start_cl
         told_at = time.monotonic()
         cluster.brokers[0].kill(signal.SIGTERM)
         assert time.monotonic() - told_at >= 5
-        assert "stopped cleanly" in cluster.brokers[0].log.read_text()
+        assert "stopped cleanly" in cluster.logs()
         assert not topic.send(producer, topic.new_records(100))
         cluster.brokers[0].restart()
         topic.check_stored(franz_go)
