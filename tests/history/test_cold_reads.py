@@ -580,3 +580,12 @@ def test_a_consumer_is_served_at_the_lowest_priority_only_while_it_replays(start
     for _ in range(5):
         read(consumer, *wait_until(lambda: write(producer), "an acknowledgement"))
     assert bytes_written_by(broker, "replayers-")[0] < replayed + 2 * size
+
+    # One that has caught up and found nothing gets even its first new record at the usual priority.
+    offset = 0
+    while offset < 30:
+        offset = read(consumer, offset)
+    assert not consumer.fetch("scans", 0, 45).records
+    assert (again := bytes_written_by(broker, "replayers-")[0]) > replayed + 20 * size
+    read(consumer, *wait_until(lambda: write(producer), "an acknowledgement"))
+    assert bytes_written_by(broker, "replayers-")[0] < again + size

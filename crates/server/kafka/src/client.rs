@@ -78,7 +78,7 @@ pub struct FetcherState {
     pub is_busy: Cell<bool>,
     /// Its last fetch got about as much of some partition's tail as it allows.
     pub is_at_its_limit: Cell<bool>,
-    /// It has had a large response from the bucket, and none from the tail alone since.
+    /// It has had a large response from the bucket, and has not caught up or had one from the tail alone since.
     pub is_replaying: Cell<bool>,
     /// When its last fetch was answered.
     pub answered: Cell<Option<Instant>>,

@@ -134,7 +134,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let cold_bytes: usize = served(&parts).map(|it| it.cold_bytes).sum();
     let is_from_the_tail = taken > 0 && cold_bytes == 0;
     let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
-    call.client.fetcher.is_replaying.update(|was| is_bulk || (was && !is_from_the_tail));
+    let goes_on = || !is_from_the_tail && served(&parts).any(Served::is_behind);
+    call.client.fetcher.is_replaying.update(|was| is_bulk || (was && goes_on()));
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());
     is_at_its_limit.set(taken >= LEAST_LIMITED && served(&parts).any(is_limited));
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
