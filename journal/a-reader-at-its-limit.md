@@ -24,6 +24,19 @@ Only the last was built.
 - *Raise the generator's limit.* Stock clients would still fall behind.
 - **A consumer that took half of its limit from the tail has no pace in its next fetch, and heartbeats confirm its leader at once.** Each such fetch follows one of at least 32 KiB, which bounds the heartbeats.
 
+## What it gained
+
+**It has not been timed at 1 GB/s.** These runs are of a scale model on a crowded machine, with the rule switched on and off in turn.
+It is 0.15 of `peak` on three brokers with a cloud's disks and zones, a Zipf of 1.5, and a limit of 128 KiB. So a fetch may take about 7 ms.
+
+| | ack p99, ms | end-to-end p99, ms |
+|---|---|---|
+| without the rule | 23, 26 | 3,826, 2,904 |
+| with it | 22, 16 | 1,538, 263 |
+
+The cliff moves, and is not gone: a fetch still needs a round trip to a follower. With a Zipf of 0.8 and a limit of 64 KiB, no reader was at its limit, and both had 25 to 32 ms.
+An earlier model showed nothing, because its producers fell behind first.
+
 ## What a tail fetch costs
 
 In `one-shard` the consumers' threads took 1.7 cores for 12,600 fetches a second, or 135 µs for a fetch of 33 KB.
@@ -31,3 +44,4 @@ The largest entries were waking the generator over loopback (0.17 cores), walkin
 The walk is slow only because it is the first to touch what a shard's thread has just written. The shard's part was about 0.2 cores, nearly all of it waits for memory.
 
 So a few dozen partitions now take each step together, at the shard and on the client's thread, and their misses overlap.
+**What that gains has not been measured.** By the profile it can be at most 0.3 of the 7.3 cores.

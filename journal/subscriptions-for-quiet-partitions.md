@@ -60,10 +60,13 @@ Only the last of these cures was built.
 - *More slack for connections without a backlog.* The flood of tiny records has none either.
 - **4 ms of slack for the first 3 s of a standing queue.** A steady load catches up in that time, and a flood does not. The price is that a light user may wait 3.3 ms longer as a flood begins.
 
+A test of the window alone shows the trap and its cure. **`peak-beside-quiet` has not been timed with the cure,** nor has a flood's neighbour. The cause is inferred from that test, the waits for an entry, and the run that recovered.
+
 ## What else changed in the port
 
 - **A subscription's memory counts against its user,** at 256 B a partition. The shard holds the charge, so one that a session has dropped counts until it is freed. A session without room names its partitions.
 - **A seal no longer has every subscription scanned.** Each seal brings an assignment. By the profile, those scans and the ones after changes of leader took about 0.3 cores.
+- **The quiet topics alone** ran on three brokers of a crowded machine. Their end-to-end p99 was 212 and 193 ms with subscriptions, and 340 and 278 without. The cores did not differ: 2.8 and 2.7, against 2.6 and 2.9.
 - **A bug:** a position whose subscription lapsed stayed located as of an older catalog. Its reader could have stayed in a hole until the catalog next changed. Reading the code showed that, and it has a test.
 
 ## What is left
