@@ -6,6 +6,21 @@ A bucket that took half of the load left partitions without an acknowledgement f
 `scripts/sealing` has the scenarios. Unless a table says otherwise, its figures are single runs on 32 cores with load averages of 70 to 280, which starve the background threads first.
 *Old* is the commit before these changes. They were not timed one by one, except where a row says so.
 
+## On a quiet machine
+
+`9d58bba7` and `dcc2fd7d` ran in turn, three times each, with the scenarios side by side. The first three measured 30 s. Every record was checked.
+
+| scenario | old | new |
+|---|---|---|
+| `shard:tail`, share that is sealed of the 150% offered | 81%, 57%, 69% | 150%, 147%, 149% |
+| `shard:steady` | 53%, 53%, 50% | 156%, 152%, 151% |
+| `rows:steady` | 53%, 49%, 52% | 155%, 153%, 151% |
+| `narrow:3200`, longest gap | 36, 39, 35 s | 35, 39, 41 s |
+| there, least and most MB/s in any 3 s of the last half | 0.0 to 23.2 | 2.4 to 8.1 |
+
+The new backlog stayed at 3 s of ingest over the first bucket, and 11 s over the steady one. The shard and the rows were not measured in one cluster.
+In `narrow` the rate stayed below the 10 MB/s that the bucket takes. The logs were still falling toward 74%, and busy partitions can send little while answers take seconds. How much each explains was not measured.
+
 ## Uploads
 
 | one shard, offered 150% of its share, at a quarter of the bytes | p50 50 ms, p99 2 s | p50 200 ms, p99 2 s | a steady 2 s | PUT/s |
@@ -38,11 +53,11 @@ A segment now holds 32 MiB and takes two, and the rows have 48 MiB of their own.
   A new leader of the catalog still needs listings, since only they show that no snapshot has overtaken it. A leader at the head waits 6 s at most for a restore's notice.
 - **Cost.** A snapshot is still taken every 512 segments, so a restore may replay more bytes.
 
-On the crowded machine `rows:steady` sealed 72% on the old commit and 32% on the new, whose background threads waited five times as long as they ran. Those runs say nothing about the archive.
+On the crowded machine `rows:steady` sealed 72% on a still older commit and 32% on the new. In a further run, the background threads waited five times as long as they ran.
 
 ## A new leader of the catalog
 
-Archiving has a task of its own, and retention yields after every 64 partitions. With 100,000 partitions the longest of 37 seals after a restart took 0.8 s. The crowded machine had built only 47 roots a shard, where 90 days leave 107.
+Archiving has a task of its own, and retention yields after every 64 partitions. With 100,000 partitions the longest of 37 seals after a restart took 0.8 s, against 4.3 s before. The crowded machine had built only 47 and 57 roots a shard, where 90 days leave 107.
 
 ## A bucket that takes half of the load
 
@@ -58,6 +73,7 @@ Producers used to take a range's room within a second of its return. From half f
 With nine shards and batches to scale, the gap was 44 s before and 32 to 50 s after. **So the rate is steady, and the target of 3 s is missed.**
 Each producer has five requests in flight, and together they take longer than 3 s to admit. The queue then refuses what has waited that long, which tends to be the same partitions at the end of each request.
 The longer wait gained little, and [holding answers makes librdkafka store records twice](bugs/duplicates-behind-a-held-batch.md), so it was dropped.
+Refusing each batch that waits behind another of its producer and partition gave gaps of 20, 26 and 18 s on the quiet machine. That is commit `01efe2e2`. It misses the target too, and has had no fault tests, so it is not in.
 
 ## What it meets
 
