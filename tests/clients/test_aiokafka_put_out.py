@@ -15,6 +15,7 @@ from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from cluster import SMALL_LOG, Cluster, wait_until
+from kits import any_request
 from kits.topics import create
 from stock import LIBRDKAFKA
 from test_groups import replace
@@ -221,20 +222,47 @@ def test_a_commit_that_overlaps_a_rejoin_skips_nothing_of_a_new_topic(topic, mis
     commit_behind_its_sync(topic, mishap)
 
 
-def test_aiokafka_that_the_last_coordinator_put_out_skips_nothing_of_a_new_topic(start_cluster):
+@contextlib.contextmanager
+def unaware_of_a_new_topic(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     cluster.wait_in_sync()
-    # Only its commit can tell it that the topic is another.
+    # Only its commit can tell it what has happened.
     settings = {"enable_auto_commit": False, "session_timeout_ms": 200_000, "heartbeat_interval_ms": 60_000}
     with Topic(cluster.bootstrap).create() as topic, reader(topic, settings) as consumer:
-        # This holds it between the refusal and its next commit, as a slow listener would.
+        # This holds it between a refusal and its next commit, as a slow listener would.
         run(consumer, "setattr(consumer._coordinator, 'request_rejoin', lambda: None)")
         replace_with_a_longer_one(topic)
+        yield cluster, topic, consumer
+
+
+def kill_the_coordinator(cluster):
+    old = cluster.leader()
+    old.kill()
+    cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
+
+
+def test_aiokafka_that_the_last_coordinator_put_out_skips_nothing_of_a_new_topic(start_cluster):
+    with unaware_of_a_new_topic(start_cluster) as (cluster, topic, consumer):
+        member = {"GroupId": topic.group, "MemberId": run(consumer, "consumer._coordinator.member_id")}
+        assert any_request.ask(cluster.leader().kafka, "LeaveGroup", 1, **member)["ErrorCode"] == 0
         assert run(consumer, "commit()") == "refused"
-        old = cluster.leader()
-        old.kill()
-        cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
+        kill_the_coordinator(cluster)
         run(consumer, "commit()")
+        check_nothing_is_skipped(topic)
+        # Having forgotten its id, it commits as an outsider.
+        run(consumer, "consumer._coordinator.reset_generation()")
+        run(consumer, "commit()")
+        check_nothing_is_skipped(topic)
+
+
+def test_a_members_old_positions_are_stored_as_the_start_of_a_new_topic_by_either_coordinator(start_cluster):
+    with unaware_of_a_new_topic(start_cluster) as (cluster, topic, consumer):
+        starts = dict.fromkeys(range(PARTITIONS), int(first_offset_of(topic)))
+        assert run(consumer, "commit()") == "taken"
+        assert topic.committed() == starts
+        kill_the_coordinator(cluster)
+        assert run(consumer, "commit()") == "taken"
+        assert topic.committed() == starts
         check_nothing_is_skipped(topic)
 
 
