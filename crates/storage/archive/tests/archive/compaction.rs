@@ -426,6 +426,28 @@ async fn a_job_that_was_held_up_and_then_overtaken_runs_again_at_once() {
     assert_eq!(table.cluster.now().history().compacted_end(table.first()), Offset(20));
 }
 
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "none of 32 is compacted")]
+async fn many_small_partitions_are_compacted_over_a_slow_bucket_by_a_broker_that_keeps_restarting()
+{
+    for partitions in [1, 32] {
+        let mut table = Table::new(partitions, 10, &[AT_ONCE]);
+        let _maintenance = table.cluster.maintenance();
+        table.seal(2).await;
+        settle().await;
+        let latency = Duration::from_secs(2);
+        let slow = Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() };
+        table.cluster.bucket.set_faults(slow);
+        for _ in 0..10 {
+            let _compactor = table.cluster.compactor();
+            sleep(Duration::from_secs(60)).await;
+        }
+        let has_any = table.cluster.now().history().prefixes().next().is_some();
+        assert!(has_any, "none of {partitions} is compacted");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_job_that_keeps_failing_rests_for_most_of_the_time() {
     let mut table = Table::new(1, 10, &[AT_ONCE]);
