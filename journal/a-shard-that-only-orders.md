@@ -40,6 +40,24 @@ A client thread that is over 90% busy makes none either. Otherwise a small broke
 
 In a profile like the one above, zstd fell from 271 to 17 on the leader's thread, and from 110 to about 25 on a follower's. That work has only moved, so the brokers take no less in all.
 
+Each row below is one run on a quiet machine of 32 cores, without LTO. "Off" is the same commit with neither frames nor jobs. The two were not timed apart.
+
+| scenario | build | MB/s | ack p99, ms | mean commit, ms | cores | of the shard threads |
+|---|---|---|---|---|---|---|
+| `one-shard` | off | 109 | 18.1 | 5.0 | 7.12 | 2.18 |
+| | on | 109 | 14.5 | 3.5 | 7.35 | 1.67 |
+| | on, and client threads spread from 55% busy (not in) | 109 | 13.9 | 3.5 | 7.43 | 1.71 |
+| | on, and reads ride on the replication (not in) | 109 | 14.9 | 3.6 | 7.16 | 1.60 |
+| twice `one-shard` | off | 154 of 219 | 9,544 | 28.4 | 5.57 | 1.35 |
+| | on | 219 | 28.9 | 6.1 | 9.78 | 2.04 |
+| `production` | on | 164 | 45.2 | 5.0 | 18.17 | 7.28 |
+| | on, and reads ride on the replication (not in) | 164 | 31.4 | 4.9 | 17.44 | 6.91 |
+
+Frames put 3% more bytes between zones in `one-shard`. Its leader's thread is still 70% busy, and a batch now waits 0.9 ms for its entry, against 0.4. We did not find why.
+The pair for `production` proves little. The first run's background threads took a core more, for no known reason, and its generator sent 16 ms late at p99, against 10.
+
+The aims were missed. They were 0.7 times the p99 of `one-shard`, 2.5 times its rate at a p99 of 15 ms, and half the cores in `production` and `peak`.
+
 ## The beat, the rows and light users together
 
 [One beat](one-beat-for-requests-and-entries.md), [cheaper rows](the-cost-of-a-row.md), [adaptive compression](the-cost-of-a-byte.md) and [shorter waits for light users](shorter-waits-on-busy-brokers.md) came just before these changes.
