@@ -85,8 +85,6 @@ pub struct OwnState {
     pub sealed_ends: BTreeMap<ShardId, (Incarnation, LogIndex)>,
     /// The brokers that it has long not reached, though a peer does.
     pub cut_from: BTreeSet<BrokerId>,
-    /// The brokers that have come back so lately that clients may not yet try them again.
-    pub returning: BTreeSet<BrokerId>,
     /// The cluster is large enough to gather its leads on hosts.
     pub has_hosts: bool,
     /// The shards that it had gathered until they were too much. They go back without the usual waits.

@@ -188,7 +188,6 @@ impl Machine for Node {
             Event::PeerClosed(peer) => {
                 self.note_break(now, peer);
                 self.peer_table.socket_closed(peer);
-                self.peer_table.returns.note_gone(now, peer);
                 self.health.detector.on_peer_closed(peer);
                 self.copy.replica.peer_closed(now, peer);
                 self.tell_shards(|| ShardEvent::PeerClosed(peer));
