@@ -76,8 +76,7 @@ impl HealthMonitor {
 
     /// Works out the verdicts from what every broker has said.
     pub fn judge(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable) -> Health {
-        let has_no_suspects = peers.brokers.values().all(|it| it.suspects.is_empty());
-        let (limping, everywhere) = match has_no_suspects || is_overloaded(peers) {
+        let (limping, everywhere) = match peers.brokers.values().all(|it| it.suspects.is_empty()) {
             true => Default::default(),
             false => self.verdicts(juries(catalog, peers), peers),
         };
@@ -156,15 +155,6 @@ impl HealthMonitor {
         *hang_ups += usize::from(is_due);
         is_due && has_bad_link
     }
-}
-
-/// Whether most leaders are behind, so that a successor would be too. A host's jurors cannot see that
-/// for themselves, since they lead nothing.
-fn is_overloaded(peers: &PeerTable) -> bool {
-    let busy = peers.logs.values().filter(|it| it.traffic.as_ref().is_some_and(|it| it.rate > 0));
-    let leaders = BTreeSet::from_iter(busy.filter_map(|it| it.leader));
-    let behind = leaders.iter().filter(|&&it| Strain::of(&peers.logs, it) == Strain::Behind);
-    behind.count() > (leaders.len() / 2).max(1)
 }
 
 /// Who judges whom in one log.
@@ -250,20 +240,6 @@ mod tests {
         let (limping, _) = monitor().verdicts(juries, &peers);
         let loses = [shard(0), shard(1), LogId::Catalog].map(|log| limping[&log].contains(&ill));
         assert_eq!(loses, [true, false, true]);
-    }
-
-    #[test]
-    fn a_cluster_is_overloaded_only_if_several_leaders_and_most_are_behind() {
-        let judge = |leaders, waits_ms: [u64; 3]| {
-            let mut peers = led_by(leaders);
-            for (report, ms) in peers.logs.values_mut().zip(waits_ms) {
-                let ack_wait = Duration::from_millis(ms);
-                report.traffic = Some(Traffic { rate: 1000, ack_wait, ..Traffic::default() });
-            }
-            is_overloaded(&peers)
-        };
-        assert!(judge([0, 1, 2], [200, 200, 5]));
-        assert!(!judge([0, 1, 2], [200, 100, 5]) && !judge([0, 0, 0], [200; 3]));
     }
 
     #[test]
