@@ -68,7 +68,8 @@ impl FollowerReads {
         let patience = raft.config.timing.round_trip();
         let gap = if self.is_wanted { patience / 10 } else { patience };
         let is_under_way = self.answered < self.sent;
-        if is_under_way && raft.now < self.sent_at + gap {
+        let goes_along = self.is_wanted && raft.is_about_to_acknowledge();
+        if is_under_way && raft.now < self.sent_at + gap && !goes_along {
             return self.sent_at + gap;
         }
         if !is_under_way && !self.is_wanted {
