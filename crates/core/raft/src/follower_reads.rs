@@ -68,8 +68,7 @@ impl FollowerReads {
         let patience = raft.config.timing.round_trip();
         let gap = if self.is_wanted { patience / 10 } else { patience };
         let is_under_way = self.answered < self.sent;
-        let goes_along = self.is_wanted && raft.is_about_to_acknowledge();
-        if is_under_way && raft.now < self.sent_at + gap && !goes_along {
+        if is_under_way && raft.now < self.sent_at + gap {
             return self.sent_at + gap;
         }
         if !is_under_way && !self.is_wanted {

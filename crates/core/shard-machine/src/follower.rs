@@ -13,7 +13,7 @@ use weir_machine::interface::query::Query;
 use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{FollowerTail, RecentEntries, Shard};
-use weir_types::{LogId, LogIndex, Moment, ShardId, Ticket, assert_ascending, timing};
+use weir_types::{LogId, Moment, ShardId, Ticket, assert_ascending, timing};
 
 use crate::inflating::Inflating;
 use crate::reads::Reads;
@@ -22,8 +22,6 @@ use crate::turn::Turn;
 
 /// A fetch whose tick is far enough off lets others share its request to the leader.
 const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
-/// A log is busy while its entries come closer together than this.
-const LULL: Duration = Duration::from_millis(2);
 /// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
 /// it is not worth doing for less.
 const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
@@ -42,10 +40,6 @@ pub(crate) struct ShardFollower {
     /// From asking to having applied that far, the last time.
     round_took: Duration,
     noted_quiet_readers: Moment,
-    /// The end of its log, and when that last moved.
-    grew: (LogIndex, Moment),
-    /// Until then its leader's next entry is expected, and with it a turn.
-    pub busy_until: Moment,
 }
 
 struct Asked {
@@ -65,8 +59,6 @@ impl ShardFollower {
             asked: VecDeque::new(),
             round_took: Duration::ZERO,
             noted_quiet_readers: turn.now,
-            grew: (raft.last_index(), Moment::START),
-            busy_until: Moment::START,
         }
     }
 
@@ -78,22 +70,15 @@ impl ShardFollower {
         let quiet = query.subscription().into_iter().flat_map(|it| &it.added);
         let partitions = query.partitions().chain(quiet.map(|it| it.wanted.partition));
         partitions.for_each(|partition| self.tail.note_fetch(now, partition));
-        let until_due = self.reads.arrive(now, ticket, query) - now;
-        let to_spare = match now < self.busy_until && !until_due.is_zero() {
-            true => WAIT_FOR_OTHERS,
-            false => until_due.saturating_sub(2 * self.round_took),
-        };
+        let to_spare =
+            (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
         self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));
         self.unasked.push(ticket);
     }
 
-    /// Call before the replica is polled, which sends the request. That goes along with an acknowledgement if it can.
+    /// Call before the replica is polled, which sends the request.
     pub fn ask_if_due(&mut self, now: Moment, raft: &mut Replica) {
-        if self.grew.0 != raft.last_index() {
-            self.busy_until = if now - self.grew.1 < LULL { now + LULL } else { now };
-            self.grew = (raft.last_index(), now);
-        }
-        if now >= self.ask_at || (!self.unasked.is_empty() && raft.is_about_to_acknowledge()) {
+        if now >= self.ask_at {
             let (round, tickets) =
                 (raft.ask_leader_for_read_index(), std::mem::take(&mut self.unasked));
             debug_assert!(

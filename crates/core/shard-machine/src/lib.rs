@@ -437,10 +437,6 @@ impl Machine for ShardMachine {
         self.placement.replica.as_ref().map_or(Moment::START, |it| it.paced_until())
     }
 
-    fn busy_until(&self) -> Moment {
-        self.placement.replica.as_ref().map_or(Moment::START, |it| it.follows_busily_until())
-    }
-
     fn sample(&mut self) -> Sample {
         let led = self.placement.replica.iter().filter(|it| it.leading_since().is_some());
         let led = led.map(|replica| LedShard {

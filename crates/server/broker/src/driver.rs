@@ -2,7 +2,6 @@
 //! says, sleep. It keeps the rules of [`weir_node::Machine`], and decides nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
@@ -24,7 +23,7 @@ use crate::shard_threads::ShardThreads;
 
 /// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
-/// A paced or busy shard has turns often enough that its other timers need no wake-ups of their own.
+/// A paced shard has turns often enough that its other timers need no wake-ups of their own.
 const WAIT_FOR_A_TICK: Duration = Duration::from_millis(2);
 
 /// Where the contents of the outboxes go.
@@ -99,16 +98,14 @@ impl<E: Send + 'static> Driver<E> {
             }
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
-            let looks_by = paced_until.max(self.machine.busy_until());
-            self.inbox.promise_a_look((looks_by > now).then(|| clock.instant(looks_by)));
-            self.inbox.wants_ticks.store(paced_until > now, Relaxed);
+            self.inbox.promise_a_look((paced_until > now).then(|| clock.instant(paced_until)));
             if paced_until > now {
                 self.outlets
                     .ticks
                     .note_paced_shard(now, paced_until, || self.outlets.threads.awake_for());
-            }
-            if looks_by > now && wake > now {
-                wake = looks_by.min(wake + WAIT_FOR_A_TICK);
+                if wake > now {
+                    wake = paced_until.min(wake + WAIT_FOR_A_TICK);
+                }
             }
             // The thread's other tasks and sockets are served only while this task waits.
             if wake <= now || !self.inbox.is_empty() {

@@ -4,7 +4,6 @@
 //! receiver is waiting. It has no bound of its own: every sender limits what it has outstanding.
 
 use std::future::poll_fn;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
@@ -12,8 +11,6 @@ use std::time::{Duration, Instant};
 pub(crate) struct Mailbox<T> {
     contents: Mutex<Contents<T>>,
     nap_is_over: Condvar,
-    /// Its receiver is a shard that is paced.
-    pub wants_ticks: AtomicBool,
 }
 
 struct Contents<T> {
@@ -28,7 +25,7 @@ impl<T> Default for Mailbox<T> {
     fn default() -> Self {
         let contents =
             Contents { items: Vec::new(), receiver: None, is_napping: false, promised_look: None };
-        Self { contents: contents.into(), nap_is_over: Condvar::new(), wants_ticks: false.into() }
+        Self { contents: contents.into(), nap_is_over: Condvar::new() }
     }
 }
 
@@ -61,6 +58,10 @@ impl<T> Mailbox<T> {
         }
         drop(contents);
         self.post([item]);
+    }
+
+    pub fn has_promised_a_look(&self) -> bool {
+        self.lock().promised_look.is_some()
     }
 
     /// The promise stands until the next, or `None`. The receiver must then see whether the mailbox is empty.

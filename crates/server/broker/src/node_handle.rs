@@ -136,10 +136,7 @@ impl NodeHandle {
     }
 
     pub fn tick_paced_shards(&self, pace: Duration) {
-        for inbox in read(&self.mailboxes.shards)
-            .values()
-            .filter(|it| it.wants_ticks.load(std::sync::atomic::Ordering::Relaxed))
-        {
+        for inbox in read(&self.mailboxes.shards).values().filter(|it| it.has_promised_a_look()) {
             inbox.post([Input::Event(ShardEvent::Tick(pace))]);
         }
     }

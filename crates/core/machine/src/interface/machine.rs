@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId, Timestamp};
 
-use crate::interface::job::{Finished, ForTail};
 use crate::interface::message::Body;
 use crate::{Done, Event, FlushId, Outbox, PeerMessage, Sample, ShardEvent, View};
 
@@ -43,11 +42,6 @@ pub trait Machine {
     /// Until then it would only queue an event that [waits for the pace](ShardEvent::waits_for_the_pace).
     /// So a driver need not wake it for one, if it gives it a turn then.
     fn paced_until(&self) -> Moment {
-        Moment::START
-    }
-
-    /// Until then it expects a peer's message. What may wait for the pace may wait for that too.
-    fn busy_until(&self) -> Moment {
         Moment::START
     }
 
@@ -125,7 +119,6 @@ impl ShardEvent {
     /// A group's change shares that entry's write.
     pub fn waits_for_the_pace(&self) -> bool {
         matches!(self, Self::Produce(_) | Self::Read(..) | Self::Group(..))
-            || matches!(self, Self::Done(Done(_, Finished::ForTail(_, ForTail::Inflated(_)))))
     }
 
     pub fn to(self, shard: ShardId) -> Envelope {

@@ -132,11 +132,6 @@ impl LeaderState {
         self.membership_queries.add(raft, peer);
     }
 
-    pub fn on_append_accepted(&mut self, raft: &mut RaftCore, from: BrokerId, through: LogIndex) {
-        self.read_index_requests.note_acknowledgement(from);
-        self.replication.on_append_accepted(raft, from, through);
-    }
-
     pub fn on_read_index_request(&mut self, raft: &mut RaftCore, peer: BrokerId, round: ReadRound) {
         let is_settled = self.replication.is_settled(raft);
         self.read_index_requests.add(raft, peer, round, is_settled);
@@ -239,9 +234,7 @@ impl LeaderState {
         if let Some(failed) = self.transfer.take_if(|transfer| !transfer.run(raft, followers)) {
             raft.tell(RaftEvent::TransferFailed { to: failed.transferee });
         }
-        let notice_at = self.tell_commit(raft);
-        self.read_index_requests.answer_held(raft, notice_at < Moment::NEVER);
-        self.heartbeat_at.min(notice_at)
+        self.heartbeat_at.min(self.tell_commit(raft))
     }
 
     fn step_toward_wanted(&mut self, raft: &mut RaftCore) {

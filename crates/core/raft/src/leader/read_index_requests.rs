@@ -6,15 +6,12 @@
 //! A request bears its sender's term, so it confirms the leader just as an answer to a heartbeat
 //! does. With three voters, those two are a quorum, and the leader answers at once. Any other
 //! request waits for a round of the leader's own.
-//!
-//! On a busy log, a request that came with an acknowledgement is answered with the next entry. Neither
-//! message then wakes a thread by itself. A follower that is in a hurry does not wait to acknowledge.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_types::timing::clients;
-use weir_types::{BrokerId, LogIndex, Moment, assert_ascending};
+use weir_types::{BrokerId, Moment, assert_ascending};
 
 use super::followers::is_quorum;
 use crate::ReadRound;
@@ -29,10 +26,6 @@ assert_ascending!(clients::FETCH_WAIT, READERS_STAY_FOR);
 pub(super) struct ReadIndexRequests {
     waiting: BTreeMap<BrokerId, Waiting>,
     has_readers_until: Moment,
-    /// Who has acknowledged entries since the last poll.
-    acknowledged: Vec<BrokerId>,
-    /// Confirmed already. They wait until the log grows beyond that index, or for its lull.
-    held: BTreeMap<BrokerId, (ReadRound, LogIndex)>,
 }
 
 struct Waiting {
@@ -48,10 +41,6 @@ impl ReadIndexRequests {
         self.has_readers_until = raft.now + READERS_STAY_FOR;
         let confirmations = usize::from(raft.store().voters().contains(&peer));
         if is_settled && is_quorum(raft, confirmations) {
-            if self.acknowledged.contains(&peer) {
-                self.held.insert(peer, (round, raft.store().last.index));
-                return;
-            }
             return answer(raft, peer, round);
         }
         // A repeat must not replace the first, or a slow round would never end in an answer.
@@ -62,21 +51,6 @@ impl ReadIndexRequests {
     /// Its next boot counts its rounds afresh.
     pub fn withdraw(&mut self, peer: BrokerId) {
         self.waiting.remove(&peer);
-        self.held.remove(&peer);
-    }
-
-    pub fn note_acknowledgement(&mut self, peer: BrokerId) {
-        self.acknowledged.push(peer);
-    }
-
-    /// Call in each poll. Nothing is held unless a notice of the commit is also put off for the next entry.
-    pub fn answer_held(&mut self, raft: &mut RaftCore, expects_an_entry: bool) {
-        self.acknowledged.clear();
-        let last = raft.store().last.index;
-        for (peer, (round, _)) in self.held.extract_if(.., |_, it| !expects_an_entry || it.1 < last)
-        {
-            answer(raft, peer, round);
-        }
     }
 
     pub fn answer_confirmed(&mut self, raft: &mut RaftCore) {

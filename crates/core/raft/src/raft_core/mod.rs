@@ -176,11 +176,6 @@ impl RaftCore {
         })
     }
 
-    pub fn is_about_to_acknowledge(&self) -> bool {
-        let acknowledges = |it: &Effect| matches!(it, Effect::Send(_, it) if matches!(it.body, Rpc::AppendAccepted { .. }));
-        self.effects.iter().any(acknowledges)
-    }
-
     pub fn take_effects(&mut self, out: &mut Vec<Effect>) {
         out.append(&mut self.effects);
     }

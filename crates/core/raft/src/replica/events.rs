@@ -88,7 +88,7 @@ impl Replica {
             (Rpc::AppendAccepted { term, through }, Role::Leader(leader))
                 if term == raft.term() =>
             {
-                leader.on_append_accepted(raft, from, through);
+                leader.replication.on_append_accepted(raft, from, through);
             }
             (Rpc::AppendRejected(rejected), Role::Leader(leader))
                 if rejected.term == raft.term() =>

@@ -76,15 +76,6 @@ impl Replica {
         self.raft.applied()
     }
 
-    /// Its next poll acknowledges entries, so another message for its leader would cost next to nothing.
-    pub fn is_about_to_acknowledge(&self) -> bool {
-        self.raft.is_about_to_acknowledge()
-    }
-
-    pub fn last_index(&self) -> LogIndex {
-        self.raft.store().last.index
-    }
-
     /// An entry that is in memory. It need not be committed, so another may yet take its index.
     pub fn cached_entry(&self, index: LogIndex) -> Option<&weir_log::Entry> {
         self.raft.cached_entry(index)

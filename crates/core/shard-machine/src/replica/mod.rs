@@ -140,11 +140,6 @@ impl ShardReplica {
         if is_unpaced { Moment::START } else { self.next_entry_at }
     }
 
-    /// A follower of a busy log has turns often enough that its readers need not wake it.
-    pub fn follows_busily_until(&self) -> Moment {
-        self.follower.as_ref().map_or(Moment::START, |it| it.busy_until)
-    }
-
     pub fn leading_since(&self) -> Option<Moment> {
         self.leader.as_ref().map(|leader| leader.since)
     }
@@ -279,8 +274,8 @@ impl ShardReplica {
         self.in_flight.waits_since().inspect(|&since| turn.out.activity.waited(turn.now - since));
     }
 
-    /// Once in a turn, after `poll`. An outbox leaves only when its turn ends, so reads wait for the
-    /// next turn if this one has an entry to send, write or acknowledge, or producers to answer.
+    /// Once in a turn, after `poll`. An outbox leaves only when its turn ends, so a leader's reads wait
+    /// for the next turn if this one has an entry to send or producers to answer.
     pub fn answer_reads(&mut self, turn: &mut Turn) {
         if let Some(leader) = &mut self.leader {
             let is_urgent = turn.out.outbox.flush.is_some() || !turn.out.outbox.answers.is_empty();
@@ -290,14 +285,7 @@ impl ShardReplica {
                 leader.answer_reads(turn, &self.shard);
             }
         }
-        if let Some(follower) = &self.follower {
-            let is_urgent = turn.out.outbox.flush.is_some() || !turn.out.outbox.messages.is_empty();
-            let are_due = follower.next_wake() <= turn.now;
-            self.has_put_off_reads = is_urgent && are_due && !self.has_put_off_reads;
-            if !self.has_put_off_reads {
-                self.serve_as_follower(turn);
-            }
-        }
+        self.serve_as_follower(turn);
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {

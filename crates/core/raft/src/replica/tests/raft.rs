@@ -158,38 +158,6 @@ fn a_request_for_a_read_index_confirms_only_the_leader_of_its_own_term() {
 }
 
 #[test]
-fn a_read_index_that_came_with_an_acknowledgement_leaves_with_the_next_entry_or_in_a_lull() {
-    let answers = |leader: &Subject| {
-        leader.said_to(1).filter(|it| matches!(it, Rpc::ReadIndexResponse { .. })).count()
-    };
-    let propose = |leader: &mut Subject| {
-        leader.replica.propose("data".into()).unwrap();
-        leader.settle();
-    };
-    let ask = |leader: &mut Subject, round, acknowledges| {
-        if acknowledges {
-            let message = leader.message(1, acknowledgement(3, leader.last().index.0));
-            leader.replica.receive(leader.now, BrokerId(1), message);
-        }
-        leader.hear(1, Rpc::ReadIndexRequest { term: Term(3), round: ReadRound(round) });
-    };
-    let mut leader = settled_leader_of(THREE);
-    leader.wait(20);
-    ask(&mut leader, 1, true);
-    assert_eq!(answers(&leader), 1, "no entry is expected");
-    (0..2).for_each(|_| propose(&mut leader));
-    ask(&mut leader, 2, false);
-    assert_eq!(answers(&leader), 2, "its follower is in a hurry");
-    ask(&mut leader, 3, true);
-    assert_eq!(answers(&leader), 2);
-    propose(&mut leader);
-    assert_eq!(answers(&leader), 3);
-    ask(&mut leader, 4, true);
-    leader.wait(2);
-    assert_eq!(answers(&leader), 4);
-}
-
-#[test]
 fn a_follower_asks_again_without_waiting_for_its_last_answer() {
     let mut follower = Subject::open(disk(THREE));
     follower.hear(1, heartbeat(2));
