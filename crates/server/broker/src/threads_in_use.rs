@@ -21,7 +21,7 @@ const GATHER_BELOW: f64 = 0.5;
 /// Each further thread shortens the turns less, and costs as many wake-ups.
 /// One limit serves both ways, since fewer threads do the same work in less time.
 const FEW_THREADS: usize = 2;
-const FULL: f64 = 0.55;
+const FULL: f64 = 0.8;
 /// Fewer threads must have been enough at this many looks in a row.
 const CALM_LOOKS: u32 = 4;
 /// A thread that has not slept for this long has met a burst, which cannot wait for the next look.
