@@ -9,6 +9,7 @@ mod raft;
 mod rejoining;
 mod repairing;
 mod snapshots;
+mod spare;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
