@@ -39,8 +39,6 @@ pub(crate) struct Inflights {
     owing_since: Moment,
     /// The follower has been asked whether these appends reached it.
     is_queried: bool,
-    /// From an append to its acknowledgement, on average.
-    pub answers_in: Duration,
 }
 
 struct Unacknowledged {
@@ -58,7 +56,6 @@ impl Inflights {
             allowance: 0,
             owing_since: now,
             is_queried: false,
-            answers_in: Duration::ZERO,
         }
     }
 
@@ -124,7 +121,6 @@ impl Inflights {
     pub fn land(&mut self, now: Moment, through: LogIndex) {
         while let Some(append) = self.appends.pop_front_if(|append| append.last <= through) {
             self.bytes -= append.bytes;
-            self.answers_in = (self.answers_in * 15 + (now - append.sent_at)) / 16;
             self.owing_since = now;
         }
     }

@@ -8,7 +8,6 @@ mod membership_queries;
 mod quota;
 mod read_index_requests;
 mod replication;
-mod spare;
 mod transfer;
 
 use std::time::Duration;
@@ -224,9 +223,6 @@ impl LeaderState {
             }
         }
         self.step_toward_wanted(raft);
-        if self.transfer.is_some() || self.read_index_requests.has_readers(raft.now) {
-            self.replication.spare.release();
-        }
         self.replication.replicate(raft);
         raft.apply_committed();
         self.run_read_index(raft);
@@ -238,7 +234,7 @@ impl LeaderState {
         if let Some(failed) = self.transfer.take_if(|transfer| !transfer.run(raft, followers)) {
             raft.tell(RaftEvent::TransferFailed { to: failed.transferee });
         }
-        self.heartbeat_at.min(self.tell_commit(raft)).min(self.replication.spare.next_wake())
+        self.heartbeat_at.min(self.tell_commit(raft))
     }
 
     fn step_toward_wanted(&mut self, raft: &mut RaftCore) {

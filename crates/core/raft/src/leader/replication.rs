@@ -8,7 +8,6 @@ use weir_types::{BrokerId, LogIndex, Position};
 
 use super::follower::Follower;
 use super::followers::{Followers, is_quorum};
-use super::spare::{Candidate, Spare};
 use crate::message::{
     AppendRejected, AppendRequest, HeartbeatRequest, HeartbeatResponse, Piece, Rpc,
 };
@@ -18,7 +17,6 @@ use crate::{Lane, RaftEvent};
 
 pub(crate) struct Replication {
     followers: Followers,
-    pub(super) spare: Spare,
     /// The index of this term's first entry.
     pub first: LogIndex,
     /// What was committed at the last heartbeat.
@@ -30,8 +28,7 @@ impl Replication {
     pub(super) fn new(raft: &RaftCore) -> Self {
         let mut followers = Followers::default();
         followers.enrol(raft);
-        let (first, recent_commit) = (raft.store().last.index, raft.store().commit);
-        Self { followers, spare: Spare::default(), first, recent_commit }
+        Self { followers, first: raft.store().last.index, recent_commit: raft.store().commit }
     }
 
     pub(super) fn followers(&self) -> &Followers {
@@ -63,36 +60,13 @@ impl Replication {
         if kind == EntryKind::Membership {
             self.followers.enrol(raft);
         }
-        let may_hold = std::mem::take(&mut raft.orders.expects_more_entries);
-        if may_hold && let Some(both) = self.two_that_keep_up(raft) {
-            self.spare.hold(now, &raft.config.timing, (raft.store().last.index, bytes), both);
-        } else {
-            self.spare.release();
-        }
         self.ship(raft);
     }
 
-    /// The other two of three voters, from the next id after the leader's. So a broker's logs choose the
-    /// same spare, and different brokers different ones.
-    fn two_that_keep_up(&self, raft: &RaftCore) -> Option<[Candidate; 2]> {
-        let keeping_up = self.followers.live_voters(raft).filter(|&(id, it)| {
-            let state = raft.raft_rs.progress(id).map(|it| it.state);
-            state == Some(ProgressState::Replicate) && it.inflights.lane() == Lane::Data
-        });
-        let mut candidates = keeping_up.map(|(id, it)| (id, it.inflights.answers_in));
-        let mut both = [candidates.next()?, candidates.next()?];
-        both.sort_by_key(|(id, _)| id.0.wrapping_sub(raft.config.me.0));
-        (raft.store().voters().len() == 3 && self.is_settled(raft)).then_some(both)
-    }
-
-    /// Sends every live follower as much as its inflights allow, but for a spare that is held back.
+    /// Sends every live follower as much as its inflights allow.
     pub(super) fn replicate(&mut self, raft: &mut RaftCore) {
         let last = raft.store().last.index;
-        self.spare.run(raft.now, raft.store().commit);
         for peer in self.followers.ids() {
-            if self.spare.is_held_back(peer) {
-                continue;
-            }
             while let Some(next) = self.next_to_send(raft, peer).filter(|&next| next <= last) {
                 // Those entries are gone, so raft-rs will send the checkpoint.
                 if next <= raft.store().base() {
@@ -189,9 +163,6 @@ impl Replication {
 
     /// All that is done once in each heartbeat.
     pub(super) fn send_heartbeats(&mut self, raft: &mut RaftCore) {
-        // Or the spare's run would pass for a laggard's.
-        self.spare.release();
-        self.replicate(raft);
         self.recent_commit = raft.store().commit;
         for peer in self.followers.ids() {
             self.send_heartbeat(raft, peer);
@@ -320,7 +291,6 @@ impl Replication {
         if through <= raft.store().last.index && !self.is_withheld(raft, from) {
             let is_news = through > raft.raft_rs.matched(from);
             self.step(raft, from, RaftInput::AppendAccepted { through });
-            self.spare.on_acknowledgement(raft.now, from, raft.store().commit);
             // It has installed an earlier checkpoint than raft-rs waits for.
             if is_news && self.sends_snapshot(raft, from) {
                 self.resend(raft, from);

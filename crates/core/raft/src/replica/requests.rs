@@ -22,11 +22,6 @@ impl Replica {
         Ok(position)
     }
 
-    /// Whether others will soon follow the next entry. One follower may then be sent them together.
-    pub fn expect_more_entries(&mut self, expects: bool) {
-        self.raft.orders.expects_more_entries = expects;
-    }
-
     /// A poll that has handed over so many `bytes` of committed entries leaves the rest to the next.
     pub fn limit_applying(&mut self, bytes: Option<u64>) {
         self.raft.orders.applied_at_once = bytes;

@@ -146,7 +146,6 @@ impl ShardReplica {
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
-            self.raft.expect_more_entries(is_shared && self.is_busy(turn.now));
             let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
             self.next_entry_at = if is_shared { paced } else { turn.now };
 

@@ -9,7 +9,6 @@ mod raft;
 mod rejoining;
 mod repairing;
 mod snapshots;
-mod spare;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
