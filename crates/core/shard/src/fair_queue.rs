@@ -61,11 +61,6 @@ impl<T: Queued> FairQueue<T> {
         if self.light.is_empty() { &self.heavy.front()?.items } else { &self.light }.get(place)
     }
 
-    /// Those of each line are in their order.
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.light.iter().chain(self.heavy.iter().flat_map(|line| &line.items))
-    }
-
     /// The oldest item of each line.
     pub fn heads(&self) -> impl Iterator<Item = &T> {
         self.light.front().into_iter().chain(self.heavy.iter().map(|line| &line.items[0]))

@@ -20,7 +20,6 @@ use weir_types::{
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
 use crate::frames::{Framing, WholeFrames};
-use crate::gaps::precedes;
 use crate::gaps::refused::Refused;
 use crate::packing::{EntryRecords, Packer};
 use crate::sealer::rate::SealingRate;
@@ -51,9 +50,6 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 /// that rate while the next share is left, which is over two ranges.
 const RATE_COUNTS_FROM: f64 = 0.5;
 const ROOM_AT_THE_RATE_OF_SEALING: f64 = 0.14;
-/// At that rate, a queue is thinned once a batch has waited so long, and then again this often.
-const THIN_AFTER: Duration = Duration::from_secs(1);
-const THIN_EVERY: Duration = Duration::from_millis(500);
 /// Beside heavy users, light ones may go so many times as fast.
 const LEAD_OF_THE_LIGHT: f64 = 4.0;
 
@@ -97,7 +93,6 @@ pub struct ProposalQueue<T> {
     light_writes_until: Moment,
     /// Tell it how full the log is in every turn, also while nothing waits.
     pub sealing_rate: SealingRate,
-    thin_at: Moment,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
     full: Option<(Moment, f64)>,
     /// Since [`Self::refuse_pipelined`] last looked.
@@ -258,7 +253,6 @@ impl<T> Default for ProposalQueue<T> {
             heavy: Pacing::FREE,
             light_writes_until: Moment::START,
             sealing_rate: SealingRate::default(),
-            thin_at: Moment::START,
             full: None,
             has_new_batches: false,
             refused,
@@ -593,27 +587,6 @@ impl<T> ProposalQueue<T> {
         self.refuse_all(now, |it| it.is_pipelined() && (is_light || !it.flow().is_light()))
     }
 
-    /// While sealing sets the pace, this gives up on each pipelined batch that is behind another of its producer
-    /// and partition. Five of each would wait until all were refused, and the last in a request would always be.
-    pub fn thin_out(&mut self, now: Moment, fullness: f64, quota: u64) -> Vec<T> {
-        if now < self.thin_at
-            || self.waits_since().is_none_or(|since| now - since < THIN_AFTER)
-            || self.stretch(fullness, quota).is_none()
-        {
-            return Vec::new();
-        }
-        self.thin_at = now + THIN_EVERY;
-        let number = |it: &Waiting<T>| it.batch.view().sequence().map(|it| (it.epoch, it.first));
-        let mut firsts = BTreeMap::new();
-        for waiting in self.queue.iter().filter(|it| it.is_pipelined()) {
-            firsts.entry(waiting.pair()).or_insert(number(waiting));
-        }
-        self.refuse_all(now, |it| {
-            let first = firsts.get(&it.pair()).copied().flatten();
-            first.zip(number(it)).is_some_and(|(a, b)| a.0 == b.0 && precedes(a.1, b.1))
-        })
-    }
-
     /// Gives up on the batches for which nobody waits any more.
     pub fn withdraw(&mut self, now: Moment, is_abandoned: impl Fn(&T) -> bool) -> Vec<T> {
         self.refuse_all(now, |it| is_abandoned(&it.slot))
@@ -712,24 +685,6 @@ mod tests {
         assert!(taken.iter().all(|&kb| kb > 600), "{taken:?}");
         assert!(taken[120..].iter().all(|&kb| kb < 1700), "{taken:?}");
         assert!(fullness < 0.82, "{fullness}");
-    }
-
-    #[test]
-    fn behind_a_narrow_bucket_each_producer_keeps_only_its_first_batch_waiting() {
-        let at = |seconds| Moment::START + Duration::from_secs(seconds);
-        let mut queue = ProposalQueue::default();
-        for (id, first) in [(7, 0), (8, 5), (7, 1), (8, 6), (7, 2), (9, 3)] {
-            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
-            let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"");
-            queue.push(at(0), PartitionId::default(), batch.build(), (id, first)).unwrap();
-        }
-        assert_eq!(queue.thin_out(at(2), 0.8, QUOTA), [], "sealing may have stopped");
-        for (seconds, fullness) in [(0, 0.85), (1, 0.8), (2, 0.75)] {
-            queue.sealing_rate.note(at(seconds), fullness, QUOTA);
-        }
-        assert_eq!(queue.thin_out(at(2), 0.75, QUOTA), [(7, 1), (8, 6), (7, 2)]);
-        let packed = queue.pack(at(2), 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
-        assert_eq!(packed.unwrap().slots, [(7, 0), (8, 5), (9, 3)]);
     }
 
     #[test]

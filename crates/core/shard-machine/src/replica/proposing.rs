@@ -89,8 +89,6 @@ impl ShardReplica {
         if self.leader.is_some() {
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
             self.proposal_queue.sealing_rate.note(turn.now, fullness, quota);
-            let surplus = self.proposal_queue.thin_out(turn.now, fullness, quota);
-            turn.out.refuse(surplus, Refusal::LogFull);
         }
         self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
