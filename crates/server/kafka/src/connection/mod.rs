@@ -415,7 +415,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             account.count(self.wire.thread, Usage { requests: 1, ..Usage::default() });
             self.machine.note_standing(api, account.standing(Direction::Reading));
             self.client.member.awaited_coordinators.note_queued(api);
-            self.client.member.has_looked_up.update(|it| it || api == Api::FindCoordinator);
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
             frame.ids =
