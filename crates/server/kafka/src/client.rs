@@ -100,8 +100,6 @@ pub struct MemberState {
     pub held_commits: HeldCommits,
     pub kept_positions: RefCell<KeptPositions>,
     pub readmission: Readmission,
-    /// A monitor looks its coordinator up before each question, and a member only before a join.
-    pub has_looked_up: Cell<bool>,
     pub rewinds: Rewinds,
     pub presence: Presence,
 }

@@ -117,12 +117,8 @@ async fn commit_each<B: Backend>(
             call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
         }
     };
-    let only = parts.first().and_then(|it| it.offsets.first()).map(|(_, it)| (it.0, it.1.offset));
     let mut put_off = commit_parts(call, &head, parts, &mut codes, note_rewind).await;
     drop(turn);
-    if let Some((partition, lower)) = only.filter(|_| is_kafkajs && codes == [backward()]) {
-        log_seek(call, &head, partition, lower).await;
-    }
     while !put_off.is_empty()
         && call.client.profile.get().gives_up_committing()
         && call.client.member.held_commits.may_try_again(is_member)
@@ -160,19 +156,6 @@ async fn commit_each<B: Backend>(
             .with_name(topic.name)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
-}
-
-/// An experiment: puts the ignored commit in the log, as the metadata of the offset that stays.
-/// The process's id stands in for the coordinator's term.
-async fn log_seek<B: Backend>(call: &Call<'_, B>, head: &Commit, at: PartitionId, lower: Offset) {
-    let (group, partitions) = (head.group.clone(), Some(vec![at]));
-    let stored = call.ask_group(GroupRequest::FetchOffsets { group, partitions, caller: None });
-    let Ok(weir_group::GroupReply::Offsets(mut stored)) = stored.await else { return };
-    let (Some((_, Some(mut stored))), Some(by)) = (stored.pop(), &head.caller) else { return };
-    let (term, generation) = (std::process::id(), by.generation.0);
-    stored.metadata = format!("weir:seek {term} {} {generation} {}", lower.0, by.member);
-    let mark = Commit { offsets: vec![(at, stored)], ..head.clone() };
-    _ = ask_each(call, GroupRequest::Commit(mark)).await;
 }
 
 fn stale_positions<B: Backend>(

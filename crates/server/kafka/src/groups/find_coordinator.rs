@@ -22,7 +22,6 @@ pub async fn find<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let response = find_each(call, call.decode().await?).await;
     let (client, code) = (call.client, response.coordinators.first().map(|it| it.error_code));
     let code = code.unwrap_or(response.error_code);
-    client.member.has_looked_up.set(true);
     if client.listener.offers_transactions(&call.view())
         && client.member.vain_lookups.are_too_many(code)
     {

@@ -236,9 +236,7 @@ async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &A
     let partitions = || each_id(&view, asked).flatten();
     // After a join, a member asks where the group is because it has been given partitions.
     let may_have_reconnected =
-        call.version() == kafkajs::OFFSET_FETCH_VERSION
-            && !call.client.member.is_assigned.get()
-            && !call.client.member.has_looked_up.get();
+        call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.member.is_assigned.get();
     let recent = &call.wire.config.rewinds;
     call.client.member.rewinds.include(group, partitions())
         || may_have_reconnected
@@ -287,17 +285,6 @@ async fn read<B: Backend>(
                     offset: view.catalog.start(*id).unwrap_or_default().max(it.offset),
                     ..Committed::default()
                 };
-            }
-            for it in committed.values_mut().filter(|it| it.metadata.starts_with("weir:seek ")) {
-                let mark = std::mem::take(&mut it.metadata);
-                let mark = Vec::from_iter(mark.split(' ').filter_map(|it| it.parse::<u64>().ok()));
-                let is_inherited = mark[0] != u64::from(std::process::id());
-                if is_inherited && call.client.member.is_assigned.get() {
-                    if std::env::var_os("GIVE_THE_LOWER_OFFSET").is_none() {
-                        return Err(codes::group(&GroupRefusal::Backward));
-                    }
-                    it.offset = weir_types::Offset(mark[1]);
-                }
             }
             size.add(bytes_of(committed.values()))?;
             return Ok((committed, view));
