@@ -84,7 +84,7 @@ The price shows on a machine that other programs have filled. At a load average 
 | after, without the replayers' threads and long turns | 426, 523 | 736, 468 |
 | after, with `SCHED_IDLE` | 383, 349 | 233, 377 |
 
-The slowest group's pace was 0.00 in all ten runs. `SCHED_IDLE` about halved the replay, and was dropped.
+The slowest group's pace was 0.00 in all ten runs. `SCHED_IDLE` about halved the replay, and [was dropped](patches/replay-when-idle.patch).
 
 On a crowded machine, librdkafka read the quiet partition at 3.8 MB/s over its first 30 s, and at 7.2 in the last 15 of them. That was one run, whose records compressed.
 

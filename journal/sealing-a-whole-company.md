@@ -73,7 +73,7 @@ Producers used to take a range's room within a second of its return. From half f
 With nine shards and batches to scale, the gap was 44 s before and 32 to 50 s after. **So the rate is steady, and the target of 3 s is missed.**
 Each producer has five requests in flight, and together they take longer than 3 s to admit. The queue then refuses what has waited that long, which tends to be the same partitions at the end of each request.
 The longer wait gained little, and [holding answers makes librdkafka store records twice](bugs/duplicates-behind-a-held-batch.md), so it was dropped.
-Refusing each batch that waits behind another of its producer and partition gave gaps of 20, 26 and 18 s on the quiet machine. That is commit `01efe2e2`. It misses the target too, and has had no fault tests, so it is not in.
+Refusing each batch that waits behind another of its producer and partition gave gaps of 20, 26 and 18 s on the quiet machine. That is the reverted commit "shard: behind a narrow bucket, keep only each producer's first batch for a partition waiting". It misses the target too, and has had no fault tests, so it is not in.
 
 ## What it meets
 
