@@ -6,11 +6,9 @@ from collections import defaultdict
 
 from chaos.batches.encoding import TIME_DELTAS, newest_time
 from chaos.batches.facts import Event, Facts, Highest, Violations, claim_about_batches, name_and_life
-from chaos.batches.plan import EARLIEST, GROWING_TOPIC, LASTING, LATEST, RETENTION_BYTES, RETENTION_MS, SHRINKING, topic_of
+from chaos.batches.plan import EARLIEST, FATE_UNKNOWN, GROWING_TOPIC, LASTING, LATEST, RETENTION_BYTES, RETENTION_MS, SHRINKING, topic_of
 from chaos.batches.roles import FATAL_TO_A_PRODUCER, OFFSET_OUT_OF_RANGE
 from chaos.plan import split
-
-FATE_UNKNOWN = {7, None}
 
 
 def in_any_life(partition: str) -> tuple[str, int]:

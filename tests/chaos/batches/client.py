@@ -47,6 +47,7 @@ class Batch:
     records: int
     time: int
     sequence: Sequence
+    codec: int
     is_misnumbered: bool = False
     is_acknowledged: bool = False
 
@@ -146,7 +147,8 @@ class Client:
         if self.shared.flooding.is_set():
             size = random.randrange(100_000)
         time_ms = int(self.now() * 1000) - random.choice([0] * 8 + [3000, 30_000])
-        return Batch(encode_batch(records, size, time_ms, sequence, random.choice([0, 0, 0, GZIP, ZSTD])), records, time_ms, sequence)
+        codec = random.choice([0, 0, 0, GZIP, ZSTD])
+        return Batch(encode_batch(records, size, time_ms, sequence, codec), records, time_ms, sequence, codec)
 
     def produce(self, host: str, requests: list[dict[str, Batch]], timeout: float, abandon: bool = False) -> list[tuple[str, int | None]]:
         """Sends all the requests before it reads an answer. Gives the partition and the error of each batch that was sent."""
@@ -160,7 +162,7 @@ class Client:
                     "produce", starts[index], host, partition=self.label(partition), error=error, offset=offset,
                     digest=digest(batch.data), size=len(batch.data), count=batch.records, time=batch.time,
                     producer=batch.sequence.producer, sequence=batch.sequence.first, misnumbered=batch.is_misnumbered,
-                    link=link.name, turn=first_turn + index,
+                    producer_epoch=batch.sequence.epoch, codec=batch.codec, link=link.name, turn=first_turn + index,
                 )  # fmt: skip
                 results.append((partition, error))
                 if error == 0:

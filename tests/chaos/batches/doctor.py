@@ -5,9 +5,10 @@ from pathlib import Path
 from typing import Any
 
 from chaos.batches import check_answers, check_groups, check_records
-from chaos.batches.encoding import newest_time
-from chaos.batches.facts import Facts, Violations
+from chaos.batches.encoding import FILLER_FIELDS, Fields, decode_batches, newest_time
+from chaos.batches.facts import Event, Facts, Violations
 from chaos.batches.plan import EARLIEST, LATEST, RETENTION_MS, topic_of
+from chaos.batches.shortening import shorten
 from chaos.facts import History
 from chaos.history import read
 
@@ -81,6 +82,26 @@ def overtake_on_one_connection(events: Events) -> None:
 @breaks(check_records.a_batch_is_read_as_it_was_sent)
 def store_a_refused_batch(events: Events) -> None:
     last_ack(events).update(error=19, offset=-1)
+
+
+def read_a_shortened_batch(events: Events, topic: str, fields: list[Fields]) -> dict[str, Any]:
+    """Adds a fetch that gets a batch without its first record. Gives the trim that would explain that."""
+    ack = [it for it in every(events, "produce", error=0) if topic_of(it["partition"]) == topic and it["count"] > 1][-1]
+    start, at = ack["offset"] + 1, {"start": events[-1]["end"] + 1, "end": events[-1]["end"] + 2}
+    batch = decode_batches(shorten(Event(**ack), 1, fields))[0]._replace(offset=start)
+    events.append({"op": "batches.fetch", "rows": [[ack["partition"], start, 0, start + batch.span, start, -1, [batch]]], **at})
+    return {"op": "batches.trim", "partition": ack["partition"], "offset": start, "error": 0, **at}
+
+
+@breaks(check_records.a_batch_is_read_as_it_was_sent)
+def shorten_a_batch_without_a_trim(events: Events) -> None:
+    read_a_shortened_batch(events, "keep", FILLER_FIELDS)
+
+
+@breaks(check_records.a_batch_is_read_as_it_was_sent)
+def change_a_record_of_a_shortened_batch(events: Events) -> None:
+    key, _, headers = FILLER_FIELDS[1]
+    events.append(read_a_shortened_batch(events, "trim", [FILLER_FIELDS[0], (key, b"changed", headers), *FILLER_FIELDS[2:]]))
 
 
 @breaks(check_records.a_restored_cluster_waits_for_resume)

@@ -15,6 +15,8 @@ from crc32c import crc32c
 GZIP, ZSTD = 1, 4
 MOST_RECORDS = 400
 BATCH_HEADER_BYTES = 61
+# A record's key, value and encoded headers.
+Fields = tuple[bytes | None, bytes | None, bytes]
 
 
 def string(text: str | None) -> bytes:
@@ -104,6 +106,8 @@ class StoredBatch(NamedTuple):
     digest: str
     time: int
     intact: bool
+    # Only the first batch of an answer has one, since no other may be shortened.
+    plain_digest: str = ""
 
 
 _fixed = random.Random(1)
@@ -115,8 +119,8 @@ def newest_time(first_time: int, records: int) -> int:
     return first_time + max(TIME_DELTAS[:records])
 
 
-def record(index: int, key: bytes | None, value: bytes | None, headers: bytes = b"\0") -> bytes:
-    body = b"\0" + varint(TIME_DELTAS[index]) + varint(index)
+def record(index: int, key: bytes | None, value: bytes | None, headers: bytes = b"\0", erased: int = 0) -> bytes:
+    body = b"\0" + varint(TIME_DELTAS[index] - TIME_DELTAS[erased]) + varint(index - erased)
     for field in key, value:
         body += varint(-1) if field is None else varint(len(field)) + field
     return varint(len(body + headers)) + body + headers
@@ -124,15 +128,15 @@ def record(index: int, key: bytes | None, value: bytes | None, headers: bytes = 
 
 _ONE_HEADER = varint(1) + varint(1) + b"h" + varint(2) + b"hv"
 # Only a batch's first record is unique. The others have every mixture of null, empty and full.
-_FILLERS = [
-    record(
-        index,
+FILLER_FIELDS: list[Fields] = [
+    (
         _fixed.choice([None, b"", b"van-%d" % index]),
         _fixed.choice([None, b"", b'{"scan":%d}' % index * 3]),
         _fixed.choice([b"\0", _ONE_HEADER]),
     )
     for index in range(MOST_RECORDS)
 ]
+_FILLERS = [record(index, *fields) for index, fields in enumerate(FILLER_FIELDS)]
 
 
 def digest(batch: bytes | memoryview) -> str:
@@ -140,19 +144,47 @@ def digest(batch: bytes | memoryview) -> str:
     return hashlib.blake2b(batch[16:], digest_size=8).hexdigest()
 
 
+def plain_digest(batch: bytes | memoryview) -> str:
+    """Covers the header from the attributes on, and the inflated records. It is empty if they cannot be inflated."""
+    body, codec = bytes(batch[BATCH_HEADER_BYTES:]), batch[22] & 7
+    try:
+        if codec == ZSTD:
+            body = zstandard.ZstdDecompressor().decompressobj().decompress(body)
+        elif codec == GZIP:
+            body = zlib.decompress(body, 31)
+    except (zlib.error, zstandard.ZstdError):
+        return ""
+    return hashlib.blake2b(bytes(batch[21:BATCH_HEADER_BYTES]) + body, digest_size=8).hexdigest()
+
+
 def encode_batch(records: int, size: int, time_ms: int, sequence: Sequence, codec: int) -> bytes:
     body = record(0, os.urandom(12), os.urandom(size)) + b"".join(_FILLERS[1:records])
+    return frame(body, records, time_ms, newest_time(time_ms, records), sequence, codec)
+
+
+def encode_shortened(
+    records: int, erased: int, time_ms: int, sequence: Sequence, codec: int, fields: list[Fields] = FILLER_FIELDS
+) -> bytes:
+    """What `encode_batch` made, without its first records. Each of the others keeps its time and its sequence number."""
+    assert 0 < erased < records
+    body = b"".join(record(index, *fields[index], erased) for index in range(erased, records))
+    sequence = sequence._replace(first=sequence.first + erased) if sequence.producer >= 0 else sequence
+    return frame(body, records - erased, time_ms + TIME_DELTAS[erased], time_ms + max(TIME_DELTAS[erased:records]), sequence, codec)
+
+
+def frame(body: bytes, records: int, first_ms: int, newest_ms: int, sequence: Sequence, codec: int) -> bytes:
     if codec == ZSTD:
         body = zstandard.compress(body, 1)
     elif codec == GZIP:
         body = zlib.compress(body, 1, 31)
-    checked = pack(">hiqqqhii", codec, records - 1, time_ms, newest_time(time_ms, records), *sequence, records) + body
+    checked = pack(">hiqqqhii", codec, records - 1, first_ms, newest_ms, *sequence, records) + body
     return pack(">qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
 
 
 def decode_batches(data: bytes) -> list[StoredBatch]:
     """Passes over a last batch that is cut short."""
-    rest, batches = memoryview(data), []
+    rest = memoryview(data)
+    batches: list[StoredBatch] = []
     while len(rest) >= BATCH_HEADER_BYTES:
         offset, length, epoch, _, checksum, attributes, last, time_ms, _, producer, *_, records = struct.unpack_from(">qiibIhiqqqhii", rest)
         if 12 + length > len(rest):
@@ -160,5 +192,6 @@ def decode_batches(data: bytes) -> list[StoredBatch]:
         batch, rest = rest[: 12 + length], rest[12 + length :]
         if attributes & CONTROL and producer == NOBODY:
             records = 0
-        batches.append(StoredBatch(offset, last + 1, records, epoch, digest(batch), time_ms, crc32c(batch[21:]) == checksum))
+        plain = "" if batches else plain_digest(batch)
+        batches.append(StoredBatch(offset, last + 1, records, epoch, digest(batch), time_ms, crc32c(batch[21:]) == checksum, plain))
     return batches

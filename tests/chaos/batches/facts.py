@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from chaos.batches.encoding import StoredBatch
 from chaos.batches.plan import EARLIEST, LATEST
+from chaos.batches.shortening import Originals
 from chaos.batches.wire import Fetched, Listed
 from chaos.facts import Floor, History, claim
 
@@ -70,9 +71,14 @@ class Facts:
         for attempt in self.of["produce"]:
             self.attempts[attempt.digest].append(attempt)
         self.acks = [attempt for attempt in self.of["produce"] if attempt.error == 0]
+        originals = Originals(self.of["produce"], self.of["fetch"], self.of["trim"])
+
+        def as_sent(read: Event, partition: str, asked: int, batches: list[list[Any]]) -> list[StoredBatch]:
+            return [originals.restore(read, partition, asked, StoredBatch(*it)) for it in batches]
+
         # Each row of an answer, with its partition and the offset or the time that was asked for.
         self.fetched: list[tuple[Event, str, int, Fetched]] = [
-            (fetch, partition, asked, Fetched(error, watermark, log_start, replica, [StoredBatch(*it) for it in batches]))
+            (fetch, partition, asked, Fetched(error, watermark, log_start, replica, as_sent(fetch, partition, asked, batches)))
             for fetch in self.of["fetch"]
             for partition, asked, error, watermark, log_start, replica, batches in fetch.rows
         ]
@@ -81,7 +87,8 @@ class Facts:
         ]
         self.last_sweeps = {sweep.partition: sweep for sweep in self.of["sweep"]}
         self.swept = {
-            partition: [batch for it in sweep.batches if (batch := StoredBatch(*it)).records] for partition, sweep in self.last_sweeps.items()
+            partition: [batch for batch in as_sent(sweep, partition, sweep.first, sweep.batches) if batch.records]
+            for partition, sweep in self.last_sweeps.items()
         }
         self.kept_at = {partition: {batch.digest: batch.offset for batch in batches} for partition, batches in self.swept.items()}
 

@@ -21,6 +21,8 @@ SESSION_SECONDS = 20
 HANG_SECONDS = 30
 FAR_BEYOND = 1 << 61
 LATEST, EARLIEST = -1, -2
+# The answers to a produce after which its batch may or may not be stored.
+FATE_UNKNOWN = {7, None}
 LISTENER_PORTS = 9092, 9094
 
 
