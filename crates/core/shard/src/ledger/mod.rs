@@ -39,7 +39,7 @@ use crate::{AppendOutcome, Appended, Bounds, Census, Clock, Departure, OutgoingM
 const DATED_CUTS_IN_A_WINDOW: u32 = 8;
 /// Until its first assignment, a ledger keeps time by the ages of its ranges. None counts for more than this.
 const LONGEST_AGE: Duration = Duration::from_secs(3600);
-/// How many batches [`Ledger::warm_up`] takes at a time.
+/// How many batches `Ledger::warm_up` takes at a time.
 pub const LOOKED_UP_TOGETHER: usize = 32;
 
 #[derive(Clone, Default)]

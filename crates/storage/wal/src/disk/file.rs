@@ -384,7 +384,7 @@ impl DiskFile for File {
         if DURABLE.is_empty() { self.sync_data() } else { Ok(()) }
     }
 
-    /// The standard library has no `pwritev`. [`QueuedFile`] guards the file's position.
+    /// The standard library has no `pwritev`. `QueuedFile` guards the file's position.
     fn write_pieces_at(&self, at: u64, mut pieces: &mut [IoSlice]) -> io::Result<()> {
         let mut file = self;
         file.seek(SeekFrom::Start(at))?;
