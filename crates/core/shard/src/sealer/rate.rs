@@ -31,6 +31,11 @@ pub struct SealingRate {
 impl SealingRate {
     /// `fullness` is a share of `quota`.
     pub fn note(&mut self, now: Moment, fullness: f64, quota: u64) {
+        // No share of nothing is a backlog.
+        if quota == 0 {
+            *self = Self::default();
+            return;
+        }
         let (used, backlog) = (fullness * quota as f64, BACKLOG_FROM * quota as f64);
         let freed = std::mem::replace(&mut self.used, used) - used;
         if used < backlog || now >= self.stopped_at {
@@ -57,5 +62,22 @@ impl SealingRate {
 
     fn freed_after(&self, release: usize) -> f64 {
         self.releases.iter().skip(release + 1).map(|it| it.1).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_without_a_quota_has_no_rate() {
+        let mut rate = SealingRate::default();
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        for (second, fullness) in (0..).zip([0.75, 0.625, 0.5]) {
+            rate.note(at(second), fullness, 8000);
+        }
+        assert_eq!(rate.get(), Some(1000.0));
+        rate.note(at(3), 1.0, 0);
+        assert_eq!(rate.get(), None);
     }
 }
