@@ -73,6 +73,10 @@ impl Maintenance<'_> {
         let Some(&ReadFailure::Missing(key)) = trouble.downcast_ref() else { return Err(trouble) };
         match Absence::of(key, self.bucket, self.broker).await {
             Absence::Deleted => Ok(()),
+            // A restore deletes by a catalog of its own, and this one may have yet to hear of it.
+            Absence::Missing(_) if let Err(lost) = self.check_standing().await => {
+                self.unless_deposed(lost.into()).await
+            }
             absence => Err(absence.to_string().into()),
         }
     }
