@@ -9,7 +9,15 @@
 | 800 ms, 2 s | 7.8 MB/s | 3.2 MB/s |
 | 200 ms, 2 s | 12.7 MB/s | 5.3 MB/s |
 
-The peak was then timed over the second of those buckets, and [the figures](../../docs/performance.md#over-a-slow-bucket) agree: about twice as much was unsealed.
+Commit `3554dee9` ran `peak-minute` in turn with `3e6cb107`, three times each, with logs of 4 GB. The bucket answered with a p50 of 200 ms and a p99 of 2 s. Every run acknowledged all 300 MB/s without an error.
+
+| figure, by round | `3e6cb107` | `3554dee9` |
+|---|---|---|
+| ack p99, ms | 19.8, 12.6, 11.8 | 3,586, 27.1, 14.5 |
+| cores | 14.9, 14.3, 14.3 | 16.6, 15.8, 16.4 |
+| most unsealed MB | 3,229, 1,953, 2,943 | 7,219, 4,217, 4,082 |
+
+So about twice as much was unsealed there too.
 In one run of three, producers waited for up to 5 s. Requests rose from 158,000 a second to between 234,000 and 375,000 in every run, as they do when hosts give back their leads.
 A host does so once a log is 60% full. The brokers' logs were not kept, so that cause is inferred.
 
