@@ -234,6 +234,7 @@ def test_a_late_write_is_not_stored_by_a_leader_that_never_saw_the_abort(start_c
             topic.bootstrap = ",".join(it.kafka for it in cluster.brokers if it is not old)
             old.kill()
             del stalled[old.kafka]
+            cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
         else:
             to = 1 - json.loads(http(f"{cluster.brokers[0].admin}/v1/topics/{topic.name}/shards"))[0]
             weir("move", f"--dir={cluster.dir}", f"--topic={topic.name}", "--partition=0", f"--to={to}")

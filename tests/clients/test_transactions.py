@@ -332,7 +332,7 @@ class RawProducer:
         return wait_until(found, "a coordinator")
 
     def leader(self):
-        leader = self.topic.observer.leaders(self.topic.name)[0]
+        leader = wait_until(lambda: self.topic.observer.leaders(self.topic.name), "a leader")[0]
         return f"{leader.host}:{leader.port}"
 
     def own(self):
