@@ -102,12 +102,14 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
     await_leaders(bench).await
 }
 
-async fn await_leaders(bench: &Bench) -> Result<()> {
+pub async fn await_leaders(bench: &Bench) -> Result<()> {
     let all = bench.layout.shares.len();
     let led = persist(bench, WAIT_FOR_THE_CLUSTER, async |address| {
         let mut connection = connect(&address).await?;
-        let led = bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
-        ensure!(led == all, "only {led} of {all} partitions have a leader");
+        for leaders in bench.all_leaders() {
+            let led = leaders.refresh(&mut connection, &bench.layout.topics).await?;
+            ensure!(led == all, "only {led} of {all} partitions have a leader");
+        }
         Ok(())
     });
     led.await.context("waiting for the new topics")

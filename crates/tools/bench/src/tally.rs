@@ -45,6 +45,11 @@ pub struct Flow {
     /// Whole batches, as they were fetched by members that stand in a rack; and from another one.
     pub fetched_bytes_in_racks: u64,
     pub fetched_bytes_across_racks: u64,
+    /// Likewise, of producers' requests.
+    #[serde(default)]
+    pub produced_bytes_in_racks: u64,
+    #[serde(default)]
+    pub produced_bytes_across_racks: u64,
 }
 
 impl Flow {
@@ -59,6 +64,8 @@ impl Flow {
         self.fetch_requests += other.fetch_requests;
         self.read_bytes += other.read_bytes;
         self.replayed_bytes += other.replayed_bytes;
+        self.produced_bytes_in_racks += other.produced_bytes_in_racks;
+        self.produced_bytes_across_racks += other.produced_bytes_across_racks;
         self.fetched_bytes_in_racks += other.fetched_bytes_in_racks;
         self.fetched_bytes_across_racks += other.fetched_bytes_across_racks;
     }

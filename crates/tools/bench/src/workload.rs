@@ -94,6 +94,12 @@ pub struct Producers {
     /// A closed loop: each partition's next record falls due when its last is acknowledged.
     /// `records_per_s` is then only an estimate, by which the run is sized.
     pub awaits_each: bool,
+    /// Producers are dealt to the brokers' racks in turn. This is whether their client ids say so.
+    pub names_zone: bool,
+    /// Added to the latency of each acknowledgement from a broker in another rack. It is a model, for
+    /// clusters on one machine: no byte is delayed.
+    #[serde(with = "weir_input::duration")]
+    pub zone_round_trip: Duration,
 }
 
 impl Default for Producers {
@@ -110,6 +116,8 @@ impl Default for Producers {
             compression: Compression::None,
             outages: None,
             awaits_each: false,
+            names_zone: false,
+            zone_round_trip: Duration::ZERO,
         }
     }
 }

@@ -52,6 +52,11 @@ impl Connection {
         Ok(connection)
     }
 
+    /// For the requests from now on.
+    pub fn set_client_id(&mut self, client_id: &'static str) {
+        self.client_id = client_id;
+    }
+
     pub fn serves<R: Request>(&self, version: i16) -> bool {
         let mut served = self.served.iter().filter(|api| api.api_key == R::KEY);
         served.any(|api| (api.min_version..=api.max_version).contains(&version))

@@ -36,6 +36,7 @@ impl Leader {
 }
 
 pub struct Leaders {
+    pub client_id: &'static str,
     bootstrap: Vec<Address>,
     known: RwLock<Known>,
     changes: watch::Sender<()>,
@@ -51,9 +52,9 @@ struct Known {
 }
 
 impl Leaders {
-    pub fn new(bootstrap: Vec<Address>) -> Leaders {
+    pub fn new(bootstrap: Vec<Address>, client_id: &'static str) -> Leaders {
         let changes = watch::Sender::new(());
-        Leaders { bootstrap, known: RwLock::default(), changes, doubted: Notify::new() }
+        Leaders { client_id, bootstrap, known: RwLock::default(), changes, doubted: Notify::new() }
     }
 
     fn known(&self) -> RwLockReadGuard<'_, Known> {
@@ -72,11 +73,14 @@ impl Leaders {
         self.known().racks.get(&broker).cloned()
     }
 
+    pub fn racks(&self) -> BTreeSet<String> {
+        self.known().racks.values().cloned().collect()
+    }
+
     /// The brokers' racks, one after the other, round and round.
     pub fn rack_in_turn(&self, turn: usize) -> Option<String> {
-        let known = self.known();
-        let racks: BTreeSet<_> = known.racks.values().collect();
-        racks.iter().nth(turn.checked_rem(racks.len())?).map(|&rack| rack.clone())
+        let racks = self.racks();
+        racks.iter().nth(turn.checked_rem(racks.len())?).cloned()
     }
 
     pub fn controller(&self) -> Option<Address> {
@@ -120,6 +124,7 @@ impl Leaders {
         let request = MetadataRequest::default()
             .with_topics(Some(names.collect()))
             .with_allow_auto_topic_creation(false);
+        via.set_client_id(self.client_id);
         let metadata = via.call(&request).await?;
 
         let mut addresses = Vec::new();

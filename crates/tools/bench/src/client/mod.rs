@@ -2,6 +2,7 @@
 
 mod leaders;
 pub mod security;
+mod zones;
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use kafka_protocol::error::ParseResponseErrorCode;
 pub use leaders::{BrokerId, Leader, Leaders};
 pub use security::connect;
 pub use weir_client::{Address, Connection};
+pub use zones::Zone;
 
 /// Java's `request.timeout.ms`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

@@ -47,6 +47,10 @@ pub struct Link {
     /// Until its login is complete. Requests meanwhile wait in `unsent`.
     greeting: Option<Box<Greeting>>,
     pub broker: BrokerId,
+    /// Its place among the thread's producers.
+    pub producer: u32,
+    /// `None` if the brokers have no racks.
+    pub crosses_racks: Option<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +68,7 @@ pub struct SentBatch {
 }
 
 impl Link {
-    pub fn new(broker: BrokerId) -> Link {
+    pub fn new(broker: BrokerId, producer: u32, crosses_racks: Option<bool>) -> Link {
         Link {
             wake_at: Time::NEVER,
             not_before: Time(0),
@@ -78,6 +82,8 @@ impl Link {
             unfinished: Vec::new(),
             greeting: None,
             broker,
+            producer,
+            crosses_racks,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::ApiKey;
 
-use crate::client::{Leader, REQUEST_TIMEOUT, client_id};
+use crate::client::{Leader, REQUEST_TIMEOUT};
 use crate::layout::Partition;
 use crate::layout::TopicNames;
 use crate::primitives::{Encoding, Input, put_frame};
@@ -39,6 +39,7 @@ impl Codec {
         self,
         out: &mut Vec<u8>,
         correlation: i32,
+        client_id: &str,
         topics: &TopicNames,
         batches: &[(Partition, std::ops::Range<usize>)],
         bytes: &[u8],
@@ -48,8 +49,8 @@ impl Codec {
             out.extend_from_slice(&(ApiKey::Produce as i16).to_be_bytes());
             out.extend_from_slice(&self.version.to_be_bytes());
             out.extend_from_slice(&correlation.to_be_bytes());
-            out.extend_from_slice(&(client_id().len() as i16).to_be_bytes());
-            out.extend_from_slice(client_id().as_bytes());
+            out.extend_from_slice(&(client_id.len() as i16).to_be_bytes());
+            out.extend_from_slice(client_id.as_bytes());
             encoding.put_no_tags(out);
 
             // No transactional id.
@@ -125,7 +126,14 @@ mod tests {
         let batches = [(Partition(1), 0..2), (Partition(2), 2..3), (Partition(205), 3..300)];
         for version in 3..=12 {
             let mut out = Vec::new();
-            Codec { version }.write(&mut out, 9, &topics(), &batches, &[7; 300]);
+            Codec { version }.write(
+                &mut out,
+                9,
+                crate::client::client_id(),
+                &topics(),
+                &batches,
+                &[7; 300],
+            );
             let mut frame = Bytes::from(out).slice(4..);
             assert_eq!(decode_request_header_from_buffer(&mut frame).unwrap().correlation_id, 9);
             let request = ProduceRequest::decode(&mut frame, version).unwrap();

@@ -40,6 +40,8 @@ pub struct Report {
     read_mb_per_s: f64,
     /// Of the fetched bytes, if the brokers have racks.
     share_across_racks: Option<f64>,
+    /// Likewise, of the produced bytes.
+    produced_share_across_racks: Option<f64>,
     produce_requests_per_s: f64,
     batches_per_s: f64,
     fetch_requests_per_s: f64,
@@ -107,6 +109,9 @@ impl Report {
             read_mb_per_s: outcome.rate(flow.read_bytes) / MB,
             share_across_racks: (flow.fetched_bytes_in_racks > 0).then(|| {
                 flow.fetched_bytes_across_racks as f64 / flow.fetched_bytes_in_racks as f64
+            }),
+            produced_share_across_racks: (flow.produced_bytes_in_racks > 0).then(|| {
+                flow.produced_bytes_across_racks as f64 / flow.produced_bytes_in_racks as f64
             }),
             produce_requests_per_s: outcome.rate(flow.produce_requests),
             batches_per_s: outcome.rate(flow.batches),

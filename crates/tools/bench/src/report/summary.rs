@@ -31,6 +31,9 @@ impl Display for Report {
         if let Some(share) = self.share_across_racks {
             row("racks", format!("{:.2}% of fetched bytes came from another rack", share * 100.0))?;
         }
+        if let Some(share) = self.produced_share_across_racks {
+            row("racks", format!("{:.2}% of produced bytes went to another rack", share * 100.0))?;
+        }
         row("requests", self.requests())?;
         if let Some(brokers) = &self.brokers {
             row("brokers", brokers.in_words())?;

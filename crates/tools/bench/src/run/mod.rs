@@ -70,7 +70,9 @@ impl Run<'_> {
         let bench = &self.bench;
         let produce_version = admin::discover(bench).await?;
         sizing::allow_connections(bench, self.part)?;
-        tokio::spawn(bench.leaders.clone().keep_fresh(Arc::new(bench.layout.topics.clone())));
+        for leaders in bench.all_leaders() {
+            tokio::spawn(leaders.clone().keep_fresh(Arc::new(bench.layout.topics.clone())));
+        }
         eprintln!("run {}: creating {} partitions", outcome.run_id, bench.layout.shares.len());
         self.create_topics().await?;
         let ids = self.producer_ids().await?;
@@ -84,6 +86,10 @@ impl Run<'_> {
         let formed = timeout(GROUPS_TIMEOUT, readers.all_reach(Progress::Reading)).await;
         formed.context("the consumer groups did not form; is every --part running?")?;
 
+        if bench.all_leaders().count() > 1 {
+            // In a new cluster, some followers were not yet in sync when the topics were made.
+            admin::await_leaders(bench).await?;
+        }
         let mut senders = Senders::connect(self, produce_version, ids).await;
         let schedule = self.schedule();
         readers.follow(schedule);

@@ -84,11 +84,15 @@ impl Sender<'_> {
             link.not_before = now + Duration::from_millis(response.throttle_millis as u64);
         }
 
+        let class = self.producers[link.producer as usize].class;
+        let heard =
+            if link.crosses_racks == Some(true) { now + class.zone_round_trip } else { now };
+
         for (at, answer) in answers.iter().enumerate() {
             let sent = self.links[index].batches[at];
             if sent.attempt == self.routes[sent.route].stream.attempt {
                 match answer.error_code.err() {
-                    None => self.on_ack(sent.route, answer.base_offset, now),
+                    None => self.on_ack(sent.route, answer.base_offset, heard),
                     Some(code) => self.on_refusal(sent.route, code, answer, now),
                 }
                 let route = &self.routes[sent.route];
@@ -151,8 +155,9 @@ impl Sender<'_> {
             _ if code.is_retriable() => {
                 self.tally.retry(&cause);
                 route.stream.rewind(now + BACK_OFF);
-                self.bench.leaders.learn(answer.hint.map(|hint| (answer.partition, hint)));
-                self.bench.leaders.doubt();
+                let leaders = self.producers[route.producer as usize].leaders;
+                leaders.learn(answer.hint.map(|hint| (answer.partition, hint)));
+                leaders.doubt();
             }
             _ => {
                 let records = route.stream.settle().len() as u64;

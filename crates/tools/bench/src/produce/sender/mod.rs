@@ -23,7 +23,7 @@ use super::stream::Batching;
 use crate::batch::{HEADER_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::bench::Bench;
 use crate::check::Acked;
-use crate::client::{OVERDUE, REQUEST_TIMEOUT};
+use crate::client::{Leaders, OVERDUE, REQUEST_TIMEOUT};
 use crate::clock::{Schedule, Time};
 use crate::compression::Compression;
 use crate::layout::{self, Partition, ProducerNo};
@@ -60,6 +60,7 @@ pub struct Sender<'a> {
 struct Producer<'a> {
     no: ProducerNo,
     class: &'a Producers,
+    leaders: &'a Leaders,
     links: Vec<usize>,
     buffered_bytes: u64,
     last_due: Time,
@@ -86,9 +87,11 @@ impl<'a> Sender<'a> {
         for &(plan, id) in hand {
             let class = &plan.class;
             let records = batch_records(class, bench.workload.compressed_share());
+            let zone = bench.zone_of(plan.no).filter(|_| class.names_zone);
+            let leaders = zone.map_or(&*bench.leaders, |zone| &zone.leaders);
             // Until leaders move, a link's routes lie side by side.
             let mut streams = plan.streams.clone();
-            streams.sort_by_cached_key(|&(to, _)| (bench.leaders.of(to).map(|l| l.broker), to));
+            streams.sort_by_cached_key(|&(to, _)| (leaders.of(to).map(|l| l.broker), to));
             let partitions = streams.iter().map(|&(partition, _)| partition);
             routes.add(id, Batching { linger: class.linger, records }, partitions);
             rates.extend(
@@ -97,6 +100,7 @@ impl<'a> Sender<'a> {
             producers.push(Producer {
                 no: plan.no,
                 class,
+                leaders,
                 links: Vec::new(),
                 buffered_bytes: 0,
                 last_due: Time(0),
@@ -154,14 +158,14 @@ impl<'a> Sender<'a> {
             }
         }
         let mut events = Events::with_capacity(1024);
-        let mut leaders = self.bench.leaders.changes();
-        leaders.mark_changed();
+        let mut changes = Vec::from_iter(self.bench.all_leaders().map(|it| it.changes()));
+        changes[0].mark_changed();
         let mut next_patrol = Time(0);
         let mut next_tally = schedule.start + Duration::from_secs(1);
         loop {
             let now = Time::now();
-            if leaders.has_changed()? {
-                leaders.mark_unchanged();
+            if changes.iter().any(|it| it.has_changed().is_ok_and(|it| it)) {
+                changes.iter_mut().for_each(|it| it.mark_unchanged());
                 self.follow_leaders();
             }
             while let Some((due, route)) = self.arrivals.take(now.min(schedule.stop)) {
@@ -240,6 +244,10 @@ impl<'a> Sender<'a> {
         }
     }
 
+    fn leaders_of(&self, link: usize) -> &'a Leaders {
+        self.producers[self.links[link].producer as usize].leaders
+    }
+
     /// Sees to it that the link is flushed no later than `at`.
     fn wake(&mut self, index: usize, at: Time) {
         let link = &mut self.links[index];
@@ -254,7 +262,8 @@ impl<'a> Sender<'a> {
     fn follow_leaders(&mut self) {
         for no in self.routes.all() {
             let Route { partition, producer, link, .. } = self.routes[no];
-            let Some(leader) = self.bench.leaders.of(partition) else { continue };
+            let Producer { no: number, leaders, .. } = self.producers[producer as usize];
+            let Some(leader) = leaders.of(partition) else { continue };
             if let Some(old) = link.map(|old| &mut self.links[old as usize]) {
                 if old.broker == leader.broker {
                     continue;
@@ -266,7 +275,9 @@ impl<'a> Sender<'a> {
                 links.iter().copied().find(|&link| self.links[link].broker == leader.broker);
             let link = known.unwrap_or_else(|| {
                 links.push(self.links.len());
-                self.links.push(Link::new(leader.broker));
+                let zone = self.bench.zone_of(number).zip(leaders.rack(leader.broker));
+                let crosses_racks = zone.map(|(zone, rack)| zone.rack != rack);
+                self.links.push(Link::new(leader.broker, producer, crosses_racks));
                 self.links.len() - 1
             });
             self.routes.change(no, |route| {
@@ -281,17 +292,15 @@ impl<'a> Sender<'a> {
 
     /// Looks for requests that are overdue, and for producers whose turn it is to drop off.
     fn patrol(&mut self, now: Time, stop: Time) {
-        let mut is_overdue = false;
         for index in 0..self.links.len() {
             let link = &self.links[index];
             let waited = link.requests.first().map_or(Duration::ZERO, |sent| now - sent.at);
-            is_overdue |= waited > OVERDUE && !link.routes.is_empty();
+            if waited > OVERDUE && !link.routes.is_empty() {
+                self.leaders_of(index).doubt();
+            }
             if waited > REQUEST_TIMEOUT {
                 self.fail(index, "produce: timed out", now);
             }
-        }
-        if is_overdue {
-            self.bench.leaders.doubt();
         }
 
         for producer in &mut self.producers {

@@ -87,7 +87,14 @@ impl Sender<'_> {
 
         let Scratch { request, batches, batch_bytes, .. } = scratch;
         request.clear();
-        self.codec.write(request, correlation, &self.bench.layout.topics, batches, batch_bytes);
+        let client_id = self.producers[link.producer as usize].leaders.client_id;
+        let topics = &self.bench.layout.topics;
+        self.codec.write(request, correlation, client_id, topics, batches, batch_bytes);
+        if let Some(crosses) = link.crosses_racks {
+            self.tally.flow.produced_bytes_in_racks += request.len() as u64;
+            self.tally.flow.produced_bytes_across_racks +=
+                u64::from(crosses) * request.len() as u64;
+        }
         Ok(())
     }
 
@@ -99,8 +106,8 @@ impl Sender<'_> {
     }
 
     pub(super) fn open(&mut self, index: usize) -> io::Result<()> {
-        let link = &mut self.links[index];
-        let address = self.bench.leaders.address(link.broker).ok_or(ErrorKind::NotFound)?;
+        let (leaders, link) = (self.leaders_of(index), &mut self.links[index]);
+        let address = leaders.address(link.broker).ok_or(ErrorKind::NotFound)?;
         link.open(&address, self.poll.registry(), Token(index))
     }
 
@@ -113,7 +120,7 @@ impl Sender<'_> {
             self.routes.change(no, |route| route.stream.rewind(now));
         }
         self.tally.retry(cause);
-        self.bench.leaders.doubt();
+        self.leaders_of(index).doubt();
         self.wake(index, self.ready_at(index));
     }
 }
