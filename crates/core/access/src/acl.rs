@@ -50,6 +50,8 @@ pub enum Operation {
     DescribeConfigs,
     AlterConfigs,
     IdempotentWrite,
+    /// On the cluster, it is the right to link and promote topics. Since cluster version 7.
+    ClusterAction,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,7 +19,8 @@ format_as_enum!(Permission, proto::Permission, [Deny, Allow]);
 format_as_enum!(BadChange, proto::BadChange, [BadName, ReservedName, NoSuchPassword, Full]);
 format_as_enum! {
     Operation, proto::Operation,
-    [All, Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite]
+    [All, Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite,
+     ClusterAction]
 }
 
 impl Format for Access {
@@ -350,6 +351,12 @@ mod tests {
         let principal =
             Principal { user: "van".into(), is_super: true, since: Some(7), is_external: false };
         check_sample("access/requester", &Requester { principal, host: [10, 0, 0, 9].into() });
+    }
+
+    #[test]
+    fn the_right_to_link_is_read_as_it_was_written() {
+        let acl = Acl { operation: ClusterAction, ..acls().nth(2).unwrap() };
+        check_sample("access/add-acl-to-link", &AccessChange::AddAcl(acl));
     }
 
     /// Otherwise a message that had lost its fields would remove every ACL.

@@ -108,8 +108,8 @@ pub use retention::Retention;
 pub use revocations::Revocations;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
-    BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,
-    items as list_items,
+    BadSetting, LINK_SOURCE, REPLICATION_FACTOR, Setting, SettingKind, TimestampType,
+    TopicSettings, items as list_items,
 };
 pub use shard_commands::REPLICAS;
 pub use shards::{Closure, Seed, ShardInfo};

@@ -14,7 +14,7 @@ use weir_types::{CatalogVersion, ShardId};
 
 use crate::command::Accepted;
 use crate::recent_changes::RecentChanges;
-use crate::{Catalog, Command, Rejection, Subject};
+use crate::{Catalog, Command, LINK_SOURCE, Rejection, Subject};
 
 impl Catalog {
     /// What to propose for a client who decided on `command` when the catalog had version `seen`.
@@ -58,6 +58,9 @@ impl Catalog {
             topic
                 .is_none_or(|it| by.may(&self.access, Operation::Delete, Resource::Topic(&it.name)))
         };
+        if self.links_or_promotes(command) && !may(Operation::ClusterAction, Resource::Cluster) {
+            return false;
+        }
         match command {
             Command::CreateTopic { name, .. } => may_create(name),
             Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => {
@@ -87,6 +90,18 @@ impl Catalog {
             Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
             _ => may(Operation::Alter, Resource::Cluster),
         }
+    }
+
+    /// That takes a right of its own.
+    pub fn links_or_promotes(&self, command: &Command) -> bool {
+        self.cluster_version.has_links()
+            && match command {
+                Command::CreateTopic { settings, .. } => {
+                    settings.iter().any(|it| it.0 == LINK_SOURCE)
+                }
+                Command::AlterTopic { changes, .. } => changes.iter().any(|it| it.0 == LINK_SOURCE),
+                _ => false,
+            }
     }
 
     /// Whether the user's ACLs are known to be what they were at that version. A removal counts as a

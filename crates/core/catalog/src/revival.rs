@@ -134,7 +134,10 @@ impl Catalog {
             let _ = self.apply(Command::RecoverTopic { id, outline, as_of: Some(as_of) });
         }
         if let Some(own) = self.topic_by_id(id) {
-            let (name, changes) = (own.name.clone(), topic.settings.as_changes());
+            let (name, mut changes) = (own.name.clone(), topic.settings.as_changes());
+            if own.settings.is_linked && !topic.settings.is_linked {
+                changes.push((crate::LINK_SOURCE.into(), None));
+            }
             let _ = self.apply(Command::AlterTopic {
                 name,
                 changes,

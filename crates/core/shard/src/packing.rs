@@ -6,6 +6,7 @@
 //!
 //! Since cluster version 4, the table begins with a byte of flags, and the row of an idempotent batch
 //! ends with its fingerprint. Since version 5, the time follows the flags, and the user the fingerprint.
+//! Since version 7, a link's batch has its first offset and the count of its gaps after its header.
 
 use std::num::NonZeroU32;
 
@@ -14,7 +15,8 @@ use weir_log::{Entry, EntryKind};
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::{
-    Batch, Fingerprint, Header, PartitionId, Stripped, Timestamp, TopicId, UserKey, codec, varint,
+    Batch, Fingerprint, Header, MOST_LINKED_OFFSETS, Offset, PartitionId, Stripped, Timestamp,
+    TopicId, UserKey, codec, varint,
 };
 
 use crate::Uptime;
@@ -34,6 +36,8 @@ const HAS_UPTIME: u8 = 2;
 const IS_ANOTHER_USERS: u8 = 1;
 /// Since cluster version 7.
 const IS_FIRST_ATTEMPT: u8 = 2;
+/// A bit above those of a row's partition index. Since cluster version 7.
+const IS_LINKED: u64 = 1 << u32::BITS;
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
 /// ranges in one log, each with a checkpoint in every replica's memory.
 pub(crate) const MOST_RATIO: usize = 16;
@@ -83,8 +87,16 @@ impl Packer {
         // Like the users, it came with cluster version 5.
         header.arrival = self.last_user.and(header.arrival);
         varint::put(&mut self.table, partition.topic.0.into());
-        varint::put(&mut self.table, partition.index.into());
+        let linked_at = batch.linked_at();
+        varint::put(
+            &mut self.table,
+            u64::from(partition.index) | linked_at.map_or(0, |_| IS_LINKED),
+        );
         header.encode(self.last_time, &mut self.table);
+        if let Some(at) = linked_at {
+            varint::put(&mut self.table, at.0);
+            varint::put(&mut self.table, header.gaps.into());
+        }
         if let Some(fingerprint) = batch.fingerprint().filter(|_| self.entry[0] == FINGERPRINTED) {
             self.table.extend_from_slice(&fingerprint.0.get().to_le_bytes());
             if let Some(last) = &mut self.last_user {
@@ -190,6 +202,8 @@ pub struct Row {
     /// `None` unless it is idempotent, and its entry is of cluster version 4 or later.
     pub fingerprint: Option<Fingerprint>,
     pub user: UserKey,
+    /// Where it must be appended, if it is a link's.
+    pub linked_at: Option<Offset>,
 }
 
 /// Reads the rows of an entry's table, in order.
@@ -215,10 +229,16 @@ impl RowReader<'_> {
     /// `None` if there is no next row, or it is malformed.
     #[inline(always)]
     pub fn next(&mut self) -> Option<Row> {
-        let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
-        let topic = TopicId(number()?);
-        let partition = PartitionId::new(topic, number()?);
+        let topic = TopicId(varint::take(&mut self.table)?.try_into().ok()?);
+        let index = varint::take(&mut self.table)?;
+        let partition = PartitionId::new(topic, (index & !IS_LINKED).try_into().ok()?);
         let mut header = Header::decode(self.last_time, &mut self.table)?;
+        let mut linked_at = None;
+        if index & IS_LINKED != 0 {
+            linked_at = Some(Offset(varint::take(&mut self.table)?));
+            header.gaps = varint::take(&mut self.table)?.try_into().ok()?;
+            header.record_count.checked_add(header.gaps).filter(|&it| it <= MOST_LINKED_OFFSETS)?;
+        }
         self.last_time = header.max_timestamp;
         self.records_left = self.records_left.checked_sub(header.records_bytes as usize)?;
         let mut fingerprint = None;
@@ -234,7 +254,13 @@ impl RowReader<'_> {
                 }
             }
         }
-        Some(Row { partition, header, fingerprint, user: self.last_user.unwrap_or_default() })
+        Some(Row {
+            partition,
+            header,
+            fingerprint,
+            user: self.last_user.unwrap_or_default(),
+            linked_at,
+        })
     }
 }
 

@@ -96,7 +96,7 @@ impl Salvage {
                 let applied = shard.apply(entry, |partition, batch, outcome| {
                     let AppendOutcome::Appended(at, shift) = outcome else { return };
                     firsts.entry(partition).or_insert(at.base);
-                    let end = at.base + batch.header.record_count.into();
+                    let end = at.base + batch.header.offsets().into();
                     let start = self.starts.get(&partition).copied().unwrap_or_default();
                     let base = start.clamp(at.base, end);
                     let outcome = AppendOutcome::Appended(Appended { base, ..at }, shift);

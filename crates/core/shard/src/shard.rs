@@ -467,6 +467,11 @@ impl Shard {
         self.ledger.bytes_taken()
     }
 
+    /// Whether a link's gaps have taken so much of the allowance that the open range should be sealed.
+    pub fn has_crossed_a_wide_gap(&self) -> bool {
+        self.ledger.allowance.taken_since_the_cut() >= weir_types::MOST_LINKED_OFFSETS.into()
+    }
+
     pub fn entry_bytes(&self) -> u64 {
         self.entry_bytes
     }

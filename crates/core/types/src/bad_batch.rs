@@ -38,4 +38,8 @@ pub enum BadBatch {
     TooOld(Timestamp),
     #[error("the batch needs the broker's time, and the bucket refuses that")]
     CannotBeDated,
+    #[error(
+        "a link's batch must name no producer, span at most 2^30 offsets, and have a record at the last"
+    )]
+    NotALinks,
 }

@@ -51,6 +51,7 @@ pub struct Batch {
     /// Only if some record ages from it.
     pub(crate) arrival: Option<ArrivalTime>,
     pub(crate) is_first_attempt: bool,
+    pub(crate) is_linked: bool,
 }
 
 impl Batch {
@@ -256,7 +257,7 @@ impl<'a> BatchView<'a> {
         Offset(u64::from_be_bytes(self.field(at::BASE_OFFSET)))
     }
 
-    /// The offset after this batch's last. Compaction can leave fewer records than offsets.
+    /// The offset after this batch's last. Compaction and links can leave fewer records than offsets.
     #[inline]
     pub fn end_offset(self) -> Offset {
         let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));

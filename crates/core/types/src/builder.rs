@@ -90,6 +90,7 @@ impl BatchBuilder {
             flow: Flow::LIGHT,
             arrival: None,
             is_first_attempt: false,
+            is_linked: false,
         }
     }
 }

@@ -115,17 +115,16 @@ impl<'a> BatchView<'a> {
         Some(Fingerprint::of(undated(&records)))
     }
 
-    /// A batch of all but the first `count` records, which must leave some. `None` if they are malformed.
+    /// The batch without its first `count` offsets, which must leave a record. `None` if it is malformed.
     pub fn without_first(self, count: u32) -> Option<Vec<u8>> {
-        let mut times = Vec::new();
-        let records =
-            self.walk(Effort::FULL, Reading::Lenient, |it| times.push(it.written_time)).ok()?;
-        let times = times.get(count as usize..)?;
-        let (first, newest) = (*times.first()?, *times.iter().max()?);
+        let (base, mut all) = (self.base_offset() + count.into(), Vec::new());
+        let note = |it: Record| all.push((it.offset, it.written_time));
+        let records = self.walk(Effort::FULL, Reading::Lenient, note).ok()?;
+        let (gone, kept) = all.split_at(all.partition_point(|it| it.0 < base));
+        let (first, newest) = (kept.first()?.1, kept.iter().map(|it| it.1).max()?);
         let mut plain = Vec::new();
-        for ((delta, time), mut rest) in
-            (0..).zip(times).zip(undated(&records).skip(count as usize))
-        {
+        for ((offset, time), mut rest) in kept.iter().zip(undated(&records).skip(gone.len())) {
+            let delta = (offset.0 - base.0).cast_signed();
             let _old_delta = varint::take_signed(&mut rest)?;
             let mut record = vec![0];
             varint::put_signed(&mut record, time.0.wrapping_sub(first.0));
@@ -135,10 +134,14 @@ impl<'a> BatchView<'a> {
         }
         let compression = Compression::ALL[usize::from(self.attributes() & attribute::COMPRESSION)];
         let mut batch = [&self.bytes()[..at::RECORDS], &compression.deflate(&plain).ok()?].concat();
-        let (size, left) = (batch.len(), times.len() as u32);
+        let (size, left) = (batch.len(), kept.len() as u32);
         put_framing(&mut batch, size);
-        put(&mut batch, at::BASE_OFFSET, (self.base_offset() + count.into()).0.to_be_bytes());
-        put(&mut batch, at::LAST_OFFSET_DELTA, (left - 1).to_be_bytes());
+        put(&mut batch, at::BASE_OFFSET, base.0.to_be_bytes());
+        put(
+            &mut batch,
+            at::LAST_OFFSET_DELTA,
+            ((self.end_offset().0 - base.0 - 1) as u32).to_be_bytes(),
+        );
         put(&mut batch, at::BASE_TIMESTAMP, first.0.to_be_bytes());
         put(&mut batch, at::MAX_TIMESTAMP, self.time_of_record(newest).0.to_be_bytes());
         put(&mut batch, at::RECORD_COUNT, left.to_be_bytes());

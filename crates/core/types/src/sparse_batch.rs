@@ -101,6 +101,7 @@ impl SparseBatch {
             checksum: [0; _],
             attributes: head.shared.attributes,
             record_count: head.count,
+            gaps: (head.last.0 - head.base.0 + 1) as u32 - head.count,
             max_timestamp: head.max_timestamp,
             time_spread: head.max_timestamp.0.wrapping_sub(head.base_time.0),
             producer: -1,
@@ -109,9 +110,7 @@ impl SparseBatch {
             arrival: None,
             is_first_attempt: false,
         };
-        let offsets = (head.last.0 - head.base.0 + 1) as u32;
-        let mut batch =
-            [&header.spanning(head.base, offsets, head.shared.epoch), &records[..]].concat();
+        let mut batch = [&header.stamped(head.base, head.shared.epoch), &records[..]].concat();
         renew_checksum(&mut batch);
         Some(batch)
     }

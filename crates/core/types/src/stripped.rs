@@ -31,6 +31,8 @@ pub struct Header {
     pub checksum: [u8; 4],
     pub attributes: u16,
     pub record_count: u32,
+    /// How many of its offsets have no record. It is not encoded here, since few batches have any.
+    pub gaps: u32,
     pub max_timestamp: Timestamp,
     /// From the first record's timestamp to `max_timestamp`.
     pub time_spread: i64,
@@ -72,6 +74,7 @@ impl Header {
             checksum,
             attributes: (attributes & !HAS_ARRIVAL).try_into().ok()?,
             record_count: varint::take(bytes)?.try_into().ok().filter(|&count| count > 0)?,
+            gaps: 0,
             max_timestamp: Timestamp(near.0.wrapping_add(take_signed(bytes)?)),
             time_spread: take_signed(bytes)?,
             producer: take_signed(bytes)?,
@@ -83,6 +86,12 @@ impl Header {
             },
             is_first_attempt: false,
         })
+    }
+
+    /// How many offsets the batch spans.
+    #[inline]
+    pub fn offsets(&self) -> u32 {
+        self.record_count.wrapping_add(self.gaps)
     }
 
     /// The size of the whole batch, once it is put together again.
@@ -118,19 +127,13 @@ impl Header {
     /// The header as Kafka has it, stamped with the batch's place in a partition.
     #[inline]
     pub fn stamped(&self, base: Offset, epoch: LeaderEpoch) -> [u8; HEADER_BYTES] {
-        self.spanning(base, self.record_count, epoch)
-    }
-
-    /// Likewise, for a batch that spans so many offsets, whatever compaction has left of its records.
-    #[inline]
-    pub fn spanning(&self, base: Offset, offsets: u32, epoch: LeaderEpoch) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         let base_timestamp = self.max_timestamp.0.wrapping_sub(self.time_spread);
         stamp(&mut bytes, base, epoch);
         put_framing(&mut bytes, self.size());
         put(&mut bytes, at::CRC, self.checksum);
         put(&mut bytes, at::ATTRIBUTES, self.attributes.to_be_bytes());
-        put(&mut bytes, at::LAST_OFFSET_DELTA, offsets.wrapping_sub(1).to_be_bytes());
+        put(&mut bytes, at::LAST_OFFSET_DELTA, self.offsets().wrapping_sub(1).to_be_bytes());
         put(&mut bytes, at::BASE_TIMESTAMP, base_timestamp.to_be_bytes());
         put(&mut bytes, at::MAX_TIMESTAMP, self.max_timestamp.0.to_be_bytes());
         put(&mut bytes, at::PRODUCER_ID, self.producer.to_be_bytes());
@@ -155,11 +158,13 @@ impl<'a> BatchView<'a> {
     pub fn strip(self) -> Stripped<'a> {
         let records = &self.bytes()[HEADER_BYTES..];
         let base_timestamp = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
+        let last_delta = u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
         let header = Header {
             records_bytes: records.len() as u32,
             checksum: self.field(at::CRC),
             attributes: self.attributes(),
             record_count: self.record_count(),
+            gaps: last_delta.wrapping_add(1).wrapping_sub(self.record_count()),
             max_timestamp: self.max_timestamp(),
             time_spread: self.max_timestamp().0.wrapping_sub(base_timestamp),
             producer: i64::from_be_bytes(self.field(at::PRODUCER_ID)),

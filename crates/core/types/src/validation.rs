@@ -27,6 +27,8 @@ pub struct BatchRules {
     pub plain_within: usize,
     /// Its request has a transactional id.
     pub in_transaction: bool,
+    /// It is a link's, for a linked topic.
+    pub is_linked: bool,
     /// How far a producer's timestamp may lie before the broker's clock, and how far after it.
     pub most_before: Duration,
     pub most_after: Duration,
@@ -41,6 +43,7 @@ impl BatchRules {
         needs_keys: false,
         plain_within: 0,
         in_transaction: false,
+        is_linked: false,
         most_before: Duration::MAX,
         most_after: Duration::MAX,
     };
@@ -104,10 +107,20 @@ impl Batch {
         }
         let whole = |batch: &BatchView| batch.bytes().len() == bytes.len();
         let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
-        check_header(batch, rules.in_transaction)?;
+        let (mut rules, mut wall, is_linked) = (rules, wall, rules.is_linked);
+        if is_linked {
+            batch.check_linked_header()?;
+            if let Some(time) = batch.append_time() {
+                (rules.append_time, rules.knows_time, wall) = (true, true, time);
+            }
+        } else {
+            check_header(batch, rules.in_transaction)?;
+        }
 
         let (mut newest, mut ages_from_arrival, mut fault) = (Timestamp::MIN, false, None);
+        let mut last = batch.base_offset();
         let records = batch.walk(effort, Reading::Strict, |record| {
+            last = record.offset;
             let (timestamp, has_key) = (record.written_time, record.key.is_some());
             newest = newest.max(timestamp);
             ages_from_arrival |= timestamp < ArrivalTime::COUNTS_BEFORE;
@@ -117,6 +130,9 @@ impl Batch {
             }
         })?;
         fault.map_or(Ok(()), Err)?;
+        if is_linked && last.next() != batch.end_offset() {
+            return Err(BadBatch::NotALinks);
+        }
         if (rules.append_time || ages_from_arrival) && !rules.knows_time {
             return Err(BadBatch::CannotBeDated);
         }
@@ -144,7 +160,15 @@ impl Batch {
             renew_checksum(&mut corrected);
             corrected.into()
         };
-        Ok(Self { bytes, fingerprint, user, flow: Flow::LIGHT, arrival, is_first_attempt: false })
+        Ok(Self {
+            bytes,
+            fingerprint,
+            user,
+            flow: Flow::LIGHT,
+            arrival,
+            is_first_attempt: false,
+            is_linked,
+        })
     }
 }
 

@@ -169,6 +169,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a topic may be linked to another cluster's, and an ACL may give the right to do that.
+    pub fn has_links(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

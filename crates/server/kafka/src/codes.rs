@@ -19,6 +19,12 @@ pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 pub const NO_TRANSACTIONS_HERE: &str =
     "transactions are off at this broker; set producers.transactions, or remove transactional.id";
 
+const LINKED: &str =
+    "this topic is a linked copy of another cluster's; write there, or run `weir link promote`";
+const NOT_LINKED: &str = "this topic is not linked, or has been promoted";
+pub const MAY_NOT_LINK: &str =
+    "linking and promoting need the operation ClusterAction on the cluster; see `weir acl list`";
+
 /// For a transaction, or a user's transactional ids, at their size limit. No client retries it.
 pub const TRANSACTION_FULL: Code = Code::PolicyViolation;
 
@@ -101,7 +107,9 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         ),
         Refusal::FateUnknown => (Code::RequestTimedOut, None),
         Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
-        Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
+        Refusal::OutOfRange => {
+            (Code::OffsetOutOfRange, Some("the partition does not end where this batch begins"))
+        }
         Refusal::OutOfOrder | Refusal::StaleSequence => (Code::OutOfOrderSequenceNumber, None),
         // KafkaJS fails the send at this one. A client that was only taken for it reuses no sequence,
         // and rightly reads it as "stored".
@@ -197,6 +205,11 @@ pub enum Unfit {
     BehindARefusal,
     NoTransactions,
     TransactionalId(Code),
+    /// The topic is linked, and the batch is not a link's.
+    Linked,
+    /// The other way round.
+    NotLinked,
+    MayNotLink,
     Batch(BadBatch),
 }
 
@@ -210,6 +223,9 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::BehindARefusal => (BEHIND_A_REFUSAL.0, Some(BEHIND_A_REFUSAL.1.into())),
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),
+        Unfit::Linked => (Code::PolicyViolation, Some(LINKED.into())),
+        Unfit::NotLinked => (Code::PolicyViolation, Some(NOT_LINKED.into())),
+        Unfit::MayNotLink => (Code::ClusterAuthorizationFailed, Some(MAY_NOT_LINK.into())),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
     }
 }
@@ -228,6 +244,7 @@ fn batch(bad: BadBatch) -> Code {
         | BadBatch::LiesAboutRecords
         | BadBatch::NegativeSequence
         | BadBatch::NoKey
+        | BadBatch::NotALinks
         | BadBatch::Transactional => Code::InvalidRecord,
     }
 }

@@ -55,6 +55,7 @@ pub enum Operation {
     Delete = 6,
     Alter = 7,
     Describe = 8,
+    ClusterAction = 9,
     DescribeConfigs = 10,
     AlterConfigs = 11,
     IdempotentWrite = 12,

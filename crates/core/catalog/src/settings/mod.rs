@@ -20,6 +20,10 @@ use weir_types::{BatchRules, ClusterVersion};
 /// goes wherever they do.
 pub const REPLICATION_FACTOR: &str = "replication.factor";
 
+/// Names the topic of another cluster that this one is linked to. It is given only when a topic is created, and
+/// described only where it is given. Deleting it promotes the topic.
+pub const LINK_SOURCE: &str = "weir.link.source";
+
 const MAX_LAG: &str = "max.compaction.lag.ms";
 /// The default of that setting.
 const NO_DEADLINE: Duration = Duration::from_millis(i64::MAX as u64);
@@ -49,6 +53,8 @@ pub struct TopicSettings {
     keeps_every_record: bool,
     /// How many replicas clients are told of, if fewer were asked for than the topic has.
     pub replication_factor: Option<u8>,
+    /// It takes only a link's batches.
+    pub is_linked: bool,
     /// What the operator set, as they wrote it.
     given: BTreeMap<String, String>,
 }
@@ -117,6 +123,18 @@ const REPLICATION_FACTOR_RULE: Rule = Rule {
     },
 };
 
+const LINK_SOURCE_RULE: Rule = Rule {
+    name: LINK_SOURCE,
+    since: ClusterVersion::SEVENTH,
+    default: "",
+    kind: SettingKind::String,
+    allowed: "left to `weir link`, which sets it as it creates a topic, and deletes it to promote one",
+    set: |settings, value| {
+        settings.is_linked = true;
+        (!value.is_empty()).then_some(())
+    },
+};
+
 impl TopicSettings {
     /// The defaults, overridden by `given`, in a cluster of that version.
     pub fn parse<'a>(
@@ -182,6 +200,9 @@ impl TopicSettings {
             if name == REPLICATION_FACTOR {
                 return Err(BadSetting::Unsupported { name: name.clone() });
             }
+            if let Some(value) = value.as_ref().filter(|_| name == LINK_SOURCE) {
+                return Err(rule(name, version)?.refuse(value));
+            }
             // MirrorMaker deletes every setting that its source leaves unset, whatever Kafka that is.
             match value {
                 Some(value) => given.insert(name, value),
@@ -198,7 +219,8 @@ impl TopicSettings {
 
     /// With every setting that can be altered back at its default.
     pub(crate) fn reset(&self) -> Self {
-        let kept = self.given.get(REPLICATION_FACTOR).map(|it| (REPLICATION_FACTOR, it.as_str()));
+        let kept = self.given.iter().filter(|(name, _)| is_given_once(name));
+        let kept = kept.map(|(name, value)| (name.as_str(), value.as_str()));
         let reset = Self::parse(kept, ClusterVersion::NEWEST).expect("it was accepted before");
         Self { keeps_every_record: self.keeps_every_record, ..reset }
     }
@@ -211,7 +233,8 @@ impl TopicSettings {
     pub fn describe(&self, version: ClusterVersion) -> impl Iterator<Item = Setting<'_>> {
         let honoured = in_force(honoured::RULES, version).map(|rule| (rule, true));
         let inert = in_force(inert::RULES, version).map(|rule| (rule, false));
-        honoured.chain(inert).map(|(rule, has_effect)| {
+        let link = self.is_linked.then_some((&LINK_SOURCE_RULE, true));
+        honoured.chain(inert).chain(link).map(|(rule, has_effect)| {
             let given = self.given.get(rule.name);
             let default = match (rule.name, self.replication_factor) {
                 ("min.insync.replicas", Some(1)) => "1",
@@ -234,7 +257,7 @@ impl TopicSettings {
 
     /// The changes that turn the defaults into these.
     pub(crate) fn as_changes(&self) -> Vec<(String, Option<String>)> {
-        let given = self.given.iter().filter(|(name, _)| *name != REPLICATION_FACTOR);
+        let given = self.given.iter().filter(|(name, _)| !is_given_once(name));
         given.map(|(name, value)| (name.clone(), Some(value.clone()))).collect()
     }
 
@@ -251,6 +274,7 @@ impl TopicSettings {
             needs_keys: self.is_compacted,
             plain_within: if self.is_uncompressed { self.max_message_bytes } else { 0 },
             in_transaction: false,
+            is_linked: false,
             most_before: self.timestamp_before_max,
             most_after: self.timestamp_after_max,
         }
@@ -280,6 +304,7 @@ impl Default for TopicSettings {
             cleaning: Policy::default(),
             keeps_every_record: false,
             replication_factor: None,
+            is_linked: false,
             given: BTreeMap::new(),
         };
         // Taken from the rules, so that what is described and what is in force cannot differ.
@@ -297,6 +322,10 @@ impl Rule {
     }
 }
 
+fn is_given_once(name: &str) -> bool {
+    [REPLICATION_FACTOR, LINK_SOURCE].contains(&name)
+}
+
 /// Of a setting that is a list.
 pub fn items(list: &str) -> impl Iterator<Item = &str> {
     list.split(',').map(str::trim).filter(|item| !item.is_empty())
@@ -312,7 +341,10 @@ fn in_force(
 }
 
 fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting> {
-    let all = honoured::RULES.iter().chain(inert::RULES).chain([&REPLICATION_FACTOR_RULE]);
+    let all = honoured::RULES
+        .iter()
+        .chain(inert::RULES)
+        .chain([&REPLICATION_FACTOR_RULE, &LINK_SOURCE_RULE]);
     let mut named = all.filter(|rule| rule.name == name);
     named.clone().rfind(|rule| rule.since <= version).ok_or_else(|| match named.next() {
         Some(later) => BadSetting::NeedsUpgrade { name: name.to_owned(), since: later.since },

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use weir_catalog::{
-    Catalog, Command, Outcome, REPLICATION_FACTOR, Rejection, TimestampType, TopicSettings,
+    Catalog, Command, LINK_SOURCE, Outcome, REPLICATION_FACTOR, Rejection, TimestampType,
+    TopicSettings,
 };
 use weir_types::{ClusterVersion, LogId, Offset, PartitionId, ShardId, TopicId};
 
@@ -254,6 +255,24 @@ fn a_replication_factor_is_never_described_and_outlives_the_other_settings() {
     let settings = &catalog.topic("scans").unwrap().settings;
     assert_eq!(settings.replication_factor, Some(1));
     assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.is_default));
+}
+
+#[test]
+fn a_topic_is_linked_from_its_creation_until_that_setting_is_deleted_and_never_again() {
+    assert!(TopicSettings::parse([(LINK_SOURCE, "a:b")], ClusterVersion::OLDEST).is_err());
+    let mut catalog = placed(3, 1, 3);
+    catalog.apply(create("scans", 1, &[(LINK_SOURCE, "a:b")])).unwrap();
+    let mut alter = |changes: &[Option<&str>], replace| {
+        let changes = changes.iter().map(|it| (LINK_SOURCE.into(), it.map(Into::into))).collect();
+        let name = "scans".into();
+        let outcome =
+            catalog.apply(Command::AlterTopic { name, changes, replace, validate_only: false });
+        (outcome.is_ok(), catalog.topic("scans").unwrap().settings.is_linked)
+    };
+    assert_eq!(alter(&[], true), (true, true));
+    assert_eq!(alter(&[Some("a:c")], false), (false, true));
+    assert_eq!(alter(&[None], false), (true, false));
+    assert_eq!(alter(&[Some("a:b")], false), (false, false));
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //! fewer than they stand for. The producers' checksums are kept, so that a consumer still proves
 //! for itself that it has what was sent. `tier.proto` describes every byte.
 //!
-//! A *sparse* extent, which compaction leaves, has another tag and two more columns, for its gaps.
+//! A *sparse* extent, which compaction or a link leaves, has another tag and two more columns, for its gaps.
 //!
 //! Invariants: [`unpack`] gives back the very bytes that [`pack`] was given (P4). It never makes
 //! more than the index says that the extent holds, nor more than [`LARGEST`].
@@ -85,6 +85,9 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
             ahead = &ahead[batch.bytes().len()..];
             ahead.get(READ_AHEAD..).inspect(|it| prefetch(it));
             table.push(&stripped.header, batch.leader_epoch());
+            if stripped.header.gaps > 0 || table.is_sparse() {
+                table.push_gaps(batch, end);
+            }
             records.extend_from_slice(stripped.records);
             end = batch.end_offset();
         }
@@ -139,18 +142,18 @@ pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decode
     take_block(&mut packed, &mut unpacked[from..])?;
     let mut table = TableReader::new(&columns, column_sizes);
     for &checksum in checksums.as_chunks().0 {
-        let (header, epoch) = table.next(checksum).ok_or(Malformed)?;
+        let (mut header, epoch) = table.next(checksum).ok_or(Malformed)?;
         let records = from..from + header.records_bytes as usize;
         if records.end > size {
             return Err(Malformed);
         }
-        let (gap, offsets) = match column_count {
-            COLUMNS => (0, header.record_count),
-            _ => table.next_gaps(&header).ok_or(Malformed)?,
-        };
-        base = Offset(base.0.wrapping_add(gap));
-        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.spanning(base, offsets, epoch));
-        (from, base) = (records.end, Offset(base.0.wrapping_add(offsets.into())));
+        if column_count == SPARSE_COLUMNS {
+            let before;
+            (before, header.gaps) = table.next_gaps(&header).ok_or(Malformed)?;
+            base = Offset(base.0.wrapping_add(before));
+        }
+        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.stamped(base, epoch));
+        (from, base) = (records.end, Offset(base.0.wrapping_add(header.offsets().into())));
         unpacked.copy_within(records, to + HEADER_BYTES);
         to += header.size();
     }
@@ -245,8 +248,16 @@ impl TableWriter {
         self.batch_bytes += header.size();
     }
 
-    /// For every batch of a sparse extent, with the end of the one before.
+    fn is_sparse(&self) -> bool {
+        !self.columns[COLUMNS].is_empty()
+    }
+
+    /// For every batch from the first that has a gap, with the end of the one before.
     fn push_gaps(&mut self, batch: BatchView, end: Offset) {
+        if !self.is_sparse() {
+            // A zero takes one byte.
+            self.columns[COLUMNS..].fill(vec![0; self.checksums.len() - 1]);
+        }
         let before = batch.base_offset().0.checked_sub(end.0).expect("an extent's offsets rise");
         let within = batch.end_offset().0 - batch.base_offset().0 - u64::from(batch.record_count());
         put_signed(&mut self.columns[COLUMNS], before.cast_signed());
@@ -284,11 +295,11 @@ impl<'a> TableReader<'a> {
         Self { columns, expected: Expected::default() }
     }
 
-    /// How many offsets lie unused before the batch, and how many it spans.
+    /// How many offsets lie unused before the batch, and how many within it.
     fn next_gaps(&mut self, header: &Header) -> Option<(u64, u32)> {
         let before = take_signed(&mut self.columns[COLUMNS])?.try_into().ok()?;
         let within = take_signed(&mut self.columns[COLUMNS + 1])?.try_into().ok()?;
-        Some((before, header.record_count.checked_add(within)?))
+        header.record_count.checked_add(within).map(|_| (before, within))
     }
 
     #[inline]
@@ -300,6 +311,7 @@ impl<'a> TableReader<'a> {
         let [size, count, time, time_spread, producer, sequence, epoch, attributes, leader] = row;
         let header = Header {
             arrival: None,
+            gaps: 0,
             checksum,
             records_bytes: size.try_into().ok()?,
             record_count: count.try_into().ok().filter(|&count| count > 0)?,

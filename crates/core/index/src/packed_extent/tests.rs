@@ -140,3 +140,19 @@ fn a_sparse_extent_keeps_its_encoding() {
         assert_eq!(unpack(&stored, BASE, plain.len()).unwrap(), plain);
     }
 }
+
+#[test]
+fn a_links_gaps_survive_packing_wherever_the_first_of_them_lies() {
+    for first_gap in [0, 1, 39] {
+        let (mut plain, mut end) = (BytesMut::new(), BASE);
+        for n in 0..40 {
+            let last = end + if n == first_gap || n > first_gap + 3 { n + 1 } else { 0 };
+            let batch = weir_types::Batch::linked(end, &[last]).unwrap();
+            batch.strip().write(&mut plain, end, LeaderEpoch(3));
+            end = last.next();
+        }
+        let plain = plain.freeze();
+        let packed = pack(std::slice::from_ref(&plain), BASE).unwrap();
+        assert_eq!(unpack(&packed, BASE, plain.len()).unwrap(), plain);
+    }
+}

@@ -32,6 +32,10 @@ impl Allowance {
         self.taken += u64::from(records);
     }
 
+    pub fn taken_since_the_cut(&self) -> u64 {
+        self.taken - self.at_cuts.back().map_or(self.sealed, |it| it.1)
+    }
+
     pub fn cut(&mut self, at: LogIndex) {
         self.at_cuts.push_back((at, self.taken));
     }

@@ -5,6 +5,7 @@
 
 pub(crate) mod allowance;
 mod arrivals;
+mod linked;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 mod partition_map;
@@ -114,6 +115,9 @@ impl Ledger {
 
     #[inline(always)]
     pub fn append_row(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
+        if let Some(at) = row.linked_at {
+            return self.append_linked(row, at, guess);
+        }
         if row.header.is_transactional() {
             return self.append_in_transaction(row, guess);
         }
@@ -122,7 +126,7 @@ impl Ledger {
 
     #[inline(always)]
     fn append_records(&mut self, row: &Row, guess: Guess) -> AppendOutcome {
-        let &Row { partition: id, header: ref batch, fingerprint, user } = row;
+        let &Row { partition: id, header: ref batch, fingerprint, user, .. } = row;
         let is_deleted = self.is_deleted(id.topic);
         let Some(partition) = self.partitions.get_mut_near(&id, guess.partition) else {
             // If its topic is alive, it has moved away or is about to arrive.

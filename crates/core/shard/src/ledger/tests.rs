@@ -1,5 +1,6 @@
 mod amendments;
 mod limits;
+mod linked;
 mod moves;
 mod offsets;
 mod rewinds;
@@ -92,7 +93,10 @@ impl Ledger {
         fingerprint: Option<Fingerprint>,
         user: UserKey,
     ) -> AppendOutcome {
-        self.append_row(&Row { partition, header, fingerprint, user }, Guess::default())
+        self.append_row(
+            &Row { partition, header, fingerprint, user, linked_at: None },
+            Guess::default(),
+        )
     }
 }
 

@@ -204,9 +204,10 @@ impl Sealer {
             self.keeps_log_short && footprint + shard.open_saving() >= self.short_range(shard);
         let wanted = self.is_wanted && now >= self.next_cut_for_a_client;
         // Behind a backlog, cutting early would only pile up small ranges and their checkpoints.
-        let early = (old || ends_short || shard.has_just_been_upgraded())
-            && shard.unsealed().is_empty()
-            || wanted && shard.unsealed().len() <= 1;
+        let early =
+            (old || ends_short || shard.has_just_been_upgraded() || shard.has_crossed_a_wide_gap())
+                && shard.unsealed().is_empty()
+                || wanted && shard.unsealed().len() <= 1;
         if self.cut_proposed.is_some() || !(large || early || self.is_urgent) {
             return None;
         }

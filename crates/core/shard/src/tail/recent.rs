@@ -71,7 +71,7 @@ impl RecentEntries {
                 let Row { partition, header, .. } = rows.next().ok_or(Undecodable::Malformed)?;
                 let from = only.as_ref().map_or(Some(&Offset(0)), |only| only.get(&partition));
                 if let (AppendOutcome::Appended(appended, _), Some(&from)) = (outcome, from)
-                    && from < appended.base + header.record_count.into()
+                    && from < appended.base + header.offsets().into()
                 {
                     contents.start_over_at_a_gap(partition, outcome);
                     contents.keep(partition, &records.next(&header)?, outcome, entry.position.term);

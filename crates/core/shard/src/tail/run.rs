@@ -66,7 +66,7 @@ impl Run {
         }
         let at = self.growing.len();
         batch.write(&mut self.growing, base, epoch);
-        self.offsets.end = base + batch.header.record_count.into();
+        self.offsets.end = base + batch.header.offsets().into();
         self.rows.push((self.offsets.end, at));
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
         self.arrival = self.arrival.max(batch.header.arrival);

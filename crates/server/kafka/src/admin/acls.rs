@@ -66,6 +66,7 @@ const OPERATIONS: Numbers<Operation> = Numbers {
         (6, Operation::Delete),
         (7, Operation::Alter),
         (8, Operation::Describe),
+        (9, Operation::ClusterAction),
         (10, Operation::DescribeConfigs),
         (11, Operation::AlterConfigs),
         (12, Operation::IdempotentWrite),
@@ -106,6 +107,7 @@ pub async fn create<B: Backend>(
     let create_one = async |creation| {
         secured(call, Operation::Alter)?;
         let acl = acl(creation)?;
+        check_operation(call, Some(acl.operation))?;
         change(call, Command::Access(AccessChange::AddAcl(acl)), deadline).await
     };
     let results = request.creations.into_iter().map(async |creation| {
@@ -123,6 +125,7 @@ pub async fn delete<B: Backend>(
     let delete_some = async |asked| {
         secured(call, Operation::Alter)?;
         let filter = filter(asked)?;
+        check_operation(call, filter.operation)?;
         let filters = for_each_user(call, filter, deadline).await?;
         let removed = each(filters.map(|filter| remove(call, filter, deadline))).await;
         let removed = removed.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -137,6 +140,21 @@ pub async fn delete<B: Backend>(
             .with_matching_acls(removed.unwrap_or_default())
     });
     DeleteAclsResponse::default().with_filter_results(each(results).await)
+}
+
+/// A broker of the previous version could not read such a command.
+fn check_operation<B: Backend>(
+    call: &Call<B>,
+    operation: Option<Operation>,
+) -> Result<(), Failure> {
+    let has_links = call.view().catalog.cluster_version().has_links();
+    if operation == Some(Operation::ClusterAction) && !has_links {
+        return Err(Failure::new(
+            Code::InvalidRequest,
+            "ClusterAction needs `weir upgrade finish`",
+        ));
+    }
+    Ok(())
 }
 
 /// The same selection, as filters that each name a user. Every broker applies a filter between

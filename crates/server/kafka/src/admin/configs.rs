@@ -320,7 +320,9 @@ impl Alteration {
             .altered(&changes, ClusterVersion::NEWEST)
             .map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
         let Self { replace, validate_only, .. } = self;
-        Ok(Command::AlterTopic { name: name.to_owned(), changes, replace, validate_only })
+        let command =
+            Command::AlterTopic { name: name.to_owned(), changes, replace, validate_only };
+        super::linking::authorize(call, &command).map(|()| command)
     }
 }
 

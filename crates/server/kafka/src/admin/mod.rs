@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod configs;
 pub mod confirmation;
 mod group_settings;
+mod linking;
 pub mod quorum;
 pub mod quotas;
 pub mod records;

@@ -39,7 +39,9 @@ pub async fn create<B: Backend>(
     request.topics.iter().for_each(|topic| *mentions.entry(topic.name.clone()).or_default() += 1);
     let results = distinct(request.topics, |it| it.name.clone()).into_iter().map(async |topic| {
         let created = match mentions[&topic.name] {
-            1 => create_one(call, &topic, request.validate_only, deadline).await,
+            1 => {
+                create_one(call, &topic, mentions.len() == 1, request.validate_only, deadline).await
+            }
             _ => Err(Failure::new(Code::InvalidRequest, "the request names this topic twice")),
         };
         let (code, message) = code_and_message(&created);
@@ -67,6 +69,7 @@ async fn each_and_spread<B: Backend, T>(
 async fn create_one<B: Backend>(
     call: &Call<'_, B>,
     topic: &CreatableTopic,
+    is_alone: bool,
     validate_only: bool,
     deadline: Instant,
 ) -> Result<CreatableTopicResult, Failure> {
@@ -82,6 +85,10 @@ async fn create_one<B: Backend>(
         })?;
     let name = topic.name.to_string();
     let command = Command::CreateTopic { name, partitions, settings, validate_only };
+    if parsed.is_linked {
+        super::linking::authorize(call, &command)?;
+        super::linking::check_name(call, topic, is_alone)?;
+    }
     let mut created = CreatableTopicResult::default();
     if let Outcome::Created(id) =
         submit(call, deadline, || allowed().map(|()| command.clone())).await?

@@ -9,6 +9,7 @@
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
 mod inflating;
+mod linked;
 mod lists;
 mod recent_topics;
 mod response;
@@ -346,8 +347,8 @@ impl Checking {
         }
 
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
-        let of_topic = topic.settings.batch_rules();
         let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
+        let of_topic = linked::rules(wire, client, view, topic, sent, transactional.is_some())?;
         let may_grow = of_topic.plain_within > 0
             && view.catalog.cluster_version().stores_batches_plain()
             && user_has_room();
