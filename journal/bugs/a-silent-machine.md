@@ -36,6 +36,10 @@ Idle connections, those of transactions, groups and admin clients, and all other
 Nine plain producers each sent 9,000 records a second through a freeze: four on their defaults, four with `linger.ms=0` and one with `retries=0`. The partitions of the surviving leaders had no duplicate, no reordering and no failed record.
 That was so on loopback with a plain close too, so the half close rests on reasoning. Even with `retries=0`, librdkafka sent the refused batch again.
 
+**The silent leader's own partitions can be reordered, without idempotence.** That showed in 1 of 240 runs on two crowded cores, and in none of 60 on free ones. In both its partitions, the newest records came before those that had been waiting at the frozen broker.
+One Metadata tells librdkafka both of the successor and that the old broker is gone, and it seems to act on the first before it takes back the old broker's requests. We did not trace that inside the client.
+Left alone, it would have waited for 60 s. Neither librdkafka nor Weir promises a plain producer its order through a retry, so the help stays.
+
 **Not built: REBOOTSTRAP_REQUIRED (KIP-1102).** By its source, Java 4 closes every connection at that error in Metadata, and so would leave the silent broker. But it then knows only its bootstrap addresses.
 If it draws the silent machine from them, all its partitions stall, where a third did. If that is its only address, it is down until the machine returns. No broker can know a client's addresses, so this could only be a setting.
 

@@ -1,6 +1,7 @@
 """Clients leave a broker that is frozen, and so closes no connection, without waiting out their timeouts."""
 
 import contextlib
+import math
 import re
 
 import pytest
@@ -58,6 +59,8 @@ def test_librdkafka_reads_past_a_frozen_leader_and_an_idle_client_keeps_its_conn
 
 @pytest.mark.parametrize("idempotent", [False, True])
 def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_cluster, idempotent):
+    """Without idempotence it may send a partition's newest records to the successor before it retries those at the frozen leader."""
+
     def stream_until_acknowledged():
         def stream():
             producer.tell(topic.new_records(20))
@@ -73,6 +76,7 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         producer = topic.start(LIBRDKAFKA, "produce", flush=False, idempotent=idempotent)
         stream_until_acknowledged()
         partitions = topic.observer.admin.list_topics(topic.name, timeout=60).topics[topic.name].partitions
+        acked_before = {it["key"] for it in producer.events("acked")}
         cluster.brokers[1].pause()
         stream_until_acknowledged()
         producer.finish()
@@ -81,6 +85,12 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         topic.acks = producer.events("acked")
         stored = topic.check_stored(LIBRDKAFKA, repeats_allowed=not idempotent)
         firsts = list(dict.fromkeys((it.partition, int(it.key[1:])) for it in stored))
-        assert firsts == sorted(firsts)
+
+        def place(first):
+            partition, serial = first
+            may_be_overtaken = not idempotent and partitions[partition].leader == 1 and f"k{serial}" not in acked_before
+            return partition, math.inf if may_be_overtaken else serial
+
+        assert firsts == sorted(firsts, key=place)
         healthy = [it.key for it in stored if partitions[it.partition].leader != 1]
         assert healthy and len(healthy) == len(set(healthy)), "a leader that stayed has a record twice"
