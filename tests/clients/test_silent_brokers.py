@@ -9,8 +9,9 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 
 import raw_kafka
 from cluster import SMALL_LOG, http, wait_until
-from stock import LIBRDKAFKA
-from topic import PARTITIONS, Topic
+from kits.front import Front
+from stock import LIBRDKAFKA, each_client
+from topic import PARTITIONS, Topic, records_of
 
 pytestmark = pytest.mark.weir_only
 
@@ -94,3 +95,33 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         assert firsts == sorted(firsts, key=place)
         healthy = [it.key for it in stored if partitions[it.partition].leader != 1]
         assert healthy and len(healthy) == len(set(healthy)), "a leader that stayed has a record twice"
+
+
+@each_client()
+def test_the_front_takes_a_client_past_a_frozen_leader_and_its_own_crash_loses_nothing(start_cluster, ports, tmp_path, client):
+    def write_and_read():
+        records = topic.new_records(20)
+
+        def all_are_acknowledged():
+            # A client that gives up early has told its caller so, and the caller sends again.
+            records[:] = topic.send(producer, records[:])
+            return not records
+
+        wait_until(all_are_acknowledged, "acknowledgements", seconds=240)
+        acked = {ack["key"] for ack in topic.acks[:]}
+        wait_until(lambda: acked <= {it.key for it in records_of(consumer)}, "the reader", seconds=240)
+
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    with Front(cluster, ports, tmp_path) as front, Topic(cluster.bootstrap).create() as topic:
+        topic.bootstrap = front.bootstrap
+        producer, consumer = topic.start(client, "produce"), topic.start(client, "consume")
+        write_and_read()
+        frozen = cluster.leader()
+        frozen.pause()
+        wait_until(lambda: front.has_left(frozen), "the front to end its connections", seconds=20)
+        write_and_read()
+        frozen.resume()
+        # These two exit once they have no connection left.
+        if client.name not in ("kcat", "kafka-python"):
+            front.restart()
+            write_and_read()

@@ -20,11 +20,14 @@ from kits.settling import fill_log, is_whole, settle
 from machines import Machine, Site, write_script
 from traffic import Topic
 
-NOT_INSTALLED = ("docker ", "kubectl ")
+NOT_INSTALLED = ("skopeo ",)
+# test_packages.py tries the real one. This package is only the unit.
+RELEASE = f"""mkdir -p target/release target/dist && printf '#!/bin/sh\\nexec {WEIR} "$@"\\n' > target/release/weir
+    chmod +x target/release/weir; cp deploy/weir.service target/dist/weir_0_all.deb"""
 STAND_INS = {
-    "cargo": f"""mkdir -p target/release && printf '#!/bin/sh\\nexec {WEIR} "$@"\\n' > target/release/weir
-        chmod +x target/release/weir""",
-    "useradd": "",
+    "apt-get": """cp "${@: -1}" "$MACHINE_ROOT/etc/systemd/system/weir.service"
+        command -p install weir "$MACHINE_ROOT/usr/local/bin/"
+        mkdir -p "$MACHINE_ROOT"/{etc,var/lib}/weir""",
     "runuser": 'exec "${@:4}"',
     "install": """while (($#)); do case $1 in -[og]) shift ;; *) kept+=("$1") ;; esac; shift; done
         command -p install "${kept[@]}" """,
@@ -95,13 +98,14 @@ class Operator:
     def add_machine(self, id):
         machine = self.brokers[id] = Machine(self.site, f"weir-{id}.example.internal")
         kit = shutil.copytree(self.desk.root / "root/kit", machine.root / "root/kit")
-        for file in kit / "broker.toml", kit / "weir.service":
+        for file in kit / "broker.toml", kit / "weir.deb":
             file.write_text(machine.here(file.read_text()))
         machine.run(f"cd kit; ID={id} ZONE=zone-{id % 3}\n{self.installing}")
 
     def build_and_make_the_secrets(self, build):
         checkout = self.desk.root / "checkout"
         shutil.copytree(ROOT / "deploy", checkout / "deploy")
+        write_script(checkout / "scripts/release", RELEASE)
         self.desk.run(build, cwd=checkout)
 
     def install(self, install):

@@ -85,7 +85,7 @@ def test_a_broker_that_is_alone_names_the_others_so_that_clients_can_leave_it(st
 
 
 def readyz(broker):
-    """What deploy/kubernetes.yaml waits for."""
+    """What the Helm chart waits for."""
 
     def is_ready():
         with contextlib.suppress(OSError):

@@ -1,4 +1,4 @@
-"""Plays Kubernetes's part for deploy/kubernetes.yaml, with a process for each container."""
+"""Plays Kubernetes's part for the Helm chart, with a process for each container."""
 
 import json
 import re
@@ -6,12 +6,16 @@ import shutil
 import signal
 import subprocess
 
-import yaml
+import pytest
 
-from cluster import ROOT, WEIR, wait_until
+from cluster import WEIR, wait_until
+from kubernetes_kit import NEEDS_KUBERNETES, render
 from machines import Machine, Site, answer, write_script
 
-MANIFEST = {it["kind"]: it for it in yaml.safe_load_all((ROOT / "deploy/kubernetes.yaml").read_text())}
+if not shutil.which("helm"):
+    pytest.skip(NEEDS_KUBERNETES, allow_module_level=True)
+
+MANIFEST = {it["kind"]: it for it in render() if it["metadata"]["name"] == "weir"}
 STATEFUL_SET = MANIFEST["StatefulSet"]["spec"]
 POD = STATEFUL_SET["template"]["spec"]
 (INIT,), (BROKER,) = POD["initContainers"], POD["containers"]
@@ -33,7 +37,6 @@ class Pod(Machine):
         fields = {
             "metadata.labels['apps.kubernetes.io/pod-index']": str(index),
             "metadata.labels['topology.kubernetes.io/zone']": f"zone-{index % 3}",
-            "metadata.namespace": "parcels",
         }
         assert INIT["env"] == BROKER["env"] and INIT["volumeMounts"] == BROKER["volumeMounts"]
         for it in BROKER["env"]:
