@@ -1,7 +1,8 @@
 //! Why an object that a read did not find is not in the bucket.
 //!
 //! A read goes by the catalog that it began with, and deletion may overtake it. Invariant: an object
-//! is called missing only if a catalog that was current after the read had failed still needs it.
+//! is called missing only if a catalog that was current after the read had failed still needs it, and
+//! the archive is still that catalog's.
 
 use std::fmt;
 
@@ -9,6 +10,7 @@ use weir_bucket::{Bucket, is_needed};
 use weir_catalog::{ArchiveError, Command};
 use weir_index::{ObjectKey, ReadFailure};
 
+use super::standing::check_standing;
 use super::{LocalBroker, Maintenance, Trouble};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,13 +19,27 @@ pub enum Absence {
     Deleted,
     /// This one is needed: the object itself, or an index object on the way to it.
     Missing(ObjectKey),
-    /// The catalog or the bucket did not answer.
+    /// The catalog or the bucket did not answer, or the archive is not this catalog's.
     Unexplained(ObjectKey),
 }
 
 impl Absence {
     /// Call it after the read has failed.
-    pub async fn of(mut key: ObjectKey, bucket: &dyn Bucket, broker: &dyn LocalBroker) -> Self {
+    pub async fn of(key: ObjectKey, bucket: &dyn Bucket, broker: &dyn LocalBroker) -> Self {
+        match Self::by_the_catalog(key, bucket, broker).await {
+            // A restore deletes by a catalog of its own, and this one may have yet to hear of it.
+            Self::Missing(key) if check_standing(bucket, broker).await.is_err() => {
+                Self::Unexplained(key)
+            }
+            absence => absence,
+        }
+    }
+
+    async fn by_the_catalog(
+        mut key: ObjectKey,
+        bucket: &dyn Bucket,
+        broker: &dyn LocalBroker,
+    ) -> Self {
         loop {
             let is_answered = broker.propose(Command::BARRIER).await.is_some();
             let catalog = broker.catalog();
@@ -73,10 +89,6 @@ impl Maintenance<'_> {
         let Some(&ReadFailure::Missing(key)) = trouble.downcast_ref() else { return Err(trouble) };
         match Absence::of(key, self.bucket, self.broker).await {
             Absence::Deleted => Ok(()),
-            // A restore deletes by a catalog of its own, and this one may have yet to hear of it.
-            Absence::Missing(_) if let Err(lost) = self.check_standing().await => {
-                self.unless_deposed(lost.into()).await
-            }
             absence => Err(absence.to_string().into()),
         }
     }

@@ -387,6 +387,20 @@ async fn an_object_is_called_missing_only_while_a_current_catalog_needs_it() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_has_yet_to_hear_of_a_restore_calls_no_object_missing() {
+    let old = Cluster::found(1);
+    let maintenance = old.maintenance();
+    old.topic("scans", 1, &[]);
+    old.seal(SHARD, 1).await;
+    settle().await;
+    drop(maintenance);
+    let key = ObjectKey::parse(&old.keys(".data")[0]).unwrap();
+    assert_eq!(Absence::of(key, &old.bucket, &old).await, Absence::Missing(key));
+    old.restored().await;
+    assert_eq!(Absence::of(key, &old.bucket, &old).await, Absence::Unexplained(key));
+}
+
 /// A leader lasts for ten minutes, and there are more checkpoints than the history remembers.
 #[tokio::test(start_paused = true)]
 async fn objects_stay_for_the_backup_window_and_then_go_however_often_the_leader_changes() {
