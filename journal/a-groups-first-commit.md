@@ -50,7 +50,35 @@ Streams skipped 36 of them, and read 112 old ones. Its first commit had named on
 | Decide the transaction, and hold its markers and its answer until the listing is archived | It would cure both losses, but the application stands still in an outage. It spans two shards. Not built. |
 | **Wait for 4 s at most** | Chosen. What is left needs a disaster before the bucket is back, and its workaround is the one for a copy. |
 
-The cluster's very first commit still waits without end, because a restore must know whether to hold transactions. Only such a commit still leaves starts after 5 s. Both remainders are known issues.
+## The two waits that were left
+
+**The cluster's very first commit** still waited for the bucket without end, so that a restore could know whether to hold transactions.
+If the bucket is down from before that commit until the disaster, the archive is that of a cluster without transactions. So either something waits, or every restore holds, or a stale application skips input.
+
+| option | verdict |
+|---|---|
+| Archive the fact when the first transactional id begins, without waiting | It narrows the window. An application that starts during the outage still meets it. |
+| Make that first InitProducerId wait | No position is lost there. But no transactional producer could start in the outage, even one that reads nothing. |
+| Wait for 4 s, and hold only where the archive has a trace | An application at `earliest`, which is safe today, could skip input after a restore. |
+| End a hold that has no trace by itself | A stale application can come back at any time. |
+| **Every restore holds** | Chosen and built. The wait and its stored version are gone. A cluster without transactions needs the flag before its first trim to an offset, as it already did after a restore from a copy. |
+
+The catalog's revival can now lose the very first listing too, so it always has the shards list their topics again.
+
+**A shard's first commit in a topic** waits for the catalog, so that trims know to ask that shard. The shard cannot tell a dead catalog from one that it is cut off from, and a trim cannot tell a dead shard from one that is cut off.
+If the shard takes the commit while the catalog goes on trimming without it, a disaster loses the output of input that is gone. So one of the two must stop, unless both can reach a third party.
+
+| option | verdict |
+|---|---|
+| Take the commit, and let every trim wait for every shard | A dead shard stops all trims again. |
+| Take the commit, and let a trim ignore a silent shard that is not listed | It is rarer, but it destroys input, also that of applications at `earliest`. |
+| List the topic when a group joins, or asks for its offsets | Plain groups do the same, so their dead shard would stop trims. An application that starts during the outage still waits. |
+| The input's own shard logs the reader until the catalog has it | This is the full cure, since both the reader and the trim need that shard anyway. It needs two notes, a field of the ledger and a condition on moves. Not built. |
+| **Keep the wait, and give starts in all that the group reads** | Built. Starts were given only where the commit had offsets, which is how Streams skipped 36 records. It now reads history instead, which is still a known issue. |
+
+The starts are given when a commit is put off again after 5 s, whatever the reason. The timer of each listing is gone. A group's members do not tell Weir what they `assign`, so their other topics get none.
+
+**A restore that finds no trace** of a first commit does not fall to either rule. The hold stops the stale application, but the restarted one has no offset, exactly like a new one that wants the end.
 
 ## What it meets
 

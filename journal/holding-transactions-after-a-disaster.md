@@ -27,6 +27,8 @@ A held commit gets UNKNOWN_MEMBER_ID, at which every tested client aborts. A ret
 | Those whose checkpoints show a transaction | The disaster may have taken every trace. |
 | **Those whose archive shows that a transaction has committed an offset** | Chosen. The cluster's first such commit waits for that to be archived, once in its life. A copy of the bucket may lack it, so a restore from one always holds. |
 
+That wait [lost input without any disaster](a-groups-first-commit.md#the-two-waits-that-were-left), so every restore now holds. Only a shard's revival still goes by the listings.
+
 ## Which shards a trim asks
 
 A dead shard may hold an unsealed commit whose output it can lose, and then nobody else knows of that commit. So something outside the shard must learn of it beforehand.
@@ -50,7 +52,7 @@ A listing that is not archived can be lost in the catalog's revival, and version
 | the catalog's revival | The hold is in the archive or the survivor's copy. The listings are completed again. |
 | a move, a split | Groups stay on their shard, so the listings stay true. |
 | undeletion | A topic keeps its id, and its listing goes only after its purge. |
-| a slow bucket | The cluster's first commit, and the end of a hold, each wait for one segment. |
+| a slow bucket | The end of a hold waits for one segment. |
 | the upgrade | Version 6's holds on trims run out by themselves, and their topics are listed. A disaster from before the upgrade sets no hold, unless it is a restore that has not been resumed, or a revival that is not archived. |
 
 ## What the independent tester of disasters found

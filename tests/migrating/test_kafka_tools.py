@@ -345,6 +345,38 @@ def test_streams_counts_exactly_once_while_it_and_the_brokers_are_killed(start_c
         wait_for_counts()
 
 
+def test_streams_at_latest_makes_a_clusters_first_commit_while_the_bucket_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=WITH_TRANSACTIONS)
+    weir, now, rounds = Broker(cluster.bootstrap), int(time.time() * 1000), []
+    weir.create("scans")
+    weir.create("counts")
+
+    def feed(number: int) -> None:
+        for partition in range(PARTITIONS):
+            weir.write("scans", [("parcel", f"{partition} {number}")], partition=partition, timestamp=now)
+
+    def counted() -> list[list[int]]:
+        """The rounds that have been counted, by the partition of the input."""
+        hubs = [hub.split() for records in weir.read("counts").values() for hub, _, _ in records]
+        return [sorted(int(number) for of, number in hubs if int(of) == partition) for partition in range(PARTITIONS)]
+
+    def feed_and_count() -> bool:
+        rounds.append(len(rounds))
+        feed(rounds[-1])
+        return all(counted())
+
+    feed(-1)
+    settings = ["processing.guarantee=exactly_once_v2", "statestore.cache.max.bytes=0", "auto.offset.reset=latest"]
+    with java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / "state", *settings):
+        wait_until(lambda: len(weir.admin.list_topics(timeout=60).topics) >= 4, "its own topics", PATIENCE_S)
+        cluster.bucket.set_faults(down=True)
+        wait_until(feed_and_count, "the first counts", PATIENCE_S)
+        wait_until(lambda: all(rounds[-1] in it for it in counted()), "the last counts", PATIENCE_S)
+    for numbers in counted():
+        assert numbers[0] >= 0, "it has gone back into history"
+        assert numbers == rounds[numbers[0] :]
+
+
 def test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_killed(start_cluster, tmp_path, ports):
     cluster = start_cluster(settings=WITH_TRANSACTIONS)
     weir, source, lines, url = Broker(cluster.bootstrap), tmp_path / "in", [], f"http://127.0.0.1:{next(ports)}"

@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 
 import pytest
@@ -14,7 +15,7 @@ from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata
 from kafka import errors as kafka_python
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, lose_the_broker_and, restore_without
 
-from cluster import SMALL_LOG, http, pause_all, wait_until, weir
+from cluster import SMALL_LOG, Cluster, http, pause_all, wait_until, weir
 from kits import record_requests as wire
 from kits.any_request import ask, committed
 from kits.restores import lose_every_disk_and_restore, offered_command
@@ -581,20 +582,74 @@ def test_a_group_gets_a_start_just_where_a_disaster_has_taken_all_its_commits(st
     assert [committed(asked.kafka, group, "orders", it) for it in (source, 1 - source)] == [0, -1]
 
 
-def test_only_a_clusters_very_first_commit_waits_out_an_outage_and_its_group_keeps_a_start(start_cluster):
+def test_no_commit_waits_out_an_outage_of_the_bucket_or_leaves_a_start(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    for topic in "orders", "refunds", "payments":
+        wire.create_topic(cluster.bootstrap, topic, 2)
+        weir("produce", topic, "--partition=0", f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    cluster.bucket.set_faults(down=True)
+    for topic, offset in ("orders", 1), ("orders", 2), ("refunds", 1):
+        commit_in_a_transaction(cluster, topic, offset)
+        wait_until(lambda: committed(cluster.brokers[0].kafka, "copiers", topic, 0) == offset, "the group's marker")
+        assert committed(cluster.brokers[0].kafka, "copiers", topic, 1) == -1
+
+
+def test_a_restore_holds_a_copier_though_the_bucket_was_down_since_before_the_clusters_first_commit(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
-        weir("produce", topic, f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
-    cluster.bucket.set_faults(down=True)
-    copier = begin(cluster, "copier", "output")
-    with closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "copiers"})) as outsider, pytest.raises(KafkaException):
-        copier.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], outsider.consumer_group_metadata(), 10)
-    assert committed(cluster.brokers[0].kafka, "copiers", "orders", 0) == 0
-    cluster.bucket.set_faults()
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond")
+    cluster.wait_sealed()
+    cluster.bucket.kill()
     commit_in_a_transaction(cluster, "orders", 1)
-    cluster.bucket.set_faults(down=True)
-    commit_in_a_transaction(cluster, "orders", 2)
+    pause_all(cluster.brokers)
+    cluster.bucket.restart()
+    lose_every_disk_and_restore(cluster)
+    said = weir("resume", f"--dir={cluster.dir}")
+    trim = "topic", "trim", "orders", "--before=1", "--yes", f"--bootstrap={cluster.bootstrap}"
+    assert "weir status" in weir(*trim, succeeds=False)
+    with pytest.raises(KafkaException, match="UNKNOWN_MEMBER_ID"):
+        commit_in_a_transaction(cluster, "orders", 2)
+    assert weir("consume", "orders", f"--bootstrap={cluster.bootstrap}").split() == ["first", "second"]
+    run_the_printed_command(said)
+    commit_in_a_transaction(cluster, "orders", 1)
+
+
+def offsets_after_a_first_commit_without_the_catalog(start_cluster: Callable[..., Cluster]) -> list[int]:
+    """A member reads two topics of two partitions, and its commit names one of the four."""
+    cluster = start_cluster(brokers=6, shards=2, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    settle(cluster)
+    status, inputs = cluster.status(), ["orders", "refunds"]
+    voters = set(status["catalog"]["replicas"])
+    live = min(status["shards"], key=lambda it: len(voters.intersection(it["replicas"])))
+    asked, group = cluster.brokers[live["leader"]], group_led_by(cluster, {live["leader"]})
+    for topic in *inputs, "payments":
+        wire.create_topic(cluster.bootstrap, topic, 2)
+    source = shards_of(cluster, "orders").index(live["id"])
+    weir("produce", "orders", f"--partition={source}", f"--bootstrap={cluster.bootstrap}", input="history\nnew")
+    with closing(Consumer({"bootstrap.servers": asked.kafka, "group.id": group, "enable.auto.commit": False})) as member:
+        member.subscribe(inputs)
+        wait_until(lambda: member.consume(1, 0.1) is not None and len(member.assignment()) == 4, "its partitions")
+        copier = begin(cluster, group, **{"bootstrap.servers": asked.kafka})
+        for id in voters.difference(live["replicas"]):
+            cluster.brokers[id].kill()
+        with suppress(KafkaException):
+            copier.send_offsets_to_transaction([TopicPartition("orders", source, 2)], member.consumer_group_metadata(), 20)
+            copier.commit_transaction(120)
+        return [committed(asked.kafka, group, topic, partition) for topic in inputs for partition in (source, 1 - source)]
+
+
+def test_a_group_whose_first_commit_waits_for_the_catalog_gets_a_start_in_all_that_it_reads(start_cluster):
+    assert offsets_after_a_first_commit_without_the_catalog(start_cluster) == [0, 0, 0, 0], "input would be skipped"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it would go back into history"),
+    reason="a shard's first commit in a topic waits for the catalog until its transaction times out",
+)
+def test_a_copier_at_latest_reads_no_history_though_its_first_commit_finds_no_catalog(start_cluster):
+    assert 0 not in offsets_after_a_first_commit_without_the_catalog(start_cluster), "it would go back into history"
 
 
 def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_nothing(start_cluster):
@@ -619,14 +674,7 @@ def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_noth
             assert copy(group)
 
 
-WAITS_OUT_THE_OUTAGE = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it has gone back into history"),
-    reason="a cluster's very first commit waits for the bucket until its transaction times out",
-)
-
-
-@pytest.mark.parametrize("first_of", ["its group", pytest.param("the cluster", marks=WAITS_OUT_THE_OUTAGE)])
+@pytest.mark.parametrize("first_of", ["its group", "the cluster"])
 def test_a_copier_at_latest_keeps_its_place_though_its_first_commit_meets_an_outage(start_cluster, first_of):
     """With the timeout of Kafka Streams, which would then also reset the partitions that it has yet to commit in."""
     cluster = start_cluster(brokers=1, shards=1, settings=ON)
@@ -784,7 +832,7 @@ def test_a_group_that_never_used_a_transaction_holds_no_trim_after_a_disaster(st
         cluster.wait_sealed()
         pause_all(cluster.brokers)
         lose_every_disk_and_restore(cluster)
-        weir("resume", f"--dir={cluster.dir}")
+        weir("resume", APPS_STOPPED, f"--dir={cluster.dir}")
         weir("topic", "trim", "orders", "--before=2", "--yes", f"--bootstrap={cluster.bootstrap}")
 
 

@@ -204,7 +204,7 @@ impl Catalog {
                 Ok(self.resume_transactions(held_since, version))
             }
             Command::ListTransactionalInputs { shard, topics, completes } => {
-                Ok(self.list_transactional_inputs(shard, topics, completes, version))
+                Ok(self.list_transactional_inputs(shard, topics, completes))
             }
             Command::ChangeFirstCommits { shard, listed, forgotten } => {
                 Ok(self.change_first_commits(shard, listed, forgotten, version))

@@ -66,7 +66,8 @@ impl Catalog {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
-        self.hold_transactions_if_used();
+        // The archive may lack even the sign that the cluster had begun to use transactions.
+        self.hold_transactions();
     }
 
     /// A number that rises whenever a shard is revived or restored, and at no other time.

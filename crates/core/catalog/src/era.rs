@@ -113,8 +113,6 @@ impl Catalog {
         self.archive.through =
             self.archive.through.max(CatalogVersion(u64::from(era.0) * VERSIONS));
         self.begin_generation(brokers, by);
-        // A copy may lack even the sign that the cluster had begun to use transactions.
-        self.hold_transactions();
         (self.archive.next_segment, self.archive.claim) =
             (era.first_segment(), era.first_segment());
         (self.generation, self.unseen_disasters) = (era.first_generation(), 0);

@@ -27,7 +27,7 @@ impl Catalog {
         self.holds.expiry
     }
 
-    /// A cluster whose groups have never committed in a transaction has nothing to hold.
+    /// A catalog that has outlived the disaster knows whether any group has committed in a transaction.
     pub(crate) fn hold_transactions_if_used(&mut self) {
         if self.may_have_transactional_groups() {
             self.hold_transactions();
@@ -100,16 +100,19 @@ mod tests {
     }
 
     #[test]
-    fn a_restore_holds_transactions_if_any_can_have_committed_an_offset() {
+    fn a_listing_admits_commits_before_it_is_archived_so_every_restore_holds_transactions() {
         let catalog = &mut founded(ClusterVersion::NEWEST);
-        assert_eq!(restore(catalog), None);
-        list(catalog, SHARD, &[ORDERS]);
+        assert!(restore(&mut catalog.clone()).is_some());
         let admits =
             |it: &Catalog, shard| it.admits_transactional_inputs([ORDERS].into_iter(), shard);
-        assert!(!admits(catalog, SHARD), "a restore would not know of that commit");
+        assert!(!admits(catalog, SHARD));
         archive(catalog);
+        let mut revived = catalog.clone();
+        list(catalog, SHARD, &[ORDERS]);
         assert!(admits(catalog, SHARD) && !admits(catalog, ShardId(1)));
-        assert!(restore(catalog).is_some());
+
+        revived.begin_incarnation(&BTreeSet::new());
+        assert!(revived.may_be_transactional_input(ORDERS, SHARD), "it has lost the first listing");
 
         let copy = &mut founded(ClusterVersion::NEWEST);
         copy.begin_era(Era(1), 1, BootId(1));

@@ -17,8 +17,6 @@ pub(crate) struct Holds {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct TransactionalInputs {
-    /// The command that listed the cluster's first one.
-    pub first_listed_at: Option<CatalogVersion>,
     pub by_shard: BTreeMap<ShardId, Set<TopicId, 128>>,
     /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
     pub incomplete: BTreeMap<ShardId, CatalogVersion>,

@@ -185,7 +185,7 @@ impl Catalog {
         });
         self.doubt_moves(version);
         self.hold_expiry();
-        if self.may_have_transactional_groups() {
+        if self.cluster_version.holds_after_disasters() {
             self.ask_for_transactional_inputs(version);
         }
 

@@ -3,8 +3,8 @@
 //! A trim of such a topic must ask that shard what a disaster could make its groups read again. It need
 //! not ask any other, so a shard that is down stops no other trim.
 //!
-//! Invariant: a shard takes such a commit only once its topics are listed here, and once the archive
-//! shows that the cluster has had any. So a restore knows whether it must hold transactions.
+//! Invariant: a shard takes such a commit only once its topics are listed here. It does not wait for
+//! the archive, so a catalog that comes from there may lack any of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::command::Accepted;
 impl Catalog {
     pub fn may_have_transactional_groups(&self) -> bool {
         let inputs = &self.transactional_inputs;
-        inputs.first_listed_at.is_some() || !inputs.incomplete.is_empty()
+        !inputs.by_shard.is_empty() || !inputs.incomplete.is_empty()
     }
 
     /// Whether a trim of the topic must ask that shard.
@@ -38,11 +38,9 @@ impl Catalog {
         mut topics: impl Iterator<Item = TopicId>,
         of: ShardId,
     ) -> bool {
-        let first = self.transactional_inputs.first_listed_at;
-        let is_open = first.is_some_and(|at| at <= self.archive.through)
-            && self.transactional_inputs_incomplete_since(of).is_none();
+        let is_complete = self.transactional_inputs_incomplete_since(of).is_none();
         !self.cluster_version.holds_after_disasters()
-            || topics.all(|it| is_open && self.lists_transactional_input(it, of))
+            || topics.all(|it| is_complete && self.lists_transactional_input(it, of))
     }
 
     /// The shard must list all that its log had taken by this version.
@@ -60,7 +58,6 @@ impl Catalog {
         shard: ShardId,
         mut topics: BTreeSet<TopicId>,
         completes: Option<CatalogVersion>,
-        version: CatalogVersion,
     ) -> Accepted {
         topics.retain(|&it| !self.is_purged(it) && !self.lists_transactional_input(it, shard));
         let completes =
@@ -74,7 +71,6 @@ impl Catalog {
             inputs.incomplete.remove(&shard);
         }
         if !topics.is_empty() {
-            inputs.first_listed_at.get_or_insert(version);
             let listed = inputs.by_shard.entry(shard).or_default();
             let purged =
                 Vec::from_iter(listed.into_iter().copied().filter(|&it| self.is_purged(it)));

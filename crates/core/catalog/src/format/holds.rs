@@ -43,7 +43,6 @@ impl Format for TransactionalInputs {
             })
         });
         proto::TransactionalInputs {
-            first_listed_version: self.first_listed_at.to_proto(),
             by_shard: by_shard
                 .map(|(id, it)| {
                     (id.to_proto(), Topics { ids: it.into_iter().map(Format::to_proto).collect() })
@@ -66,7 +65,6 @@ impl Format for TransactionalInputs {
             all.insert(commit.id, (commit, live(it.listed_version)?));
         }
         Ok(Self {
-            first_listed_at: live(proto.first_listed_version)?,
             by_shard: by_shard.collect::<Decoded<_>>()?,
             incomplete: live(proto.incomplete_since_version)?,
             first_commits,

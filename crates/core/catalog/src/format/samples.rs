@@ -363,7 +363,6 @@ fn what_waits_for_the_operator_keeps_its_encoding() {
     let commit = crate::FirstCommit { id, group, user, partitions: [PARTITION].into() };
     let first_commits = [(id, (Arc::new(commit.clone()), CatalogVersion(41)))].into();
     let transactional_inputs = Arc::new(crate::holds::TransactionalInputs {
-        first_listed_at: first,
         by_shard: [(SHARD, [TOPIC].into_iter().collect())].into(),
         incomplete: [(ShardId(0), CatalogVersion(40))].into(),
         first_commits: [(SHARD, Arc::new(first_commits))].into(),

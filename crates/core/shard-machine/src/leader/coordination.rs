@@ -20,6 +20,7 @@ use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use super::first_commits::FirstCommits;
 use super::lowerings::Lowerings;
+use super::stalled_commits::StalledCommits;
 use super::transactional_commits::TransactionalCommits;
 use crate::turn::Turn;
 
@@ -42,6 +43,7 @@ pub(crate) struct Coordination {
     lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
     first_commits: FirstCommits,
+    stalled_commits: StalledCommits,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
@@ -69,6 +71,7 @@ impl Coordination {
             lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
             first_commits: FirstCommits::new(turn, (id, incarnation), term),
+            stalled_commits: StalledCommits::default(),
             keep_house_at: turn.now,
             paced_until: turn.now,
             slowed_until: turn.now,
@@ -128,10 +131,18 @@ impl Coordination {
         commit: &Commit,
     ) -> Result<(), GroupRefusal> {
         let verdict = self.transactional_commits.admit(turn.catalog, shard, ticket, commit);
-        let must_wait = commit.transactor.is_some()
-            && matches!(verdict, Ok(()) | Err(GroupRefusal::Busy))
-            && !self.first_commits.admits(turn, shard, (ticket, commit), verdict.is_err());
-        if must_wait { Err(GroupRefusal::Busy) } else { verdict }
+        let Some(transactor) = &commit.transactor else { return verdict };
+        let must_wait = matches!(verdict, Ok(()) | Err(GroupRefusal::Busy))
+            && (!self.first_commits.admits(turn, shard, (ticket, commit)) || verdict.is_err());
+        if !must_wait {
+            self.stalled_commits.ended(&commit.group, transactor.instance);
+            return verdict;
+        }
+        if self.stalled_commits.put_off(turn.now, &commit.group, transactor.instance) {
+            let (groups, out) = (shard.groups(), &mut self.effects);
+            self.coordinator.start_all_inputs(groups, turn.catalog, commit, out);
+        }
+        Err(GroupRefusal::Busy)
     }
 
     /// Whether it would be told "no offset" where a disaster may have taken one.
@@ -183,6 +194,7 @@ impl Coordination {
             return;
         }
         self.keep_house_at = turn.now + KEEP_HOUSE_EVERY;
+        self.stalled_commits.forget_the_abandoned(turn.now);
         if shard.groups().should_keep_deleted_topics() {
             self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
         }

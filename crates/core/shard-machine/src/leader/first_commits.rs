@@ -28,8 +28,6 @@ const CLOSE_IF_UNUSED_FOR: Duration = Duration::from_secs(30);
 /// Well within Kafka Streams' transaction timeout. A timeout makes it reset every partition in which its
 /// group has no offset, so a longer wait would skip input without any disaster.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
-/// Half of that timeout, for a commit that something else puts off too, as it does a cluster's very first.
-const GIVE_STARTS_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct FirstCommits {
     shard: ShardId,
@@ -55,8 +53,6 @@ struct Open {
     listing: FirstCommit,
     used_at: Moment,
     overdue_at: Moment,
-    /// `NEVER` once they have been given, or once nothing else puts its commit off.
-    give_starts_at: Moment,
 }
 
 impl FirstCommits {
@@ -83,7 +79,6 @@ impl FirstCommits {
         turn: &Turn,
         shard: &Shard,
         (ticket, commit): (Ticket, &Commit),
-        is_put_off_anyway: bool,
     ) -> bool {
         let (Commit { group, user, offsets, .. }, catalog) = (commit, turn.catalog);
         let partitions = offsets.iter().map(|(id, _)| *id);
@@ -97,9 +92,6 @@ impl FirstCommits {
         for open in self.open.get_mut(group).into_iter().flatten() {
             if unlisted.extract_if(.., |it| open.listing.partitions.contains(it)).count() > 0 {
                 open.used_at = turn.now;
-                if !is_put_off_anyway {
-                    open.give_starts_at = Moment::NEVER;
-                }
                 has_waited &= turn.now >= open.overdue_at
                     || catalog.is_first_commit_archived(self.shard, open.listing.id) == Some(true);
             }
@@ -130,7 +122,7 @@ impl FirstCommits {
         let (mut starts, mut forgotten) = (Vec::new(), Vec::new());
         if turn.now >= self.look_at {
             self.look_at = turn.now + LOOK_EVERY;
-            self.look_at_the_open(turn, shard, &mut starts);
+            self.look_at_the_open(turn, shard);
             for listing in Vec::from_iter(self.lost(turn.catalog)) {
                 match lacking(listing, turn.catalog, shard) {
                     Some(lacking) => starts.push(lacking),
@@ -157,8 +149,7 @@ impl FirstCommits {
         self.next_id.1 += 1;
         self.weights.replace(&user, 0, listing.weight());
         self.unproposed.push(listing.clone());
-        let (overdue_at, give_starts_at) = (now + LONGEST_WAIT, now + GIVE_STARTS_AFTER);
-        let open = Open { listing, used_at: now, overdue_at, give_starts_at };
+        let open = Open { listing, used_at: now, overdue_at: now + LONGEST_WAIT };
         self.open.entry(open.listing.group.clone()).or_default().push(open);
     }
 
@@ -169,7 +160,7 @@ impl FirstCommits {
         lost.filter(|it| !self.started.contains(&it.id))
     }
 
-    fn look_at_the_open(&mut self, turn: &Turn, shard: &Shard, starts: &mut Vec<FirstCommit>) {
+    fn look_at_the_open(&mut self, turn: &Turn, shard: &Shard) {
         let in_flight = BTreeSet::from_iter(self.unanswered.values());
         self.open.retain(|group, all| {
             all.retain(|Open { listing, used_at, .. }| {
@@ -179,15 +170,10 @@ impl FirstCommits {
             });
             !all.is_empty()
         });
-        self.unproposed.clear();
-        for Open { listing, give_starts_at, .. } in self.open.values_mut().flatten() {
-            let is_archived = turn.catalog.is_first_commit_archived(self.shard, listing.id);
-            self.unproposed.extend(is_archived.is_none().then(|| listing.clone()));
-            if is_archived != Some(true) && turn.now >= *give_starts_at {
-                *give_starts_at = Moment::NEVER;
-                starts.extend(lacking(listing, turn.catalog, shard));
-            }
-        }
+        let open = self.open.values().flatten().map(|it| &it.listing);
+        let unlisted =
+            open.filter(|it| turn.catalog.is_first_commit_archived(self.shard, it.id).is_none());
+        self.unproposed = unlisted.cloned().collect();
     }
 
     /// Returns those that the catalog may forget.

@@ -24,6 +24,7 @@ mod mover;
 pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
+mod stalled_commits;
 pub(crate) mod traffic;
 mod transactional_commits;
 pub(crate) mod transactions;

@@ -42,7 +42,7 @@ impl Holds {
     }
 }
 
-/// A restore from a copy holds transactions even if it shows none. That is no trouble until one is refused.
+/// A restore holds transactions even if it shows none. That is no trouble until one is refused.
 pub(super) fn troubles(catalog: &Catalog) -> impl Iterator<Item = String> {
     let holds = Holds::of(catalog);
     let transactions = holds.transactions_advice("");
