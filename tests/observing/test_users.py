@@ -91,6 +91,7 @@ def test_a_light_user_still_writes_when_a_flood_has_filled_the_log_in_an_outage(
 
     assert [produce_as("van", broker, topic.name, small) for _ in range(100)] == [0] * 100
     wait_until(lambda: re.search(r'^~ .* full.*"backfill"', weir("status", f"--dir={cluster.dir}"), re.M), "the cause")
+    wait_until(lambda: re.search(r"producers are slowed.* full.*backfill", cluster.logs(lines=10_000)), "its line in the log")
     flood.purge()
 
 

@@ -294,6 +294,18 @@ def test_json_copies_any_record_and_a_stretch_is_named_by_offset_or_time(run):
         assert [it["offset"] for it in run.records(f"{second} {stretch}")] == offsets, stretch
 
 
+def test_a_groups_lag_in_time_is_the_age_of_its_first_unread_record(run, shared_cluster):
+    topic, group, hour = run.topic(3), f"billing-{uuid.uuid4().hex[:8]}", 3_600_000
+    producer = Producer({"bootstrap.servers": shared_cluster.bootstrap, "enable.idempotence": True})
+    for partition, hours in (0, 9), (0, 5), (0, 1), (1, 8), (1, 2), (2, 7):
+        producer.produce(topic, "scan", partition=partition, timestamp=int(time.time() * 1000) - hours * hour)
+    assert producer.flush(120) == 0
+    run(f"group advance {group} --topic {topic} --to 1")
+    assert [it["lag_ms"] // hour for it in run.json(f"group describe {group} --ages")["partitions"]] == [5, 2, 0]
+    assert "oldest unread record was written 5h" in run(f"group describe {group} --ages")
+    assert "lag_ms" not in run.json(f"group describe {group}")["partitions"][0]
+
+
 def test_a_group_shows_its_lag_and_only_ever_advances(run):
     topic, group = run.topic(2), f"billing-{uuid.uuid4().hex[:8]}"
     for partition in range(2):

@@ -124,7 +124,8 @@ class Operator:
         for machine in reversed(self.brokers.values()):
             machine.run(start)
         for machine in self.brokers.values():
-            assert machine.run(wait).endswith("All is well.\n")
+            said = machine.run(wait)
+            assert said.endswith("All is well.\n") and "https://weir-8.example.internal:9142" in said
 
     def write_and_read_a_record(self, as_admin, as_billing):
         assert self.desk.run(as_admin).endswith("\nhello\n")

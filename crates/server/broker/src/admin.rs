@@ -20,6 +20,7 @@ use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
+use crate::admin_port::HasHttps;
 use crate::costly_sum::CostlySum;
 use crate::founding::GrowthNote;
 use crate::node_handle::NodeHandle;
@@ -96,7 +97,10 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
     let (viewed, read) = (node.clone(), bucket.clone());
     let compaction = Arc::<CostlySum<_>>::default();
     let through_the_catalog = Router::new()
-        .route("/v1/status", get(move |orders, query| status(orders, query, compaction)))
+        .route(
+            "/v1/status",
+            get(move |orders, query, https| status(orders, query, https, compaction)),
+        )
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
         .route("/v1/resume-transactions", post(resume_transactions))
@@ -167,6 +171,7 @@ fn speaks_for_a_cut(view: &View, me: BrokerId, troubles: &[String]) -> bool {
 async fn status(
     State(orders): State<Orders>,
     RawQuery(query): RawQuery,
+    https: Option<Extension<HasHttps>>,
     compaction: Arc<CostlySum<Option<CompactionStatus>>>,
 ) -> Result<Json<Status>, Answer> {
     let is_current = query.as_deref() == Some("current");
@@ -178,7 +183,7 @@ async fn status(
     let status = Status { compaction, ..Status::of(orders.node.me, &view) };
     drop(view);
     orders.node.wait_to_listen_if_caught_up().await;
-    Ok(Json(Status { is_current, ..status }))
+    Ok(Json(Status { is_current, has_https: https.is_some(), ..status }))
 }
 
 async fn resume(State(orders): State<Orders>) -> Answer {

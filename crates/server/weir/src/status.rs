@@ -98,6 +98,7 @@ fn print_brokers(status: &Status) {
         };
         let rack = broker.rack.as_deref().unwrap_or("-");
         let BrokerStatus { id, kafka, version, admin, .. } = broker;
+        let admin = if status.has_https { &admin.replacen("http:", "https:", 1) } else { admin };
         println!("{id:<9}{state:<11}{kafka:<width$}  {rack:<12}{version:<17} {admin}");
     }
 }

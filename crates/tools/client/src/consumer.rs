@@ -91,6 +91,10 @@ impl<'a> Consumer<'a> {
         Ok(Some(records))
     }
 
+    pub fn stop_reading(&mut self, partition: &Partition) {
+        self.positions.remove(partition);
+    }
+
     /// Takes on those of the topic's partitions that it does not read yet, from their starts.
     pub async fn add_new_partitions(&mut self) -> Result<()> {
         let mut new = self.client.topic(&self.topic.name).await?.select(&[])?;

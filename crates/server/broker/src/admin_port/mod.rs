@@ -37,6 +37,10 @@ const ALL_WITHIN: Duration = Duration::from_secs(20);
 /// Probes have no password, and a load balancer's may name any host.
 const HEALTH: [&str; 2] = ["/healthz", "/readyz"];
 
+/// Every request carries it, at a port that has a certificate.
+#[derive(Clone)]
+pub(crate) struct HasHttps;
+
 /// The other end of a connection.
 #[derive(Clone, Copy)]
 struct Visitor {
@@ -63,6 +67,9 @@ pub(crate) async fn serve(
     let mut routes =
         routes.layer(DefaultBodyLimit::max(LARGEST_BODY)).layer(from_fn(audited::record));
     let tls = tls.map(ClientTls::for_browsers);
+    if tls.is_some() {
+        routes = routes.layer(axum::Extension(HasHttps));
+    }
     if let Some(logins) = logins {
         routes = routes.layer(from_fn_with_state(logins.into(), login::check));
     }

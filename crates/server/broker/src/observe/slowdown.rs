@@ -3,7 +3,7 @@
 //! These are no troubles. Nothing has failed, so they hold up no restart and fail no check.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use crate::Status;
 use crate::node_handle::NodeHandle;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
+/// For each kind of slowdown, while it lasts.
+const LOG_EVERY: Duration = Duration::from_secs(30);
 /// Acknowledgements are slow if one in a hundred takes longer.
 const SLOW_MILLIS: u64 = 100;
 const FEWEST_JUDGED: u64 = 100;
@@ -45,6 +47,7 @@ impl Slowdowns {
 
     pub async fn watch(self, node: NodeHandle, accounts: Accounts, meters: Meters) {
         let (mut before, mut acks_before) = (NodeMetrics::default(), Histogram::default());
+        let mut logged_at = [None; 2];
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let now = node.sample().await.metrics;
@@ -57,6 +60,14 @@ impl Slowdowns {
                 words: format!("at broker {}, {}", node.me, it.words),
                 ..it
             };
+            for (it, logged_at) in found.iter().zip(&mut logged_at) {
+                if let Some(it) = it
+                    && logged_at.is_none_or(|at: Instant| at.elapsed() >= LOG_EVERY)
+                {
+                    tracing::warn!(cause = it.words.as_str(), "producers are slowed");
+                    *logged_at = Some(Instant::now());
+                }
+            }
             let found = found.into_iter().flatten().map(here).collect();
             *self.0.lock().expect("a panic ends the process") = found;
             (before, acks_before) = (now, acks);

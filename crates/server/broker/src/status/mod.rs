@@ -28,6 +28,9 @@ pub struct Status {
     /// It was asked for with `?current`, and the catalog has answered this broker since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_current: bool,
+    /// This broker's admin port also speaks HTTPS, which a login from another machine needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_https: bool,
     /// Zero at a broker that has no catalog yet.
     pub cluster: ClusterId,
     pub generation: Generation,
@@ -166,6 +169,7 @@ impl Status {
             me,
             caught_up: view.caught_up,
             is_current: false,
+            has_https: false,
             cluster: catalog.cluster(),
             generation: catalog.generation(),
             era: catalog.era().0,

@@ -1,12 +1,16 @@
 //! `weir group`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use weir_client::{Client, Group, GroupListing, Member, Offsets, Partition, Position, Topic};
+use weir_client::{
+    Client, Consumer, Group, GroupListing, Member, Offsets, Partition, Position, Topic,
+};
 
 use super::connecting::ClientArgs;
 use super::undelete::{self, Deleted};
@@ -35,7 +39,12 @@ enum Command {
     },
     /// Show a group's members, and its lag in each partition
     #[command(after_help = "Example:\n  weir group describe billing")]
-    Describe { name: String },
+    Describe {
+        name: String,
+        /// Also show how old each partition's first unread record is. That reads it
+        #[arg(long)]
+        ages: bool,
+    },
     /// Make a stopped group skip records
     #[command(
         after_help = "Example:\n  weir group advance billing --topic scans --to 2h --dry-run"
@@ -126,6 +135,8 @@ struct Progress<'a> {
     committed: Option<i64>,
     end: Option<i64>,
     lag: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lag_ms: Option<u64>,
     member: Option<&'a str>,
 }
 
@@ -134,7 +145,7 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     match command {
         Command::List { deleted: false } => list(&client, json).await,
         Command::List { deleted: true } => undelete::list_groups(&client, json).await,
-        Command::Describe { name } => describe(&client, &name, json).await,
+        Command::Describe { name, ages } => describe(&client, &name, ages, json).await,
         Command::Advance(args) => seek(&client, args, Direction::Forward, json).await,
         Command::Rewind(args) => seek(&client, args, Direction::Back, json).await,
         Command::Alter { name, default: _, rewinds } => {
@@ -189,7 +200,31 @@ async fn existing(client: &Client, name: &str) -> Result<Group> {
     group.with_context(|| format!("there is no group {name}; see `weir group list`"))
 }
 
-async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
+/// How old the first record in each range is, by its timestamp, or 0 if there is none.
+async fn ages_ms<'a>(
+    client: &Client,
+    topics: &[Topic],
+    unread: impl Iterator<Item = (&'a Partition, Range<i64>)> + Clone,
+) -> Result<BTreeMap<Partition, u64>> {
+    let mut ages = BTreeMap::from_iter(unread.clone().map(|(it, _)| (it.clone(), 0)));
+    for topic in topics {
+        let own = unread.clone().filter(|(it, _)| it.topic == topic.name);
+        let (starts, ends) =
+            own.map(|(it, range)| ((it.clone(), range.start), (it.clone(), range.end))).unzip();
+        let mut consumer = Consumer::new(client, topic, starts, ends);
+        while let Some(mut records) = consumer.poll().await? {
+            records.dedup_by(|later, first| later.0 == first.0);
+            for (partition, _, record) in records {
+                consumer.stop_reading(&partition);
+                let age = crate::time::now().0.saturating_sub(record.timestamp);
+                ages.insert(partition, age.max(0) as u64);
+            }
+        }
+    }
+    Ok(ages)
+}
+
+async fn describe(client: &Client, name: &str, with_ages: bool, json: bool) -> Result<()> {
     let group = existing(client, name).await?;
     // The commits first, so that no lag is below zero.
     let commits = client.committed(name).await?;
@@ -200,11 +235,15 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     let led = topics.iter().flat_map(Topic::led).filter(|it| partitions.contains(it));
     let led = Vec::from_iter(led.cloned());
     let spans = client.spans(&led).await?;
+    let unread = spans.iter().filter(|_| with_ages).map(|(partition, span)| {
+        (partition, commits.get(partition).map_or(span.start, |&it| it.max(span.start))..span.end)
+    });
+    let ages = ages_ms(client, &topics, unread).await?;
     let progress = Vec::from_iter(partitions.into_iter().map(|partition| {
         let (committed, span) = (commits.get(partition).copied(), spans.get(partition));
         let (end, lag) = span.map(|it| (it.end, it.records_from(committed.unwrap_or(0)))).unzip();
         let member = owners.get(partition).map(|member| member.id.as_str());
-        Progress { partition, committed, end, lag, member }
+        Progress { partition, committed, end, lag, lag_ms: ages.get(partition).copied(), member }
     }));
     let lag: i64 = progress.iter().filter_map(|it| it.lag).sum();
     if json {
@@ -217,6 +256,10 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     let members = counted(group.members.len(), "member");
     let at_least = if progress.iter().any(|it| it.lag.is_none()) { "at least " } else { "" };
     println!("Group {name} is {state}, with {members} and a lag of {at_least}{lag}.");
+    let in_words = |ms: u64| weir_input::duration::show(Duration::from_secs(ms / 1000));
+    if let Some(&oldest @ 1..) = ages.values().max() {
+        println!("Its oldest unread record was written {} ago.", in_words(oldest));
+    }
     match group.rewinding {
         Some(it) if it.allows_rewind => {
             println!("It allows rewinds, so a commit may lower its offsets.")
@@ -244,7 +287,10 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     print_table(["MEMBER", "INSTANCE", "CLIENT", "HOST", "PARTITIONS"], rows);
     println!();
     let rows = progress.iter().map(|it| {
-        let [committed, end, lag] = [it.committed, it.end, it.lag].map(or_dash);
+        let [committed, end, mut lag] = [it.committed, it.end, it.lag].map(or_dash);
+        if let Some(ms @ 1..) = it.lag_ms {
+            lag += &format!(" ({})", in_words(ms));
+        }
         let Partition { topic, index } = it.partition;
         [topic.clone(), index.to_string(), committed, end, lag, or_dash(it.member)]
     });

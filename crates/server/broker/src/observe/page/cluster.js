@@ -73,7 +73,7 @@ function shardTable({ full_in }, logs) {
     number("Oldest", ifUnsealed((log) => period(log.leader === null ? null : log.unsealed_ms / 1000))),
     number("Full in, if sealing stops", (log) => period(full_in[log.id])),
     field("Size in log", "log_ratio", percent),
-    field("In bucket", "bucket_ratio", percent),
+    field("Size in bucket", "bucket_ratio", percent),
   ], logs, "None.");
 }
 
@@ -142,7 +142,7 @@ export async function broker(overview, id) {
     pair(
       panel("about", "About it", "", facts([
         ["Clients connect to", it.kafka],
-        ["Admin port", it.admin],
+        ["Admin port", it.admin.replace("http:", location.protocol)],
         it.rack && ["Rack", it.rack],
         ["Build", it.version],
         ...(own ? [
