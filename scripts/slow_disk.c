@@ -8,6 +8,7 @@
 // While the file $BAD_DISKS/slow-PID exists, a synced write takes 50 ms more, and goes at 50 MB/s.
 // While $BAD_DISKS/stall-PID exists, it does not end.
 // While $BAD_DISKS/iops-PID exists, the queue takes 100 requests a second, of up to 256 KiB each.
+// With $DISK_IS_SOUND set to 1, those files are not looked for, which would count as the broker's work.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -34,6 +35,7 @@ static struct counts {
 
 static double ns_per_byte, least_ns, latency_ns;
 static int64_t queue_ends_at;
+static int may_be_struck = 1;
 static pthread_mutex_t queue = PTHREAD_MUTEX_INITIALIZER;
 static pthread_once_t once = PTHREAD_ONCE_INIT;
 
@@ -49,13 +51,14 @@ static void start(void) {
     if (setting("DISK_MB_PER_S") > 0) ns_per_byte = 1e3 / setting("DISK_MB_PER_S");
     if (setting("DISK_IOPS") > 0) least_ns = 1e9 / setting("DISK_IOPS");
     latency_ns = 1e3 * setting("DISK_LATENCY_US");
+    may_be_struck = !setting("DISK_IS_SOUND");
     int file = open(own_file("counts"), O_RDWR | O_CREAT, 0600);
     if (file >= 0 && ftruncate(file, sizeof *counts) == 0)
         counts = mmap(NULL, sizeof *counts, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (file >= 0) close(file);
 }
 
-static int is_struck(const char *fault) { return access(own_file(fault), F_OK) == 0; }
+static int is_struck(const char *fault) { return may_be_struck && access(own_file(fault), F_OK) == 0; }
 
 // Puts a request at the end of the queue, and says when it will be done.
 static int64_t enqueue(enum direction direction, size_t size) {
@@ -79,7 +82,8 @@ static ssize_t perform(enum direction direction, int file, const void *bytes, si
     ssize_t result = syscall(direction == READ ? SYS_pread64 : SYS_pwrite64, file, bytes, size, at);
     int error = errno;
     struct timespec time = {done_at / NS_PER_S, done_at % NS_PER_S};
-    prctl(PR_SET_TIMERSLACK, 1);
+    static __thread int is_exact;
+    if (!is_exact) is_exact = prctl(PR_SET_TIMERSLACK, 1) == 0;
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) == EINTR) {}
     errno = error;
     return result;

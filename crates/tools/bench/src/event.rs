@@ -21,6 +21,14 @@ const SOUTH: i64 = 4_990_000;
 const NORTH: i64 = 6_090_000;
 const WEST: i64 = -820_000;
 const EAST: i64 = 180_000;
+const PAIRS: [[u8; 2]; 100] = {
+    let (mut pairs, mut number) = ([[0; 2]; 100], 0);
+    while number < 100 {
+        pairs[number as usize] = [b'0' + number / 10, b'0' + number % 10];
+        number += 1;
+    }
+    pairs
+};
 
 /// Written by hand, on the stack: readers make millions again each second, to check them.
 pub struct Event {
@@ -63,9 +71,13 @@ impl Event {
     /// The last `count` digits of `number`.
     #[inline(always)]
     fn digits(&mut self, mut number: u64, count: usize) -> &mut Self {
-        for digit in self.extend(count).iter_mut().rev() {
+        let (odd, pairs) = self.extend(count).as_rchunks_mut();
+        for pair in pairs.iter_mut().rev() {
+            *pair = PAIRS[(number % 100) as usize];
+            number /= 100;
+        }
+        if let [digit] = odd {
             *digit = b'0' + (number % 10) as u8;
-            number /= 10;
         }
         self
     }
