@@ -4,8 +4,6 @@ use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-const READERS_NICER: i32 = 5;
-
 #[derive(Clone, Copy)]
 pub enum Kind {
     /// Any wait of its for a processor is counted in the cluster's acknowledgements.
@@ -26,9 +24,8 @@ pub fn spawn<T: Send + 'static>(
     };
     let (ended, outcome) = oneshot::channel();
     let started = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-        match kind {
-            Kind::Sender => weir_process::ask_for_short_turns(),
-            Kind::Tail | Kind::Replay => weir_process::lower_thread_priority(READERS_NICER),
+        if matches!(kind, Kind::Sender) {
+            weir_process::ask_for_short_turns();
         }
         let _ = ended.send(main());
     });
