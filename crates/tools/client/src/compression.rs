@@ -16,7 +16,7 @@ const MAX_UNPACKED_BYTES: usize = 64 << 20;
 thread_local! {
     static PACKER: RefCell<Compressor<'static>> = RefCell::default();
     static UNPACKER: RefCell<DCtx<'static>> = RefCell::default();
-    static LZ4_BLOCK: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
+    static ROOM: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
 }
 
 /// Numbered as in a batch's attributes.
@@ -59,10 +59,8 @@ impl Compression {
             Self::None => return Ok(packed),
             Self::Gzip => flate2::read::GzDecoder::new(packed).take(bound).read_to_end(scratch)?,
             Self::Snappy => unpack_snappy(packed, scratch)?,
-            Self::Lz4 => match unpack_small_lz4(packed, scratch) {
-                Some(size) => size,
-                None => FrameDecoder::new(packed).take(bound).read_to_end(scratch)?,
-            },
+            _ if self.unpack_if_small(packed, scratch) => 0,
+            Self::Lz4 => FrameDecoder::new(packed).take(bound).read_to_end(scratch)?,
             Self::Zstd => UNPACKER.with_borrow_mut(|context| {
                 // A damaged batch leaves it in mid-frame.
                 context.reset(ResetDirective::SessionOnly).map_err(|_| io::ErrorKind::Other)?;
@@ -71,26 +69,38 @@ impl Compression {
         };
         Ok(scratch)
     }
+
+    /// The libraries' readers clear many kilobytes for each batch, however small it is.
+    fn unpack_if_small(self, packed: &[u8], plain: &mut Vec<u8>) -> bool {
+        ROOM.with_borrow_mut(|room| {
+            let size = match self {
+                Self::Lz4 => unpack_small_lz4(packed, room),
+                Self::Zstd => {
+                    UNPACKER.with_borrow_mut(|it| it.decompress(&mut room[..], packed).ok())
+                }
+                _ => None,
+            };
+            size.map(|size| plain.extend_from_slice(&room[..size])).is_some()
+        })
+    }
 }
 
-/// A frame of one block of up to 64 KiB, without checksums, as Java sends. The library's reader would clear
-/// that much memory for each. `None` leaves `plain` as it was.
-fn unpack_small_lz4(packed: &[u8], plain: &mut Vec<u8>) -> Option<usize> {
+/// A frame of one block, without checksums, as Java sends. Returns its size in `room`.
+fn unpack_small_lz4(packed: &[u8], room: &mut [u8]) -> Option<usize> {
     const IS_PLAIN: u32 = 1 << 31;
-    let frame = packed.strip_prefix(b"\x04\x22\x4d\x18\x60\x40\x82")?.strip_suffix(&[0; 4])?;
-    let (length, block) = frame.split_first_chunk()?;
+    let (claimed, frame) = match packed.strip_prefix(b"\x04\x22\x4d\x18")? {
+        [0x60, 0x40, _checksum, rest @ ..] => (None, rest),
+        [0x68, 0x40, rest @ ..] => (Some(u64::from_le_bytes(*rest.first_chunk()?)), rest.get(9..)?),
+        _ => return None,
+    };
+    let (length, block) = frame.strip_suffix(&[0; 4])?.split_first_chunk()?;
     let length = u32::from_le_bytes(*length);
-    LZ4_BLOCK.with_borrow_mut(|room| {
-        if (length & !IS_PLAIN) as usize != block.len() || block.len() > room.len() {
-            return None;
-        }
-        let unpacked = match length & IS_PLAIN {
-            0 => lz4_flex::block::decompress_into(block, room).ok().map(|size| &room[..size])?,
-            _ => block,
-        };
-        plain.extend_from_slice(unpacked);
-        Some(unpacked.len())
-    })
+    let size = match length & IS_PLAIN {
+        _ if (length & !IS_PLAIN) as usize != block.len() => return None,
+        0 => lz4_flex::block::decompress_into(block, room).ok()?,
+        _ => Read::read(&mut &*block, room.get_mut(..block.len())?).ok()?,
+    };
+    claimed.is_none_or(|it| it == size as u64).then_some(size)
 }
 
 /// Java's clients send a header and a series of blocks. The others send one bare block.
@@ -115,14 +125,16 @@ mod tests {
     use crate::primitives::put_frame;
 
     #[test]
-    fn lz4_is_read_whether_its_frame_is_small_or_not() {
-        for (plain, is_small) in
-            [(b"a".to_vec(), true), (b"scan ".repeat(99), true), (b"scan ".repeat(99_999), false)]
-        {
-            let mut packed = Vec::new();
-            Compression::Lz4.pack(&plain, &mut packed).unwrap();
-            assert_eq!(unpack_small_lz4(&packed, &mut Vec::new()).is_some(), is_small);
-            assert!(Compression::Lz4.unpack(&packed, &mut Vec::new()).unwrap() == plain);
+    fn a_batch_is_read_whether_it_is_small_or_not() {
+        let batches =
+            [(b"a".to_vec(), true), (b"scan ".repeat(99), true), (b"scan ".repeat(99_999), false)];
+        for (plain, is_small) in batches {
+            for codec in [Compression::Lz4, Compression::Zstd] {
+                let mut packed = Vec::new();
+                codec.pack(&plain, &mut packed).unwrap();
+                assert_eq!(codec.unpack_if_small(&packed, &mut Vec::new()), is_small);
+                assert!(codec.unpack(&packed, &mut Vec::new()).unwrap() == plain);
+            }
         }
     }
 
