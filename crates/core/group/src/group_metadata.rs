@@ -28,6 +28,8 @@ pub struct GroupMetadata {
     pub(crate) lacks_topic_since: Option<TopicId>,
     /// It had no room to keep its places in some topic that has come back since this id was given out.
     pub(crate) interrupted_since: Option<TopicId>,
+    /// A hash of the partitions without an owner for which it has already rebalanced.
+    pub(crate) tried_finding: Option<u64>,
 }
 
 /// What all members of one generation agree on.
@@ -115,6 +117,7 @@ pub(crate) mod tests {
             fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
             next_topic: None,
             interrupted_since: None,
+            tried_finding: None,
             lacks_topic_since: None,
         })
     }

@@ -24,6 +24,7 @@ pub enum GroupEffect {
 pub(crate) struct Outbox {
     pub effects: Vec<GroupEffect>,
     pub awaited: BTreeMap<ChangeId, Awaited>,
+    pub version: weir_types::ClusterVersion,
     /// What the shard's groups may weigh.
     pub limit: usize,
     /// The weight of the metadata writes among `effects`.

@@ -164,6 +164,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a group stores the partitions without an owner for which it has already rebalanced.
+    pub fn keeps_tried_findings(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a topic that asks for compaction gets it.
     pub fn has_compaction(self) -> bool {
         self >= Self::SEVENTH

@@ -61,6 +61,8 @@ pub(crate) struct ClassicGroup {
     /// The topics before this one have been looked at by [`Self::notice_unread_partitions`].
     next_topic: Option<TopicId>,
     last_look: Option<LastLook>,
+    /// What an earlier coordinator has stored. It stands in for the last look until this one's first.
+    tried_finding: Option<u64>,
     /// The version of the topics at which its [`Self::interrupted`] partitions were last seen to.
     pub places_kept_at: Option<CatalogVersion>,
     /// It had no room to keep its places in some topic that has come back since this id was given out.
@@ -133,6 +135,7 @@ impl ClassicGroup {
             full_size: 0,
             next_topic: group_metadata.next_topic,
             last_look: None,
+            tried_finding: group_metadata.tried_finding,
             places_kept_at: None,
             is_running: phase == Phase::Stable,
             bytes_left_out: None,

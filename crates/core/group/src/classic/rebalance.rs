@@ -182,6 +182,7 @@ impl ClassicGroup {
             next_topic: next_topic.filter(|_| !self.members.is_empty()),
             lacks_topic_since: lacks.min(),
             interrupted_since: self.interrupted_since,
+            tried_finding: self.tried_finding().filter(|_| out.version.keeps_tried_findings()),
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());

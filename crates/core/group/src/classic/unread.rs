@@ -3,11 +3,12 @@
 //! Its clients may never notice. librdkafka does not join again if a topic is back as it last knew it,
 //! and a restarted static member takes today's partitions for those that were assigned.
 //!
-//! Invariant: the same finding twice in a row costs one rebalance, since an assignor may leave
-//! partitions out on purpose. If it outlasts that rebalance, the status names the group.
+//! Invariant: the same finding twice in a row costs one rebalance, whoever coordinates, since an assignor
+//! may leave partitions out on purpose. If it outlasts that rebalance, the status names the group.
 
 use std::collections::BTreeMap;
 
+use twox_hash::XxHash64;
 use weir_types::{CatalogVersion, Moment, TopicId};
 
 use super::member::Member;
@@ -18,6 +19,11 @@ use crate::{GroupGeneration, GroupRefusal, subscription};
 
 /// The topics with partitions that have no owner: how many have one, and how many there are.
 type Finding = BTreeMap<TopicId, (usize, usize)>;
+
+fn hash(finding: &Finding) -> u64 {
+    let numbers = finding.iter().flat_map(|(id, &(owned, all))| [id.0, owned as u32, all as u32]);
+    XxHash64::oneshot(0, &Vec::from_iter(numbers.flat_map(u32::to_le_bytes)))
+}
 
 pub(super) struct LastLook {
     topics_version: CatalogVersion,
@@ -36,7 +42,15 @@ impl ClassicGroup {
 
     /// For a static member's restart. It may have been about to ask for a rebalance.
     pub(super) fn look_at_every_topic_again(&mut self) {
-        (self.next_topic, self.last_look) = (Some(TopicId(0)), None);
+        (self.next_topic, self.last_look, self.tried_finding) = (Some(TopicId(0)), None, None);
+    }
+
+    /// For the next coordinator, once the rebalance that the finding called for has been made.
+    pub(super) fn tried_finding(&self) -> Option<u64> {
+        let Some(look) = &self.last_look else { return self.tried_finding };
+        let has_rebalanced =
+            look.has_outlasted_rebalance || look.generation != self.agreement.generation;
+        (has_rebalanced && !look.finding.is_empty()).then(|| hash(&look.finding))
     }
 
     /// Whether [`Self::notice_unread_partitions`] is due. Only the leader's own heartbeats pay for it.
@@ -59,9 +73,10 @@ impl ClassicGroup {
         let (finding, topics_version) =
             (self.unread(topics).unwrap_or_default(), topics.topics_version());
         let last = self.last_look.take();
-        let is_news = last
-            .as_ref()
-            .is_none_or(|it| it.topics_version != topics_version && it.finding != finding);
+        let is_news = match &last {
+            Some(last) => last.topics_version != topics_version && last.finding != finding,
+            None => self.tried_finding != Some(hash(&finding)),
+        };
         if is_news && !finding.is_empty() {
             self.rebalance(now, out);
         }

@@ -75,7 +75,7 @@ impl Coordinator {
 
     /// It proposes nothing that this version does not allow.
     pub fn set_version(&mut self, version: ClusterVersion) {
-        self.version = version;
+        (self.version, self.outbox.version) = (version, version);
         let lapsed = self.outbox.lapsed.take();
         self.outbox.lapsed = self.guesses_at_stale_positions().then(|| lapsed.unwrap_or_default());
     }

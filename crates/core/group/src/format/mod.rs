@@ -373,8 +373,15 @@ impl Format for GroupMetadata {
     type Proto = proto::GroupMetadata;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { agreement, members, fences, next_topic, lacks_topic_since, interrupted_since } =
-            self;
+        let Self {
+            agreement,
+            members,
+            fences,
+            next_topic,
+            lacks_topic_since,
+            interrupted_since,
+            tried_finding,
+        } = self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
         assert_eq!(members.len(), fences.len(), "the metadata has one fence for each member");
         let members = members.iter().zip(fences);
@@ -387,6 +394,7 @@ impl Format for GroupMetadata {
             next_topic: next_topic.to_proto(),
             interrupted_since: interrupted_since.to_proto(),
             lacks_topic_since: lacks_topic_since.to_proto(),
+            tried_finding: *tried_finding,
         }
     }
 
@@ -408,6 +416,7 @@ impl Format for GroupMetadata {
             next_topic: live(proto.next_topic)?,
             interrupted_since: live(proto.interrupted_since)?,
             lacks_topic_since: live(proto.lacks_topic_since)?,
+            tried_finding: proto.tried_finding,
             ..Self::default()
         };
         for member in proto.members {

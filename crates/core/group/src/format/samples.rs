@@ -293,6 +293,15 @@ fn a_members_past_is_read_as_it_was_written() {
 }
 
 #[test]
+fn a_tried_finding_is_read_as_it_was_written() {
+    let metadata = GroupMetadata { tried_finding: Some(7), ..(*group_metadata()).clone() };
+    let (group, charge) = ("billing".into(), Charge::default());
+    let change = GroupChange::GroupMetadata { group, charge, group_metadata: metadata.into() };
+    check_sample("group/metadata-with-a-tried-finding", &change);
+    assert_eq!(decode(&encode(&change)), Ok(change));
+}
+
+#[test]
 fn a_lacking_topic_is_read_as_it_was_written() {
     let metadata = GroupMetadata {
         lacks_topic_since: Some(TopicId(7)),

@@ -2,6 +2,7 @@
 
 use weir_group::GroupRefusal::RebalanceInProgress;
 use weir_group::*;
+use weir_types::ClusterVersion;
 
 use crate::consumer::with_scans;
 use crate::stage::*;
@@ -56,6 +57,28 @@ fn partitions_that_an_assignor_leaves_out_cost_one_rebalance() {
     let member = take(&mut stage, again(&member), 3);
     stage.topics.create("depots");
     assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
+
+#[test]
+fn partitions_that_an_assignor_leaves_out_cost_no_rebalance_at_a_new_coordinator() {
+    for version in [ClusterVersion::SIXTH, ClusterVersion::SEVENTH] {
+        let mut stage = with_scans(4);
+        stage.coordinator.set_version(version);
+        let member = take(&mut stage, newcomer(), 3);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        stage.fail_over();
+        stage.coordinator.set_version(version);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress), "it has yet to try");
+        let member = take(&mut stage, again(&member), 3);
+        for _ in 0..2 {
+            stage.fail_over();
+            let is_spared = stage.heartbeat(&member) == GroupReply::Done;
+            assert_eq!(is_spared, version == ClusterVersion::SEVENTH);
+        }
+        stage.topics.resize(SCANS.topic, 5);
+        stage.fail_over();
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    }
 }
 
 #[test]
