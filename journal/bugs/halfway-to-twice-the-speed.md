@@ -1,6 +1,6 @@
 # Halfway to twice the speed
 
-[The table](../../docs/performance.md#against-cluster-version-4) has the medians of these runs. The p99 at `peak` met its target. The cores did not: 13.9, where 9.6 were wanted.
+[The table](../figures-of-earlier-versions.md#against-cluster-version-4) has the medians of these runs. The p99 at `peak` met its target. The cores did not: 13.9, where 9.6 were wanted.
 
 **Where the gain came from.** At a29db81c, `peak` took 13.0 to 13.5 cores with [leads gathered](../gathering-leads.md), and 17.3 in one run without, against 18.7 to 19.5 for b988c235. So gathering is most of it.
 On three brokers, where nothing is gathered, all the cheaper units together save a tenth at half of `peak`. At twice `peak` they take 6% more cores, and give 0.4 of the p99.

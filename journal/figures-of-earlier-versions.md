@@ -1,0 +1,194 @@
+# Figures of earlier versions
+
+These runs are of cluster versions 1 to 6. [The page on performance](../docs/performance.md) has today's, and the conditions.
+
+## Against cluster version 4
+
+Commit `30222213` ran in turn with `b988c235`, three times each, under one generator on a quiet machine of 32 EPYC cores. The network was loopback, and logs and bucket were in memory, so a sync cost nothing.
+Each run measured 12 s after 5 (`lone`: 5 after 2), and every record was read back and checked. A cell has the median and the range. The host took processors away in the new build's second round, which gave most of its worst figures.
+
+| scenario | figure | `b988c235` | `30222213` | ratio | target |
+|---|---|---|---|---|---|
+| `peak` | ack p99, ms | 26.5 (26.2 to 27.3) | 10.0 (9.9 to 10.8) | 0.38 | 0.4, met |
+| | MB/s a broker core | 15.7 (15.3 to 15.7) | 21.6 (21.5 to 21.7) | 1.38 | 2, **missed** |
+| `peak-events` | ack p99, ms | 33.3 (32.4 to 33.7) | 12.3 (12.1 to 19.8) | 0.37 | 0.4, met |
+| | MB/s a broker core | 16.5 (16.3 to 16.5) | 20.6 (20.4 to 20.9) | 1.25 | 1.7, **missed** |
+| `peak-keyed` | ack p99, ms | 47.3 (44.5 to 53.7) | 19.2 (16.4 to 28.6) | 0.41 | 0.4, **missed** |
+| | MB/s a broker core | 15.7 (15.6 to 15.8) | 19.4 (19.4 to 20.3) | 1.23 | 1.7, **missed** |
+| `peak-thrice` | ack p99, ms | 80 (78 to 84) | 64 (57 to 89) | 0.81 | 0.3, **missed** |
+| `twice-peak-on-3` | ack p99, ms | 45.7 (42.3 to 47.8) | 18.2 (13.7 to 25.2) | 0.40 | 0.25, **missed** |
+| `peak-twentieth` | cores | 9.9 (9.7 to 10.0) | 4.7 (4.7 to 4.9) | 0.48 | a third, **missed** |
+| `half-peak`, on 3 brokers | cores | 8.6 (8.5 to 8.8) | 7.7 (7.4 to 8.0) | 0.90 | |
+| `half-peak-on-27` | cores | 22.9 (22.8 to 23.3) | 20.5 (19.0 to 20.9) | 2.7 times the row above | 1.5, **missed** |
+| `tenth-fleet` | cores | 16.2 (16.0 to 16.3) | 9.6 (9.4 to 10.1) | 0.59 | 0.6, met |
+| `lone` | end-to-end p50, ms | 4.6 | 0.6 | 0.13 | 0.3, met |
+| `peak-jump`, from a twentieth to three times `peak` | ack p99, ms | 132 (93 to 257) | 64 (49 to 70) | 0.49 | 1, met |
+| `peak-kill`, of the busiest broker | longest gap, ms | 196 (149 to 420) | 175 (151 to 183) | 0.89 | 1, met |
+
+Each build's own `weir dev` chose its limits on threads. The brokers that [lead](../docs/operations.md#few-leaders) need more memory than before: the largest took 1.1 GB at `peak` against 0.7, and 1.9 GB with events against 0.8.
+A load that outgrows a leader's link costs [about two slow seconds](../journal/gathering-leads.md) before the leads have spread.
+
+```sh
+TMPDIR=/dev/shm scripts/figures --weir BINARY peak peak-events peak-keyed   # and so on, by the names above
+```
+
+## Earlier figures
+
+**The rest of this page is older than the code.** It has the runs with logs on a disk, and those beside Kafka. There, full `peak` had a p99 of 22 ms on a Xeon, and overloaded the one disk of a busy EPYC.
+
+The runs are short and the machines are shared, so read the [conditions](../docs/performance.md#conditions) before quoting them. The Xeon's are of commit `d95940b`.
+The EPYC's are of `f323c5d`, a few fixes earlier: to the bound on producers, the reuse of topics' names, and `weir verify`.
+[fleet.md](../docs/fleet.md) has the fleet, larger clusters and separate machines, and [history.md](../docs/history.md) the bucket.
+
+### Against the first targets
+
+Three runs each, unless it says otherwise. A ratio is of the medians, and its worst is of the worst round.
+
+| | on | target | median | worst | |
+|---|---|---|---|---|---|
+| full `peak`, 9 brokers: ack p99, six runs | Xeon | 20 ms | 22.1 | 25.1 | **missed** by a tenth |
+| ack p99.9; end-to-end p99 | Xeon | 50 ms; 30 ms | 31; 28 | 38; 32 | met; met at the median only |
+| ack p99 over a minute, one run | Xeon, in a quiet spell | 20 ms | 13.7 | | met |
+| ack p99, six runs | EPYC | 20 ms | 1,225 | 11,502 | **missed** |
+| memory of the largest broker | Xeon | 2 GB | 0.51 | 0.55 | met |
+| half `peak` beside Kafka: p99 | EPYC | 30x lower | 37x | 34x | met |
+| MB/s a broker core | EPYC | 3x | 3.1x | 2.7x | met at the median only |
+| half `bulk` beside Kafka: p99 | EPYC | 5x lower | 8.3x | 7.4x | met |
+| MB/s a broker core | EPYC | 5x | 6.9x | 4.8x | met at the median only |
+| `bulk` with p99 under 50 ms, as a share of the disk | Xeon | 70% | 70% (400 MB/s) | the same | just met, for 8 s |
+| quarter `replay`: p99 against quarter `peak` | EPYC | 1.25x | 1.03x | 1.03x | met |
+| bucket at a 2 s p99: p99 against plain `peak` | Xeon | 1.1x | 0.89x | 1.00x | met, but sealing lagged in two runs |
+| one broker dead | Xeon | 1.1x | 1.03x | 2.3x | met at the median only |
+| one broker's disk slow | Xeon | 1.1x | 0.93x | 1.03x | met |
+| leader killed: longest gap | Xeon | 1 s | 96 ms | 97 ms | met |
+| leader paused; cut off; its disk stalled | Xeon | 1 s | 442; 488; 107 ms | 450; 505; 120 ms | met |
+| rolling restart, four runs: longest gap; errors | Xeon | 300 ms; none | 190 and 274 ms; none | 8.6 and 11.7 s; 9 and 7 | **missed** in two |
+| twice `peak` for a minute, bucket apart: rate taken; memory | Xeon | 90%; bounded | all; 0.7 GB | all; 1.2 GB | met |
+| four times `peak`, one run: against the best sustained | Xeon | | 103%; 1.2 GB | | |
+| twice `peak` on one disk, one run | Xeon | 90% | 90% at most; 1.8 GB | | **not shown** |
+
+**Why the misses.** Both machines are nearly full at `peak`, and what is left over depends on their other tenants.
+
+- *One disk takes 1.45 GB/s,* for nine brokers and the bucket. Its latency changes by the minute, and so does Weir's: six runs of 12 s gave 20 to 25 ms, and a whole minute soon after gave 13.7.
+- *The disk has a cliff.* After some 14 GB of fresh blocks it may slow to 490 MB/s. Then sealing falls behind, the logs spread over more fresh blocks, and latency is seconds.
+  That fits the runs that ran away: they began 11 to 16 s in, `baseline`'s too. We did not profile them, nor the two rolling restarts that did the same.
+- *Threads wait for a processor* nearly as long as they run, though six are idle. On the EPYC the generator itself sends 9 ms late at p99, which counts as latency.
+  [Tying threads to processors](../journal/wandering-threads.md) gave 26 to 28 ms there. [Much else did not help](../journal/threads-for-clients.md).
+
+With its files in memory and a quiet host, the EPYC's seconds (at `705fe3e`) had a p99 of 12 to 15 ms in two runs, and 15 to 23 in a third. So it is the shared disk that the target is missed on.
+
+## Every run
+
+Latencies are in ms, and a cell holds the rounds in order. Every run read every acknowledged record back and matched it, but for the floor and the two rolling restarts that ran away.
+
+### Full `peak` on a Xeon
+
+Nine brokers, 300 MB/s, alternating with the tag [`baseline`](../journal/baseline.md) (`623b8b2`).
+
+| | ack p50 | ack p99 | ack p99.9 | end-to-end p99 | broker cores | largest, MB | longest gap |
+|---|---|---|---|---|---|---|---|
+| Weir | 11.1, 10.6, 10.1 | **23.7, 20.5, 22.3** | 33, 27, 29 | 30, 26, 28 | 15.5, 15.4, 14.8 | 520, 508, 512 | 52, 46, 45 |
+| `baseline` | 15.0, 13.5, 10.6 | 51.5, 27.2, 26.6 | 91, 37, 38 | 66, 37, 35 | 14.3, 14.5, 13.8 | 782, 564, 506 | 126, 56, 84 |
+| the floor: brokers that do nothing | 3.6 | 5.7 | 5.8 | | 4.5 | 76 | 8 |
+| threads tied to processors | 11.0, 9.7, 8.2 | 24.3, 19.0, 14.4 | 43, 30, 21 | 31, 25, 19 | 15.2, 14.1, 13.4 | 489, 480, 477 | 76, 45, 53 |
+| one broker dead | 9.7, 9.6, 7.6 | 22.9, 47.7, 13.2 | 36, 107, 19 | 29, 57, 18 | 14.8, 14.5, 13.4 | 648, 662, 658 | 64, 149, 27 |
+| one disk 50 ms slower, at 50 MB/s | 11.1, 9.3, 8.7 | 24.3, 20.8, 18.5 | 30, 28, 26 | 31, 26, 23 | 14.8, 14.3, 13.8 | 814, 802, 808 | 42, 41, 47 |
+| bucket at a 2 s p99 | 10.6, 10.2, 10.1 | 19.9, 19.3, 22.2 | 27, 26, 34 | 25, 24, 28 | 15.6, 15.3, 15.0 | 545, 606, 614 | 43, 50, 51 |
+| a leader killed | 8.0, 9.1, 9.9 | 14.9, 17.2, 18.8 | 24, 25, 28 | 21, 24, 27 | 14.3, 14.8, 14.9 | 678, 707, 712 | 80, 96, 97 |
+| paused for 5 s | 8.8, 8.0, 9.7 | 33, 26, 33 | 344, 345, 353 | 138, 66, 243 | 14.4, 13.9, 14.7 | 753, 750, 753 | 434, 442, 450 |
+| its disk stalled for 5 s | 9.4, 8.1, 9.5 | 37, 22, 34 | 66, 37, 63 | 49, 30, 47 | 14.3, 14.1, 14.7 | 768, 718, 771 | 107, 54, 120 |
+| cut off | 10.5, 8.5, 9.0 | 44, 22, 21 | 398, 408, 332 | 89, 131, 55 | 15.0, 14.6, 14.7 | 709, 731, 744 | 488, 505, 430 |
+| [producers with keys](../journal/producers-with-keys.md), each writing to all 4,000 partitions | 21, 14, 13 | 628, 4,379, 40 | 777, 5,505, 53 | 672, 4,543, 51 | 14.2, 12.5, 14.7 | 1,250, 1,019, 858 | 933, 6,534, 73 |
+
+Weir takes 3.9 times the floor's p99 and 3.4 times its CPU. Against `baseline`, p99 is 18% lower for 8% more CPU. With keys, batches hold one record, so there is
+more to write, and sealing fell behind in all three runs. With the slow bucket it was still falling behind in two; [longer runs](../docs/history.md#figures) show it keeping up.
+
+At `e0d5dd3`, on a quieter host, Weir gave 12.5, 13.1 and 10.9 against `baseline`'s 20.4, 21.6 and 23.7. To see whether the difference was ours, we ran that broker (as of `705fe3e`) in turn with this one:
+
+| | full `peak`: ack p99 | `bulk` at 500 MB/s | rolling restart: longest gap |
+|---|---|---|---|
+| `d95940b` | 21.9, 19.8, 25.1 | 214, 215 | 274 |
+| `705fe3e` | 36.1, 21.0, 26.3 | 108, 196 | 171 |
+
+### A minute, on the Xeon
+
+"Apart" keeps the bucket's files in memory, as a real bucket is off the brokers' disks, with logs of 1 GB. Nothing is deleted unless it says so.
+
+| | MB/s taken | ack p50 | ack p99 | end-to-end p99 | broker cores | largest, MB | longest gap |
+|---|---|---|---|---|---|---|---|
+| `peak` | 300 | 7.8 | 13.7 | 18.5 | 14.4 | 565 | 39 |
+| `peak`, keeping 8 s | 300 | 11.9 | 32 | 40 | 14.6 | 681 | 85 |
+| the same, [restarting all nine](../journal/rolling-restarts.md) | 300, 281, 279, 300 | 19, 1,413, 932, 20 | 101, 20,742, 20,349, 144 | 129, 21,627, 22,217, 197 | | 1,278, 1,630, 1,682, 1,055 | 190, 11,679, 8,565, 274 |
+| twice `peak` | 269 | 1,138 | 32,752 | 42,730 | 4.0 | 1,756 | 14,644 |
+| `peak`, apart | 300 | 7.3 | 14.7 | 19.8 | 15.0 | 483 | 106 |
+| twice, apart | 600, 602, 600 | 17, 46, 18 | 48, 831, 54 | 72, 22,069, 81 | 15.0, 13.0, 14.8 | 721, 1,183, 684 | 162, 733, 90 |
+| 2.25 times, apart | 675 | 25 | 238 | 921 | 13.9 | 756 | 371 |
+| four times, apart | 695 | 193 | 20,972 | 34,046 | 9.7 | 1,219 | 1,063 |
+
+Twice the load takes no more CPU, since each request carries twice as much. Past what it can take, Weir keeps its rate, and the generator sheds what its buffers cannot hold.
+
+![Each second's latency at full peak with the bucket apart. A leader is killed 20 s in, and no partition waits over 86 ms.](../docs/peak.svg)
+
+### Beside Kafka, on the Xeon
+
+These are of `9da47fb`. At the medians, half `peak` has a p99 48 times lower than Kafka's (13 in the worst round), on a quarter of
+the cores. Half `bulk` has one 6.1 times lower (5.1), on an eighth.
+
+| 3 brokers | half `peak`: ack p99 | broker cores | half `bulk`: ack p99 | broker cores |
+|---|---|---|---|---|
+| Weir | 35.8, 9.0, 9.2 | 8.4, 6.4, 6.4 | 4.7, 4.0, 4.2 | 3.4, 2.9, 2.8 |
+| `baseline` | 47.4, 24.6, 27.8 | 8.1, 8.0, 8.0 | 10.0, 5.8, 4.2 | 4.3, 3.7, 3.8 |
+| Kafka, no fsync | 452, 411, 441 | 25.4, 25.8, 25.1 | 23.9, 28.7, 25.8 | 22.4, 22.9, 22.0 |
+
+### Beside Kafka, on an EPYC
+
+The host was busy in the third round, when it took four cores from Kafka.
+
+| | ack p50 | ack p99 | ack p99.9 | end-to-end p99 | broker cores | largest, MB | generator's lag p99 |
+|---|---|---|---|---|---|---|---|
+| **`peak`, 150 MB/s, 3 brokers** | | | | | | | |
+| Weir | 6.5, 7.6, 7.0 | 10.2, 16.4, 18.3 | 15, 21, 32 | 16, 21, 22 | 8.1, 8.6, 8.1 | 477, 523, 510 | 0.5, 0.6, 0.7 |
+| `baseline` | 9.9, 8.0, 17.0 | 32.6, 14.9, 38.2 | 45, 25, 51 | 42, 19, 49 | 8.8, 8.9, 8.4 | 516, 446, 599 | 0.9, 0.6, 5.3 |
+| Kafka, no fsync | 466, 431, 584 | 614, 557, 768 | 652, 601, 819 | 605, 547, 753 | 24.8, 25.3, 21.8 | 3,641, 3,666, 3,674 | 2.8, 2.1, 4.0 |
+| **`bulk`, 100 MB/s, 3 brokers** | | | | | | | |
+| Weir | 2.8, 2.9, 3.1 | 4.2, 4.3, 6.1 | 4.9, 4.9, 9.2 | 11.1, 11.3, 12.2 | 3.2, 3.3, 3.4 | 351, 344, 341 | 0.3, 0.3, 0.3 |
+| `baseline` | 2.2, 2.1, 2.3 | 3.9, 3.6, 4.7 | 8.3, 5.1, 7.8 | 7.5, 7.1, 8.1 | 4.4, 4.2, 4.5 | 349, 335, 332 | 0.3, 0.2, 0.3 |
+| Kafka, no fsync | 24, 21, 46 | 35.6, 31.8, 73.5 | 40, 37, 86 | 35, 31, 73 | 22.4, 22.6, 16.5 | 3,280, 3,322, 3,297 | 0.6, 0.7, 2.4 |
+| **Weir, 3 brokers** | | | | | | | |
+| quarter `peak` | 6.4, 6.4, 8.4 | 9.1, 9.1, 17.2 | 10, 10, 26 | 16, 16, 21 | 6.7, 6.8, 7.3 | 408, 434, 438 | 0.4, 0.4, 1.6 |
+| quarter `replay` | 6.5, 6.3, 8.1 | 9.4, 9.3, 17.7 | 11, 15, 24 | 16, 16, 24 | 8.3, 7.9, 9.1 | 1,145, 1,167, 1,171 | 0.5, 0.4, 1.6 |
+
+The heavy scenarios were run again on a second machine, which turned out busier. Ack p99:
+
+| | first machine | second |
+|---|---|---|
+| full `peak`, 9 brokers | 47.6, 2,095, 11,502 | 69, 354, 7,946 |
+| `baseline` | 79.0, 35.5, 14,434 | 12,239, 3,650, 12,272 |
+| threads tied to processors | 26.0, 28.2, 12,681 | 8,327, 7,848, 18,006 |
+| producers with keys | 2,187, 3,519, 18,858 | 18,481, 18,645, 18,465 |
+| the floor | 9.2, 5.7, 9.4 | |
+| `bulk`, 500 MB/s, 3 brokers | 12.3, 3,129, 3,826 | 10.5, 26.1, 2,808 |
+
+The four worst runs with keys gave producers 2.5 to 6.3 million errors, and two of `baseline`'s gave 140,000. We did not record which; all six had gaps of over 15 s.
+
+- **On `bulk`, `baseline` is quicker,** by 0.4 ms at p99 and 4 ms end to end. That is the price of poll coalescing and paces, which save a quarter of the CPU.
+- **Kafka's** fetchers use whatever CPU is free, so its MB/s a core would be better at a higher rate.
+- **Replay** ran at 805 to 812 MB/s with the slowest group at 0.99 of its pace, on 40 s of history, not minutes. The bucket served 5.4 of the
+  9.7 GB, in 14,000 GETs; five groups read each topic and share what is cached. Memory includes `cold.memory`.
+- **The disk's share** is 400 MB/s, written four times, over the 2.3 GB/s that the Xeon's has taken. Its p99 was 13.4, 13.8 and 23.9. At 500 MB/s, three runs of eight stayed under 50 ms.
+- **TLS, logins and encrypted peers** cost 16% more broker CPU at half `peak`, and no latency that showed. That was measured at `ee50641`.
+
+### Stock producers
+
+Each sends 20,000 records/s of 150 B, idempotent, with `acks=all` and a linger of 5 ms, while a quarter of `peak` runs on the same
+three brokers on the EPYC. They time themselves, for 8 s after 5. Their records are not read back.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Java 4.4 | 6, 6, 6 | 9, 10, 11 | 11, 12, 17 |
+| librdkafka | 6.2, 6.4, 7.1 | 9.9, 10.1, 12.0 | 10.7, 12.1, 21.0 |
+| `weir bench`, at the same time | 6.2, 6.6, 6.8 | 8.9, 10.3, 11.3 | 10.1, 12.3, 20.8 |
+
+### A leader that is slow
+
+A leader that is slow, and not dead, [is replaced too](../journal/judging-by-harm.md), if it stands out from the other machines' noise. On a quiet cluster the slowest acknowledgement then took 0.1 to 0.7 s, and up to about 1 s for Java and librdkafka.
