@@ -134,6 +134,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
 - [Compacting a tiered partition: a prefix with revisions](compacted-prefixes.md). No leases, one rule for deletion, and what it meets.
+- [Copying another cluster at its own offsets](linking.md). Batches that span their gaps, and a link without state.
 - [Choosing and rewriting the records that compaction keeps](cleaning-records.md). The key map, transactions, and why the last record stays.
 - [What testing with stock clients found](stock-clients.md).
 

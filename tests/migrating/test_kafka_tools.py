@@ -1,129 +1,26 @@
 """MirrorMaker 2, Kafka Connect, Kafka Streams and Spring, from Maven Central and on their defaults."""
 
 import contextlib
-import os
-import signal
-import subprocess
 import time
 from collections import Counter
 from pathlib import Path
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
+from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from cluster import ROOT, SMALL_LOG, WEIR, Cluster, claim_ports, http, wait_until
+from estate import PARTITIONS, PATIENCE_S, Broker, apache_kafka, java, properties
 from kits.older_clusters import finish, roll
 from kits.previous_release import PREVIOUS, needs_previous
-from kits.topics import create
-
-KAFKA = ROOT / "scripts/kafka"
-# scripts/test downloads what pom.xml names.
-JARS = ROOT / "target/kafka-tools/*"
-SMALL_JVM = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx768m", "-Dlog4j2.level=WARN"]
-PARTITIONS = 3
-# Java programs start slowly, and there may be only two cores.
-PATIENCE_S = 400
-
-
-@contextlib.contextmanager
-def java(*arguments):
-    """Stops the program as an operator would, so that it saves what it has."""
-    program = subprocess.Popen(["java", *SMALL_JVM, "-cp", JARS, *arguments])
-    try:
-        yield program
-        program.terminate()
-        program.wait(PATIENCE_S)
-    except subprocess.TimeoutExpired:
-        # It then prints its threads, for the failure's report.
-        program.send_signal(signal.SIGQUIT)
-        time.sleep(3)
-        raise
-    finally:
-        program.kill()
-
-
-def properties(path, settings):
-    path.write_text("".join(f"{key}={value}\n" for key, value in settings.items()))
-    return path
-
-
-class Broker:
-    """A cluster of either kind, as a client sees it."""
-
-    def __init__(self, bootstrap):
-        self.bootstrap, self.settings = bootstrap, {"bootstrap.servers": bootstrap}
-        self.admin = AdminClient(self.settings)
-
-    def create(self, topic, **settings):
-        create(self.admin, NewTopic(topic, PARTITIONS, config=settings))
-
-    def write(self, topic, pairs, **fields):
-        producer = Producer(self.settings | {"enable.idempotence": True})
-        for key, value in pairs:
-            producer.produce(topic, value, key, **fields)
-        assert producer.flush(PATIENCE_S) == 0
-
-    def write_and_abort(self, topic):
-        producer = Producer(self.settings | {"transactional.id": "undecided"})
-        producer.init_transactions(PATIENCE_S)
-        producer.begin_transaction()
-        producer.produce(topic, "never happened", "parcel", partition=0)
-        assert producer.flush(PATIENCE_S) == 0
-        producer.abort_transaction(PATIENCE_S)
-
-    def read(self, topic):
-        """Each partition's keys, values and timestamps. Nothing if there is no such topic."""
-        known = self.admin.list_topics(timeout=60).topics.get(topic)
-        partitions = {index: [] for index in known.partitions} if known else {}
-        reader = Consumer(self.settings | {"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True})
-        with contextlib.closing(reader):
-            reader.assign([TopicPartition(topic, index, -2) for index in partitions])
-            unfinished = set(partitions)
-            while unfinished:
-                record = reader.poll(PATIENCE_S)
-                if record.error():
-                    unfinished.discard(record.partition())
-                else:
-                    partitions[record.partition()].append((record.key(), record.value(), record.timestamp()[1]))
-        return partitions
-
-    def settings_of(self, topic):
-        (described,) = self.admin.describe_configs([ConfigResource("topic", topic)]).values()
-        return {name: it.value for name, it in described.result().items()}
-
-    def committed(self, group, topic):
-        # Not the admin call: librdkafka 2.16 crashes if that is answered with "not coordinator", as it is
-        # by a Kafka that has only just started.
-        reader = Consumer(self.settings | {"group.id": group, "enable.auto.commit": False})
-
-        def ask():
-            with contextlib.suppress(KafkaException):
-                answer = reader.committed([TopicPartition(topic, index) for index in range(PARTITIONS)], 10)
-                return None if any(it.error for it in answer) else answer
-
-        with contextlib.closing(reader):
-            answer = wait_until(ask, f"the offsets of {group}", PATIENCE_S)
-        return {it.partition: it.offset for it in answer if it.offset >= 0}
-
-
-@contextlib.contextmanager
-def apache_kafka(directory):
-    claim, port = claim_ports()
-    with claim:
-        try:
-            up = [KAFKA, "up", directory, "1", str(port)]
-            yield Broker(subprocess.check_output(up, text=True, env=os.environ | {"KAFKA_HEAP": "512m"}).strip())
-        finally:
-            subprocess.run([KAFKA, "down", directory], check=True)
 
 
 def documented_recipe():
-    block = (ROOT / "docs/migration.md").read_text().split("```properties")[1].split("```")[0]
+    block = (ROOT / "docs/migration.md").read_text().split("```properties")[-1].split("```")[0]
     return dict(line.strip().split(" = ") for line in block.splitlines() if " = " in line)
 
 
 def check_a_move(source, target, tmp_path, aborts=False, **more):
-    """Runs MirrorMaker as docs/migration.md says, only quicker. The source goes by the name `kafka`."""
+    """Runs MirrorMaker as docs/migration.md says, only quicker."""
     settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
     source.create("scans", **settings)
     if aborts:
@@ -142,9 +39,9 @@ def check_a_move(source, target, tmp_path, aborts=False, **more):
         return source.committed("billing", "scans") == source_ends and "billing" in [group.group_id for group in listed]
 
     mirror = documented_recipe() | {
-        "kafka.bootstrap.servers": source.bootstrap,
-        "weir.bootstrap.servers": target.bootstrap,
-        "weir.offset.flush.interval.ms": "2000",
+        "old.bootstrap.servers": source.bootstrap,
+        "new.bootstrap.servers": target.bootstrap,
+        "new.offset.flush.interval.ms": "2000",
         "emit.checkpoints.interval.seconds": "2",
         "sync.group.offsets.interval.seconds": "2",
     }

@@ -13,6 +13,7 @@ const GROUPS: &[(&str, &[&str])] = &[
         &["produce", "consume", "topic", "group", "user", "acl", "quota"],
     ),
     ("Run a cluster", &["found", "broker", "status", "top", "settings", "upgrade"]),
+    ("Move in from Kafka", &["link"]),
     ("Change its shape", &["grow", "drain", "add-shards", "move"]),
     ("Check and recover", &["verify", "vouch", "revive", "restore", "read-out", "resume"]),
     ("Test and measure", &["bench", "null-broker", "bucket", "bucket-gateway"]),

@@ -3,7 +3,7 @@
 //! | subcommands | where they live |
 //! |---|---|
 //! | `dev`, `grow`, `read-out`, `restore`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
-//! | `topic`, `group`, `transaction`, `user`, `acl`, `produce`, `consume` | `kafka` |
+//! | `topic`, `group`, `transaction`, `user`, `acl`, `produce`, `consume`, `link` | `kafka` |
 //! | `found` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
 //! | `resume`, `vouch` | `recover` |
@@ -86,6 +86,9 @@ enum Command {
         after_help = "Example:\n  weir quota set --for-user backfill producer_byte_rate=50MB"
     )]
     Quota(kafka::quota::Args),
+    /// Copy another cluster's topics at their own offsets, and then take them over
+    #[command(after_help = "Example:\n  weir link run --from kafka-0:9092 --bootstrap weir-0:9092")]
+    Link(kafka::link::Args),
     /// Run one broker
     #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
     Broker(config::ConfigArgs),
@@ -193,6 +196,7 @@ fn run(command: Command) -> Result<()> {
         Command::User(args) => block_on(kafka::user::run(args)),
         Command::Acl(args) => block_on(kafka::acl::run(args)),
         Command::Quota(args) => block_on(kafka::quota::run(args)),
+        Command::Link(args) => block_on(kafka::link::run(args)),
         Command::Broker(args) => {
             let settings = args.settings()?;
             logging::never_block()?;

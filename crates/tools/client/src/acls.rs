@@ -1,6 +1,6 @@
 //! ACLs, and Kafka's numbers for their parts.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
@@ -64,6 +64,12 @@ pub enum Operation {
 impl Client {
     /// This user's, or everybody's, in order.
     pub async fn acls(&self, user: Option<&str>) -> Result<Vec<Acl>> {
+        let (acls, foreign) = self.acls_and_foreign(user).await?;
+        foreign.first().map_or(Ok(acls), |it| Err(anyhow!("an ACL is of an unknown kind: {it}")))
+    }
+
+    /// Likewise, and in words those that only Kafka can have.
+    pub async fn acls_and_foreign(&self, user: Option<&str>) -> Result<(Vec<Acl>, Vec<String>)> {
         let request = DescribeAclsRequest::default()
             .with_principal_filter(user.map(principal))
             .with_resource_type_filter(ANY)
@@ -77,29 +83,42 @@ impl Client {
             check_explained(response.error_code, &response.error_message)?;
             Ok(response)
         });
-        let mut acls = Vec::new();
+        let (mut acls, mut foreign) = (Vec::new(), Vec::new());
         for on in response.await?.resources {
+            let name = on.resource_name.to_string();
+            let resource = match on.resource_type {
+                TOPIC => Some(Resource::Topic(name)),
+                GROUP => Some(Resource::Group(name)),
+                TRANSACTIONAL_ID => Some(Resource::TransactionalId(name)),
+                CLUSTER => Some(Resource::Cluster),
+                _ => None,
+            };
             for it in on.acls {
                 let operations = <Operation as clap::ValueEnum>::value_variants();
                 let operation = operations.iter().find(|&&known| known as i8 == it.operation);
-                acls.push(Acl {
-                    user: it.principal.strip_prefix(USER).unwrap_or(&it.principal).into(),
-                    resource: match on.resource_type {
-                        TOPIC => Resource::Topic(on.resource_name.to_string()),
-                        GROUP => Resource::Group(on.resource_name.to_string()),
-                        TRANSACTIONAL_ID => Resource::TransactionalId(on.resource_name.to_string()),
-                        CLUSTER => Resource::Cluster,
-                        other => anyhow::bail!("an ACL is on a resource of unknown kind {other}"),
-                    },
-                    prefixed: on.pattern_type == PREFIXED,
-                    operation: *operation.context("an ACL is for an unknown operation")?,
-                    allow: it.permission_type == ALLOW,
-                    host: it.host.to_string(),
-                });
+                let allow = it.permission_type == ALLOW;
+                match (it.principal.strip_prefix(USER), resource.clone(), operation) {
+                    (Some(user), Some(resource), Some(&operation)) => acls.push(Acl {
+                        user: user.into(),
+                        resource,
+                        prefixed: on.pattern_type == PREFIXED,
+                        operation,
+                        allow,
+                        host: it.host.to_string(),
+                    }),
+                    _ => foreign.push(format!(
+                        "{} {} operation {} on {}, a resource of type {}",
+                        if allow { "allow" } else { "deny" },
+                        it.principal,
+                        it.operation,
+                        on.resource_name,
+                        on.resource_type
+                    )),
+                }
             }
         }
         acls.sort();
-        Ok(acls)
+        Ok((acls, foreign))
     }
 
     pub async fn create_acl(&self, acl: &Acl) -> Result<()> {

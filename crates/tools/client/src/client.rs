@@ -18,7 +18,7 @@ use crate::{Address, Connection, Dialer, Partition};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// For the brokers, so that their reason arrives before the client has given up.
-pub(crate) const WORK_WITHIN_MS: i32 = 8_000;
+pub const WORK_WITHIN_MS: i32 = 8_000;
 /// A broker has this long to answer a greeting before the next one is dialled as well.
 const HEAD_START: Duration = Duration::from_millis(250);
 pub(crate) const BACK_OFF: Duration = Duration::from_millis(100);
@@ -78,10 +78,7 @@ impl Client {
     }
 
     /// Repeats `attempt`, which is told whether an earlier one may have taken effect.
-    pub(crate) async fn persist<T>(
-        &self,
-        mut attempt: impl AsyncFnMut(bool) -> Result<T>,
-    ) -> Result<T> {
+    pub async fn persist<T>(&self, mut attempt: impl AsyncFnMut(bool) -> Result<T>) -> Result<T> {
         let (deadline, mut is_retry) = (Instant::now() + self.patience, false);
         loop {
             match attempt(is_retry).await {
@@ -93,7 +90,8 @@ impl Client {
         }
     }
 
-    fn doubt(&self) {
+    /// Forgets who leads what, and which broker to ask first.
+    pub fn doubt(&self) {
         let known = &mut *self.known.borrow_mut();
         let asked = known.responsive.take();
         let asked = known.candidates.iter().position(|it| Some(it) == asked.as_ref());
@@ -102,16 +100,16 @@ impl Client {
         known.coordinators.clear();
     }
 
-    pub(crate) async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {
+    pub async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {
         self.call(&self.responsive().await?, request).await
     }
 
-    pub(crate) async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
+    pub async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
         self.call_at(to, request, None).await
     }
 
     /// At this version, for a request whose fields suit no other, or else at the usual one.
-    pub(crate) async fn call_at<R: Request>(
+    pub async fn call_at<R: Request>(
         &self,
         to: &Address,
         request: &R,
@@ -131,11 +129,7 @@ impl Client {
     }
 
     /// That version, or else the usual one.
-    pub(crate) async fn serves<R: Request>(
-        &self,
-        at: &Address,
-        version: Option<i16>,
-    ) -> Result<bool> {
+    pub async fn serves<R: Request>(&self, at: &Address, version: Option<i16>) -> Result<bool> {
         let connection = self.connection(at).await?;
         let version = version.or_else(|| connection.version::<R>().ok());
         let serves = version.is_some_and(|version| connection.serves::<R>(version));

@@ -125,7 +125,7 @@ impl Client {
         Ok(())
     }
 
-    pub(crate) async fn coordinator(&self, group: &str) -> Result<Address> {
+    pub async fn coordinator(&self, group: &str) -> Result<Address> {
         self.coordinator_of(0, group).await
     }
 

@@ -1,4 +1,4 @@
-//! A small Kafka client, for the `weir` command and its benchmark.
+//! A small Kafka client, for the `weir` command, its link and its benchmark.
 //!
 //! Invariant: this crate shares no code for records or the protocol with the broker, so that the
 //! two cannot agree on a mistake.
@@ -39,20 +39,21 @@ mod users;
 
 pub use acls::{Acl, Operation, Resource};
 pub use address::Address;
-pub use client::Client;
+pub use client::{Client, WORK_WITHIN_MS};
 pub use connection::Connection;
 pub use consumer::Consumer;
 pub use dialer::Dialer;
 pub use groups::{Group, GroupListing, Member};
 pub use login::{Conversation, Login, Mechanism};
-pub use metadata::{Placement, Topic};
-pub use offsets::{Offsets, Position, Span};
-pub use partition::Partition;
+pub use metadata::{CURRENT_TAG, Placement, Topic};
+pub use offsets::{HOLES_TAG, Offsets, Position, Span, holes_in};
+pub use partition::{Partition, by_topic, topic_name};
 pub use producer::{Producer, partition_of_key};
 pub use quotas::{QuotaEntity, Quotas};
 pub use record::{Record, records_in};
+pub use refusal::{Refusal, check, check_explained, is_final, is_out_of_range};
 pub use rewind::Rewinding;
-pub use tls::trusting;
+pub use tls::{Trust, trusting};
 pub use topics::Setting;
 pub use transactions::{Transaction, TransactionListing};
 pub use undelete::{DeletedGroup, DeletedTopic, Deletion};

@@ -14,7 +14,7 @@ use crate::refusal::{Final, check};
 use crate::{Address, Client, Partition};
 
 /// Weir's own field. A broker then hangs up sooner than answer from a catalog that it knows to be old.
-const CURRENT_TAG: i32 = 119;
+pub const CURRENT_TAG: i32 = 119;
 
 pub struct Topic {
     pub name: String,

@@ -18,7 +18,7 @@ pub type Offsets = BTreeMap<Partition, i64>;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Weir's own field. It asks for the first offset and the end of each of a partition's holes.
-const HOLES_TAG: i32 = 119;
+pub const HOLES_TAG: i32 = 119;
 /// Another. A search then goes by each record's age, as retention does.
 const BY_AGE_TAG: i32 = 120;
 
@@ -61,16 +61,18 @@ impl Span {
     }
 }
 
+pub fn holes_in(answer: &ListOffsetsPartitionResponse) -> Vec<Range<i64>> {
+    let field = answer.unknown_tagged_fields.get(&HOLES_TAG).cloned().unwrap_or_default();
+    let (pairs, _) = field.as_chunks().0.as_chunks();
+    pairs.iter().map(|&[from, to]| i64::from_be_bytes(from)..i64::from_be_bytes(to)).collect()
+}
+
 impl Client {
     pub async fn spans(&self, partitions: &[Partition]) -> Result<BTreeMap<Partition, Span>> {
         let starts = self.list_offsets(partitions, EARLIEST, Some(HOLES_TAG)).await?;
         let ends = self.list_offsets(partitions, LATEST, Some(HOLES_TAG)).await?;
         let spans = starts.into_values().zip(ends).map(|(start, (partition, end))| {
-            let field = end.unknown_tagged_fields.get(&HOLES_TAG).cloned().unwrap_or_default();
-            let (pairs, _) = field.as_chunks().0.as_chunks();
-            let holes =
-                pairs.iter().map(|&[from, to]| i64::from_be_bytes(from)..i64::from_be_bytes(to));
-            (partition, Span { start: start.offset, end: end.offset, holes: holes.collect() })
+            (partition, Span { start: start.offset, end: end.offset, holes: holes_in(&end) })
         });
         Ok(spans.collect())
     }

@@ -25,12 +25,12 @@ impl fmt::Display for Partition {
     }
 }
 
-pub(crate) fn topic_name(name: &str) -> TopicName {
+pub fn topic_name(name: &str) -> TopicName {
     TopicName(name.to_owned().into())
 }
 
 /// Requests list their partitions topic by topic.
-pub(crate) fn by_topic<'a, T, Entry>(
+pub fn by_topic<'a, T, Entry>(
     items: impl IntoIterator<Item = (&'a Partition, T)>,
     entry: impl Fn(i32, T) -> Entry,
 ) -> impl Iterator<Item = (TopicName, Vec<Entry>)> {

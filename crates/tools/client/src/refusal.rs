@@ -9,7 +9,7 @@ const NOT_ARCHIVED: &str = "the bucket lacks it so far, and a restore would undo
 
 #[derive(Debug, thiserror::Error)]
 #[error("{advice} ({code})")]
-pub(crate) struct Refusal {
+pub struct Refusal {
     pub code: Code,
     advice: String,
 }
@@ -19,18 +19,18 @@ pub(crate) struct Refusal {
 #[error("{0}")]
 pub(crate) struct Final(pub String);
 
-pub(crate) fn check(code: i16) -> Result<(), Refusal> {
+pub fn check(code: i16) -> Result<(), Refusal> {
     check_explained(code, &None)
 }
 
 /// For responses in which the broker has a say of its own.
-pub(crate) fn check_explained(code: i16, message: &Option<StrBytes>) -> Result<(), Refusal> {
+pub fn check_explained(code: i16, message: &Option<StrBytes>) -> Result<(), Refusal> {
     let Some(code) = code.err() else { return Ok(()) };
     let advice = message.as_deref().filter(|it| !it.is_empty()).unwrap_or(advice(code)).into();
     Err(Refusal { code, advice })
 }
 
-pub(crate) fn is_final(error: &anyhow::Error) -> bool {
+pub fn is_final(error: &anyhow::Error) -> bool {
     let is_tls =
         |error: &std::io::Error| error.get_ref().is_some_and(|it| it.is::<rustls::Error>());
     error.is::<Final>()
@@ -39,6 +39,10 @@ pub(crate) fn is_final(error: &anyhow::Error) -> bool {
             // A repeat would find its work done, and report success.
             !passes(refusal.code) || refusal.advice.ends_with(NOT_ARCHIVED)
         })
+}
+
+pub fn is_out_of_range(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &Refusal| it.code == Code::OffsetOutOfRange)
 }
 
 fn passes(code: Code) -> bool {

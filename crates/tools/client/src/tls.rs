@@ -7,23 +7,51 @@ use anyhow::{Context, Result, ensure};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
 };
 
+/// How a client uses TLS.
+pub struct Trust {
+    /// `None` for the machine's own authorities.
+    pub trusted: Option<Vec<CertificateDer<'static>>>,
+    /// Whether a certificate must be for the broker's name.
+    pub checks_names: bool,
+    /// The client's own chain and key.
+    pub identity: Option<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)>,
+}
+
 /// TLS that trusts the certificates in a PEM file, or else the machine's own authorities.
 pub fn trusting(file: Option<&Path>) -> Result<Arc<ClientConfig>> {
-    let trusted = match file {
-        Some(file) => read_certificates(file)
-            .with_context(|| format!("cannot read {}; check --tls-ca", file.display()))?,
-        None => rustls_native_certs::load_native_certs().certs,
+    let read = |file: &Path| {
+        read_certificates(file)
+            .with_context(|| format!("cannot read {}; check --tls-ca", file.display()))
     };
-    let config = ClientConfig::builder_with_provider(cryptography())
-        .with_safe_default_protocol_versions()?
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier::new(trusted)?));
-    Ok(Arc::new(config.with_no_client_auth()))
+    Trust { trusted: file.map(read).transpose()?, checks_names: true, identity: None }.config()
+}
+
+impl Trust {
+    pub fn config(self) -> Result<Arc<ClientConfig>> {
+        let trusted =
+            self.trusted.unwrap_or_else(|| rustls_native_certs::load_native_certs().certs);
+        let verifier = Verifier { checks_names: self.checks_names, ..Verifier::new(trusted)? };
+        let config = ClientConfig::builder_with_provider(cryptography())
+            .with_safe_default_protocol_versions()?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier));
+        let Some((chain, key)) = self.identity else {
+            return Ok(Arc::new(config.with_no_client_auth()));
+        };
+        // The broker judges the certificate. The library would refuse one of version 1, which Java takes.
+        let key = cryptography()
+            .key_provider
+            .load_private_key(key)
+            .context("the private key cannot be used")?;
+        let identity = SingleCertAndKey::from(CertifiedKey::new(chain, key));
+        Ok(Arc::new(config.with_client_cert_resolver(Arc::new(identity))))
+    }
 }
 
 fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
@@ -36,13 +64,25 @@ fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-/// The Web's rules, with one exception. `openssl req -x509` marks a self-signed certificate as an
+/// As for Java, a certificate that has no alternative names goes by its common name.
+fn has_only_the_common_name(shown: &CertificateDer, name: &ServerName) -> bool {
+    use x509_cert::der::Decode;
+    use x509_cert::ext::pkix::SubjectAltName;
+    let Ok(certificate) = x509_cert::Certificate::from_der(shown) else { return false };
+    let signed = certificate.tbs_certificate();
+    let common_name = signed.subject().common_name().ok().flatten();
+    matches!((name, signed.get_extension::<SubjectAltName>()), (ServerName::DnsName(_), Ok(None)))
+        && common_name.is_some_and(|it| it.value().eq_ignore_ascii_case(&name.to_str()))
+}
+
+/// The Web's rules, with Java's for names, and one more exception. `openssl req -x509` marks a self-signed certificate as an
 /// authority's, and by those rules an authority is no server. Java and OpenSSL accept it if it is
 /// itself trusted, and so does this.
 #[derive(Debug)]
 struct Verifier {
     web: Arc<WebPkiServerVerifier>,
     trusted: Vec<CertificateDer<'static>>,
+    checks_names: bool,
 }
 
 impl Verifier {
@@ -51,7 +91,7 @@ impl Verifier {
         roots.add_parsable_certificates(trusted.iter().cloned());
         ensure!(!roots.is_empty(), "no certificate is trusted; give --tls-ca a PEM file of them");
         let web = WebPkiServerVerifier::builder_with_provider(roots.into(), cryptography());
-        Ok(Self { web: web.build()?, trusted })
+        Ok(Self { web: web.build()?, trusted, checks_names: true })
     }
 }
 
@@ -64,7 +104,7 @@ impl ServerCertVerifier for Verifier {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match self.web.verify_server_cert(shown, chain, name, ocsp, now) {
+        let verdict = match self.web.verify_server_cert(shown, chain, name, ocsp, now) {
             // Its dates have been checked by then, and its names have not.
             Err(Error::InvalidCertificate(CertificateError::Other(why)))
                 if why.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
@@ -72,7 +112,16 @@ impl ServerCertVerifier for Verifier {
                 if !self.trusted.contains(shown) {
                     return Err(CertificateError::UnknownIssuer.into());
                 }
-                verify_server_name(&shown.try_into()?, name)?;
+                verify_server_name(&shown.try_into()?, name)
+                    .map(|()| ServerCertVerified::assertion())
+            }
+            verdict => verdict,
+        };
+        match verdict {
+            // The name is checked last.
+            Err(Error::InvalidCertificate(
+                CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. },
+            )) if !self.checks_names || has_only_the_common_name(shown, name) => {
                 Ok(ServerCertVerified::assertion())
             }
             verdict => verdict,

@@ -29,10 +29,19 @@ pub struct User {
 impl Client {
     /// All of them, or the one with this name if there is one.
     pub async fn users(&self, name: Option<&str>) -> Result<Vec<User>> {
+        self.require_logins().await?;
+        self.scram_users(name).await
+    }
+
+    /// Likewise, but a cluster without logins has none.
+    pub async fn scram_users(&self, name: Option<&str>) -> Result<Vec<User>> {
         let only = name.map(|name| vec![UserName::default().with_name(name.to_owned().into())]);
         let request = DescribeUserScramCredentialsRequest::default().with_users(only);
-        self.require_logins().await?;
         self.persist(async |_| {
+            let broker = self.responsive().await?;
+            if !self.serves::<DescribeUserScramCredentialsRequest>(&broker, None).await? {
+                return Ok(Vec::new());
+            }
             let response = self.call_any(&request).await?;
             check_explained(response.error_code, &response.error_message)?;
             let users = response.results.iter().filter(|it| it.error_code == 0).map(|user| {

@@ -83,6 +83,10 @@ func kafkaGoRead(reader *kafka.Reader) {
 		// Not ReadMessage, which drops the record in hand if its commit fails.
 		m, err := reader.FetchMessage(ctx)
 		if err == nil {
+			// It hands over a transaction's markers, on Kafka too.
+			if string(m.Key) == "\x00\x00\x00\x01" && len(m.Headers) == 0 {
+				m.Headers = []kafka.Header{{}}
+			}
 			emitRecord(int32(m.Partition), m.Offset, m.Time.UnixMilli(), m.Key, m.Value, m.Headers[0].Value)
 			if reader.Config().GroupID != "" {
 				err = reader.CommitMessages(background, m)

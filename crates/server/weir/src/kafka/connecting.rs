@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use weir_broker::Settings;
 use weir_client::{Client, Dialer, Login, Mechanism, trusting};
+use weir_link::Endpoint;
 
 use crate::dev::ClusterFile;
 
@@ -58,7 +59,7 @@ struct Profile {
 }
 
 impl ClientArgs {
-    pub async fn connect(&self) -> Result<Client> {
+    pub fn endpoint(&self) -> Result<Endpoint> {
         let mut profile = self.flags.clone();
         if let Some(file) = &self.profile {
             profile = profile.or(Profile::read(file)?);
@@ -80,6 +81,12 @@ impl ClientArgs {
             (_, file) => file.as_deref().map(read_password).transpose()?,
         };
         let dialer = profile.dialer(password)?;
+        let bootstrap = profile.bootstrap.unwrap_or(format!("127.0.0.1:{}", Settings::KAFKA_PORT));
+        Ok(Endpoint { dialer, bootstrap, patience: self.timeout })
+    }
+
+    pub async fn connect(&self) -> Result<Client> {
+        let Endpoint { dialer, bootstrap, patience } = self.endpoint()?;
         let advice = match (&dialer.tls, &dialer.login) {
             (Some(_), Some(_)) => "check --bootstrap, --tls-ca and the login",
             (Some(_), None) => {
@@ -88,8 +95,7 @@ impl ClientArgs {
             (None, Some(_)) => "check --bootstrap and the login, and whether it needs --tls-ca",
             (None, None) => "check --bootstrap, and whether it needs --tls-ca and --password-file",
         };
-        let bootstrap = profile.bootstrap.unwrap_or(format!("127.0.0.1:{}", Settings::KAFKA_PORT));
-        let client = Client::connect(dialer, &bootstrap, self.timeout).await;
+        let client = Client::connect(dialer, &bootstrap, patience).await;
         client.with_context(|| format!("cannot use the cluster at {bootstrap} ({advice})"))
     }
 }

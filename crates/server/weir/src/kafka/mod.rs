@@ -5,6 +5,7 @@ mod connecting;
 pub mod consume;
 pub mod group;
 pub mod json_record;
+pub mod link;
 pub mod produce;
 pub mod quota;
 pub mod topic;

@@ -1,0 +1,130 @@
+//! Decides whether a partition may be copied on, from what the two clusters say of it.
+//!
+//! Invariant: it goes on only if Weir's copy is still a beginning of the source's partition.
+
+use std::ops::Range;
+
+use crate::batch::{Record, WIDEST};
+
+pub struct Facts {
+    pub is_compacted: bool,
+    /// Up to the first open transaction.
+    pub source: Range<i64>,
+    pub weir: Range<i64>,
+    /// The first that a disaster has left in Weir's partition.
+    pub hole: Option<Range<i64>>,
+    /// The record at Weir's last offset, here and at the source.
+    pub last_copied: Option<Record>,
+    pub original: Option<Record>,
+    /// Of the source's groups that have an offset in the partition. It is needed only after a loss.
+    pub lowest_group: Option<(i64, String)>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    #[error("the source's topic has been deleted")]
+    Deleted,
+    #[error("the source's topic has been deleted and created again")]
+    Recreated,
+    #[error("Weir has skipped the offsets {} to {} in a restore or a revival", .0.start, .0.end - 1)]
+    Hole(Range<i64>),
+    #[error(
+        "the source has truncated the partition to offset {to}, but Weir's copy ends at {copied}"
+    )]
+    Truncated { to: i64, copied: i64 },
+    #[error(
+        "the source has truncated the partition, and has another record at offset {0} than Weir"
+    )]
+    Diverged(i64),
+    #[error("the source has deleted the offsets {} to {} before they were copied, and {unread_by} had read them", .offsets.start, .offsets.end - 1)]
+    Lost { offsets: Range<i64>, unread_by: String },
+}
+
+impl Facts {
+    /// Whether records have left the source uncopied. A link begins wherever the source does.
+    pub fn has_a_loss(&self) -> bool {
+        let has_no_record_yet = self.weir.end % WIDEST == 0 && self.last_copied.is_none();
+        self.source.start > self.weir.end && !has_no_record_yet
+    }
+
+    /// The offset to fetch from.
+    pub fn judge(&self) -> Result<i64, Stop> {
+        let (source, end) = (&self.source, self.weir.end);
+        if let Some(hole) = &self.hole {
+            return Err(Stop::Hole(hole.clone()));
+        }
+        if source.end < end {
+            return Err(Stop::Truncated { to: source.end, copied: end });
+        }
+        if self.has_a_loss() {
+            let unread_by = match &self.lowest_group {
+                Some((offset, _)) if *offset >= source.start => return Ok(source.start),
+                Some((_, group)) => format!("before the group {group}"),
+                None => "no group".into(),
+            };
+            return Err(Stop::Lost { offsets: end..source.start, unread_by });
+        }
+        let is_in_both = source.start < end && !self.weir.is_empty();
+        let is_compacted_away = self.is_compacted && self.original.is_none();
+        if is_in_both && !is_compacted_away && self.original != self.last_copied {
+            return Err(Stop::Diverged(end - 1));
+        }
+        Ok(end.max(source.start))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(time: i64) -> Option<Record> {
+        Some(Record { offset: 49, time, body: Default::default() })
+    }
+
+    fn copied_to_50(source: Range<i64>) -> Facts {
+        let (last_copied, original) = (record(1), record(1).filter(|_| source.contains(&49)));
+        let (hole, lowest_group) = (None, None);
+        Facts {
+            is_compacted: false,
+            source,
+            weir: 0..50,
+            hole,
+            last_copied,
+            original,
+            lowest_group,
+        }
+    }
+
+    #[test]
+    fn a_link_begins_where_the_source_does_even_after_a_crash_in_a_wide_gap() {
+        for end in [0, 2 * WIDEST] {
+            let facts = Facts { weir: 0..end, last_copied: None, ..copied_to_50(1 << 40..1 << 41) };
+            assert_eq!(facts.judge(), Ok(1 << 40));
+        }
+    }
+
+    #[test]
+    fn uncopied_records_may_be_gone_only_if_every_group_has_passed_them() {
+        let after = |group: Option<i64>| {
+            Facts { lowest_group: group.map(|it| (it, "g".into())), ..copied_to_50(60..90) }.judge()
+        };
+        assert_eq!(after(Some(60)), Ok(60));
+        assert!(matches!(
+            [after(Some(59)), after(None)],
+            [Err(Stop::Lost { .. }), Err(Stop::Lost { .. })]
+        ));
+        assert_eq!(copied_to_50(50..90).judge(), Ok(50));
+    }
+
+    #[test]
+    fn a_truncated_source_stops_its_partition_even_if_it_has_grown_again() {
+        assert_eq!(copied_to_50(0..40).judge(), Err(Stop::Truncated { to: 40, copied: 50 }));
+        let with = |original, is_compacted| {
+            Facts { original, is_compacted, ..copied_to_50(0..90) }.judge()
+        };
+        assert_eq!([with(record(1), false), with(None, true)], [Ok(50), Ok(50)]);
+        for outcome in [with(record(2), false), with(record(2), true), with(None, false)] {
+            assert_eq!(outcome, Err(Stop::Diverged(49)));
+        }
+    }
+}

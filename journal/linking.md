@@ -1,0 +1,67 @@
+# Copying another cluster at its own offsets
+
+## The problem
+
+A trial of the MirrorMaker route made a lagging group read 60,653 of its 100,000 records again, dropped four of seven ACLs, and left an exactly-once Streams application's counts wrong for good.
+All three follow from offsets that change. So the copy must have the source's offsets, and with them its gaps: markers, aborted records, compacted records and a trimmed beginning.
+Everything in Weir but a compacted prefix assumed that offsets are dense.
+
+## How a gap is stored
+
+Only the last of these was built.
+
+| option | for | against |
+|---|---|---|
+| A command in the log that moves a partition's end | It is small. | The tail, read-backs, extents, the audit and the check of fetches would each need a rule for gaps. A reader needs a marker to reach the end anyway. |
+| A hole in the catalog | Readers cross those already. | A transactional topic has a gap at every commit. |
+| A control batch for every gap, and dense batches between | No format changes but the header's. | A compacted topic would have a marker for nearly every record, and kafka-go hands markers to the application. |
+| **A batch that spans the gap before its records** | Batches still follow one another without a break. Every client reads such batches from a compacted Kafka. | A batch next to a gap is unpacked and compressed again. |
+
+A gap with no record after it yet is a control batch that spans it. The source nearly always has a marker at that offset too.
+The change to the broker was one field in a stripped header, two varints in an entry's row, and the columns that packed extents already had for compaction. The fetch path did not change.
+
+## Wide gaps
+
+A source may begin at offset 10¹¹, and a disaster's hole is wide enough only while no partition has more than 2³² unsealed offsets.
+The shard's allowance summed all partitions, so a hundred such partitions would have needed 2,300 seals, and would have stopped other producers meanwhile.
+The hole needs the bound only for each partition. So a range is charged for the partition that has run furthest in it.
+Fifty partitions reached offset 2.6 × 10¹⁰ in 42 s, which is about 5 s for each seal. A start in the catalog would be instant, but would be a second mechanism, with its own rules for restores and leader epochs.
+The price is that a Weir that was restored from a copy cannot be a source, since its offsets begin above 2⁵².
+
+## No state in the link
+
+A stored "stopped" flag or a stored leader epoch would need a place, a right and a rule for two links. The link instead compares the record at Weir's last offset with the source's, at every start, error and change of leader.
+That finds a source that was truncated and has grown again. It misses one that has a marker or the very same record at that offset again.
+
+A lower offset at the source is either a rewind, or a group that has moved to Weir. Nothing stored tells which, since the commit's metadata must be the source's: Streams keeps its time there.
+The link lowers an offset only if it saw the fall or the group is reading at the source, and otherwise says that the group is ahead.
+
+## What it meets
+
+| feature | what happens |
+|---|---|
+| a seal, a move, failover | Nothing special: the offsets are in the batch's header. |
+| a trim, a revival | Cutting a batch went by the count of records, and now goes by offset. |
+| a restore | The partition has a hole, so the link stops. A promotion that was not archived is undone, and can be forced. |
+| compaction | It reads such batches already. A gap's marker names no producer, so it ends no transaction. |
+| undeletion | The setting goes with the topic. |
+| a quota | The link is a producer like any other, and is heavy by the usual rule. |
+| a slow bucket | At a steady 2 s, 300 partitions were copied, surveyed and promoted. The promotion is in force before it is archived, and a note says so. |
+| an upgrade | The setting and the operation ClusterAction need cluster version 7. |
+
+## Wrong guesses
+
+- The `jks` crate brought a second ASN.1 library and a second `syn`. The format takes 50 lines.
+- The first status asked each leader once, and showed a third of the partitions as unknown just after a restart. It now asks again for 10 s.
+- The first promotion failed over a slow bucket although it was in force, and its repeat then said that there was nothing to do.
+- Two links that copy the same partitions mostly refuse each other's batches. They are safe, and no faster than one.
+
+## Speed
+
+`scripts/link-figures` copies 2 GB of 1,000-byte records in 12 partitions, from one Kafka broker to three of Weir. Each copier has the same two cores.
+MirrorMaker has four tasks and batches of 500 kB. All ran on one crowded 32-core machine, with files in memory.
+
+| copier | MB/s | MB for each second of a processor |
+|---|---|---|
+| `weir link` | 238, 242, 266 | 840, 861, 869 |
+| MirrorMaker 2 | 141, 145, 116 | 80, 90, 88 |

@@ -1,0 +1,260 @@
+"""`weir link` from one Weir to another: what it follows, where it stops, and when it promotes."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+from confluent_kafka import Consumer, KafkaError, Producer
+
+from cluster import ROOT, SMALL_LOG, http, wait_until, weir
+from estate import Broker
+from kits.linking import WIDEST_GAP, Link, contents
+from kits.restores import lose_every_disk_and_restore
+
+QUICK = SMALL_LOG | {"seal.interval": "300ms", "tuning.chore_interval": "200ms", "backup.window": "0s"}
+
+
+class Pair:
+    def __init__(self, source, target):
+        self.source, self.target, self.link = source, target, Link(source.bootstrap, target.bootstrap)
+        self.there, self.here = Broker(source.bootstrap), Broker(target.bootstrap)
+
+    def at_source(self, *words):
+        return weir(*words, f"--dir={self.source.dir}")
+
+    def at_target(self, *words, **options):
+        return weir(*words, f"--dir={self.target.dir}", **options)
+
+    def write(self, count, topic="scans"):
+        self.there.write(topic, ((f"parcel {n % 7}", f"scan {n}") for n in range(count)), partition=0)
+
+    def copy(self, *topics):
+        with self.link.running():
+            self.link.wait_caught_up(*topics or ["scans"])
+
+    def has_a_copy(self, topic="scans"):
+        return contents(self.target.bootstrap, topic) == contents(self.source.bootstrap, topic)
+
+    def advance(self, group, offset):
+        self.at_source("group", "advance", group, "--topic=scans", "--partition=0", f"--to={offset}")
+
+
+@pytest.fixture
+def pair(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(brokers=1, settings=QUICK))
+    pair.there.create("scans")
+    return pair
+
+
+def refusal_of_a_write(broker, topic="scans"):
+    producer, answers = Producer(broker.settings), []
+    producer.produce(topic, "mine", partition=0, on_delivery=lambda error, _: answers.append(error))
+    assert producer.flush(120) == 0
+    return answers[0]
+
+
+def test_a_topic_is_promoted_only_once_its_source_stands_still_and_takes_no_writes_before(pair, ports):
+    pair.write(100)
+    pair.advance("billing", 40)
+    metrics = f"127.0.0.1:{next(ports)}"
+    with pair.link.running(f"--metrics={metrics}"):
+        pair.link.wait_caught_up("scans")
+        wait_until(lambda: 'weir_link_partitions{topic="scans"} 3' in http(f"http://{metrics}/metrics"), "the metrics")
+    assert refusal_of_a_write(pair.here).code() == KafkaError.POLICY_VIOLATION
+    assert "weir link promote" in pair.at_target("produce", "scans", input="mine\n", succeeds=False)
+
+    producer = Producer(pair.there.settings | {"transactional.id": "van"})
+    producer.init_transactions(120)
+    producer.begin_transaction()
+    producer.produce("scans", "undecided", partition=0)
+    assert producer.flush(120) == 0
+    assert "open transaction from offset 100" in pair.link.command("promote", succeeds=False)
+    producer.abort_transaction(120)
+
+    with contextlib.closing(Consumer(pair.there.settings | {"group.id": "billing", "enable.auto.commit": False})) as member:
+        member.subscribe(["scans"])
+        assert member.poll(120).offset() == 40
+        assert "group billing still reads scans" in pair.link.command("promote", succeeds=False)
+
+    promotion = subprocess.Popen([pair.target.binary, "link", "promote", *pair.link.flags, "--quiet-for=10s"], stderr=subprocess.PIPE, text=True)
+    wait_until(lambda: pair.write(1) or promotion.poll() is not None, "the promotion to give up")
+    assert "scans/0 is still written to" in promotion.communicate()[1]
+
+    pair.advance("billing", 102)
+    assert "can be promoted" in pair.link.command("promote", "--dry-run", "--quiet-for=0s")
+    assert not pair.has_a_copy()
+    assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s")
+    assert pair.has_a_copy() and pair.here.committed("billing", "scans") == {0: 102}
+    assert refusal_of_a_write(pair.here) is None
+    assert "open for writes already" in pair.link.command("promote")
+
+
+def test_a_groups_offsets_follow_its_rewinds_until_it_has_members_on_weir(pair):
+    pair.write(100)
+    offsets = lambda group: pair.here.committed(group, "scans")
+    with pair.link.running():
+        pair.advance("billing", 60)
+        wait_until(lambda: offsets("billing") == {0: 60}, "the offset")
+        pair.at_source("group", "rewind", "billing", "--topic=scans", "--partition=0", "--to=20")
+        wait_until(lambda: offsets("billing") == {0: 20}, "the rewind")
+        with contextlib.closing(Consumer(pair.here.settings | {"group.id": "billing", "enable.auto.commit": False})) as member:
+            member.subscribe(["scans"])
+            assert member.poll(120).offset() == 20
+            pair.advance("billing", 90)
+            for offset in 10, 11:
+                pair.advance("witness", offset)
+                wait_until(lambda: offsets("witness") == {0: offset}, "another round of the link")
+            assert offsets("billing") == {0: 20}
+
+
+def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_it(pair):
+    pair.write(10)
+    pair.copy()
+    pair.write(90)
+    pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
+    assert "deleted the offsets 10 to 49 before they were copied, and no group" in pair.link.why_stopped("scans")
+    pair.advance("billing", 50)
+    pair.advance("audit", 30)
+    assert "before the group audit" in pair.link.why_stopped("scans")
+    assert "has stopped" in pair.link.command("promote", succeeds=False) and pair.link.command("status", "--check", succeeds=False)
+    with pair.link.running():
+        pair.there.write("scans", [("parcel", "scan")], partition=1)
+        wait_until(lambda: pair.here.read("scans")[1], "the other partitions to go on")
+        assert len(pair.here.read("scans")[0]) == 10
+        pair.advance("audit", 70)
+        wait_until(pair.has_a_copy, "the trim to be followed")
+
+
+def test_a_recreated_source_stops_its_copy_which_is_linked_again_only_with_a_flag(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK | {"topics.reuse_offsets": "true"}), start_cluster(brokers=1, settings=QUICK))
+    pair.there.create("scans")
+    pair.write(10)
+    with pair.link.running():
+        pair.link.wait_caught_up("scans")
+        copied = pair.here.read("scans")
+        pair.at_source("topic", "delete", "scans")
+        assert pair.link.why_stopped("scans") == "the source's topic has been deleted"
+        pair.at_source("topic", "create", "scans", "--partitions=3")
+        pair.write(30)
+        assert "created again" in pair.link.why_stopped("scans")
+        pair.there.create("vans")
+        pair.link.wait_caught_up("vans")
+        assert pair.here.read("scans") == copied
+
+        pair.at_target("topic", "delete", "scans")
+        pair.there.create("hubs")
+        pair.link.wait_caught_up("hubs")
+        assert "topic scans: it is not linked yet" in "\n".join(pair.link.status()["notes"])
+    with pair.link.running("--reuse-names"):
+        pair.link.wait_caught_up("scans")
+    assert pair.has_a_copy()
+
+
+def test_a_source_that_has_lost_copied_records_stops_their_partition(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "1h"}), start_cluster(brokers=1, settings=QUICK))
+    pair.there.create("scans")
+    pair.write(10)
+    pair.copy()
+    pair.at_source("topic", "alter", "scans", "--set=retention.ms=-1")  # It is answered once the catalog is archived.
+    lose_every_disk_and_restore(pair.source)
+    assert "truncated the partition to offset 0, but Weir's copy ends at 10" in pair.link.why_stopped("scans")
+    pair.at_source("resume")
+    pair.write(30)
+    assert "has another record at offset 9" in pair.link.why_stopped("scans")
+
+
+def test_gaps_survive_failover_moves_compaction_and_a_restore_after_which_the_link_stops(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(shards=2, settings=QUICK))
+    pair.there.create("scans")
+    pair.there.create("table", **{"cleanup.policy": "compact", "min.compaction.lag.ms": "86400000"})
+    # The source then has a gap of over four billion offsets.
+    pair.write(5)
+    pair.source.wait_sealed()
+    lose_every_disk_and_restore(pair.source)
+    pair.at_source("resume")
+
+    def write_with_gaps():
+        for topic in "scans", "table":
+            pair.write(20, topic)
+            pair.there.write_and_abort(topic)
+
+    with pair.link.running():
+        for step, broker in enumerate(pair.target.brokers):
+            write_with_gaps()
+            broker.kill()
+            write_with_gaps()
+            broker.restart()
+            pair.target.wait_in_sync()
+            pair.at_target("move", "--topic=scans", "--partition=0", f"--to={step % 2}")
+        pair.link.wait_caught_up("scans", "table")
+    assert pair.has_a_copy() and pair.has_a_copy("table")
+
+    (records, end), others = contents(pair.source.bootstrap, "table")[0], contents(pair.source.bootstrap, "table")
+    latest = others | {0: (sorted({it[2]: it for it in records}.values()), end)}
+    pair.at_target("topic", "alter", "table", "--set=min.compaction.lag.ms=0", "--set=max.compaction.lag.ms=1")
+    wait_until(lambda: contents(pair.target.bootstrap, "table") == latest, "compaction")
+
+    # This cuts into a batch that begins with a gap.
+    scans = contents(pair.source.bootstrap, "scans")[0][0]
+    pair.at_target("topic", "trim", "scans", "--partition=0", f"--before={scans[25][0] - 1}")
+    pair.target.wait_sealed()
+    pair.target.verify()
+    lose_every_disk_and_restore(pair.target)
+    pair.at_target("resume")
+    assert contents(pair.target.bootstrap, "scans")[0][0] == scans[25:]
+    assert "in a restore or a revival" in pair.link.why_stopped("scans")
+
+
+def test_a_promotion_without_the_source_needs_its_flag_and_uses_none_of_the_sources_offsets(pair):
+    pair.write(10)
+    pair.copy()
+    pair.write(10)
+    pair.source.stop()
+    assert "--accept-data-loss" in pair.link.command("promote", succeeds=False)
+    assert "was promoted" in pair.at_target("link", "promote", "--accept-data-loss")
+    assert "already" in pair.at_target("link", "promote", "--accept-data-loss")
+    assert refusal_of_a_write(pair.here) is None
+    assert [it[0] for it in contents(pair.target.bootstrap, "scans")[0][0]] == [*range(10), 10 + WIDEST_GAP]
+
+
+def test_linking_is_a_right_of_its_own(start_cluster, tmp_path):
+    source = start_cluster(brokers=1, settings=QUICK)
+    target = start_cluster(*subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split(), brokers=1, settings=QUICK)
+    pair, password = Pair(source, target), tmp_path / "password"
+    password.write_text("a pencil of some length")
+    pair.at_target("user", "create", "mover", input=password.read_text())
+    pair.at_target("acl", "create", "mover", "--operation=all", "--topic=*")
+    login = [f"--dir={target.dir}", "--user=mover", f"--password-file={password}"]
+    pair.link.flags += login
+    pair.there.create("scans")
+    pair.write(10)
+    assert "ClusterAction" in pair.link.command("run", succeeds=False)
+
+    right = ["mover", "--operation=cluster-action", "--cluster"]
+    pair.at_target("acl", "create", *right)
+    pair.copy()
+    pair.at_target("acl", "delete", *right)
+    assert "ClusterAction" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+    pair.write(10)
+    assert "ClusterAction" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+    assert [it["copied"] for it in pair.link.status()["partitions"]] == [10, 0, 0]
+
+
+def test_bad_input_gets_an_error_that_names_its_cause(pair, ports):
+    here, there = f"--bootstrap={pair.target.bootstrap}", f"--from={pair.source.bootstrap}"
+    pair.here.create("own")
+    for words, cause in [
+        (["link", "run", here], "--from HOST:PORT"),
+        (["link", "run", here, "--from=kafka"], "in --from"),
+        (["link", "run", here, f"--from=127.0.0.1:{next(ports)}"], "cannot use the source"),
+        (["link", "run", there, f"--bootstrap=127.0.0.1:{next(ports)}"], "cannot use Weir"),
+        (["link", "run", here, f"--from={pair.target.bootstrap}"], "the same cluster"),
+        (["link", "run", here, there, "--from-config=absent.properties"], "cannot read absent.properties"),
+        (["link", "run", here, there, "--topics=(scans"], "--topics"),
+        (["link", "run", here, there, f"--metrics={pair.target.bootstrap}"], "check --metrics"),
+        (["link", "promote", here, there, "--topics=scans"], "no topic that --topics matches is linked"),
+        (["topic", "alter", "own", here, "--set=weir.link.source=a:b"], "left to `weir link`"),
+    ]:
+        assert cause in weir(*words, succeeds=False), words
+    assert [it["name"] for it in json.loads(pair.at_target("topic", "list", "--json"))] == ["own"]
