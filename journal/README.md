@@ -77,7 +77,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
 - [Replay at a company's size: more GETs, wider windows and cheaper bytes](replay-at-a-companys-size.md). The cost was walking headers, and not copies.
-- [Rewriting history by topic: a design, not built](rewriting-history-by-topic.md). What it would cost, and its model.
+- [Rewriting history by topic](rewriting-history-by-topic.md). Objects that are named before they are read, what they cost, and the way back for a copy that lags.
 - [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
 - [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.

@@ -9,7 +9,7 @@ import pytest
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
 
-from cluster import SLOWEST_BUCKET, wait_until, weir
+from cluster import SLOWEST_BUCKET, http, wait_until, weir
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -79,6 +79,42 @@ def test_a_consumer_misses_nothing_though_erasure_replaces_the_objects_that_it_i
         read_until(len(expected))
     assert read == expected
     assert cluster.verify()["records"] == len(expected)
+
+
+def test_small_topics_get_objects_of_their_own_under_a_consumer_and_one_is_then_purged_without_a_copy(start_cluster):
+    # Ranges are cut by size, and so quickly that their topics share objects.
+    settings = QUICK | {"backup.window": "0s", "seal.size": "64KiB", "seal.interval": "1h"}
+    cluster = start_cluster(shards=1, settings=settings)
+    topics = [Topic(cluster, f"van-{number}", partitions=1) for number in range(36)]
+    kept, purged = topics[:2]
+    producer = kept.producer()
+
+    def steps():
+        pages = [http(f"{broker.admin}/metrics") for broker in cluster.brokers]
+        return sum(int(page.split("\nweir_regrouping_steps_total ")[1].split()[0]) for page in pages)
+
+    with kept.consumer(**{"queued.min.messages": 1, "max.partition.fetch.bytes": 1000}) as consumer:
+        consumer.assign([TopicPartition(kept.name, 0, 0)])
+        for _ in range(100):
+            for topic in topics:
+                topic.send(producer, 2)
+            assert producer.flush(120) == 0
+        read = [consumer.poll(120)]
+        shared = cluster.bucket.files()[0]
+        wait_until(lambda: steps() and not shared.exists(), "the first shared object to be replaced")
+        read += [consumer.poll(120) for _ in range(199)]
+    for topic in topics:
+        topic.settle(producer)
+    assert [it.value() for it in read] == [kept.value_of(serial, kept.record_size) for serial in range(200)]
+
+    before = set(cluster.bucket.files("*.topic-*"))
+    assert len(before) >= len(topics)
+    for verb in "delete", "purge":
+        weir("topic", verb, purged.name, f"--dir={cluster.dir}")
+    wait_until(lambda: before - set(cluster.bucket.files("*.topic-*")), "the purged topic's object to go")
+    assert not cluster.bucket.files("*.topic-*.g*")
+    topics[-1].check()
+    cluster.verify()
 
 
 def test_a_trimmed_record_leaves_the_bucket_though_the_next_one_is_kept(start_cluster):

@@ -25,7 +25,8 @@ impl PrefixName {
     pub fn index(self, objects: Vec<ObjectRef>, extents: Vec<Extent>) -> (Closed, Table) {
         let mut draft = self.draft(Kind::CompactedIndex);
         let pointers = Vec::from_iter(extents.chunks(EXTENTS_PER_PAGE).map(|page| {
-            let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
+            let stored = StoredPage { extents: page.to_vec(), is_apart: false };
+            let place = draft.push([encode_versioned(draft.format, &stored)]);
             point_at(page, draft.key, place)
         }));
         let below = Table::new(objects, extents).expect("each extent came with its object");

@@ -1,7 +1,8 @@
 //! Takes swept extents out of the objects that they share with live ones.
 //!
 //! No object is changed. It is copied without them, as a new [`Revision`] of its key, and so is each index
-//! object above it. One [`ErasureStep`] then puts the new root in place of the old.
+//! object above it. One [`ErasureStep`] then puts the new root in place of the old. Regrouping ends in such
+//! a step too.
 //!
 //! Invariants:
 //! - A revision has every record that was not swept when it was made. An extent that `trim` has not
@@ -18,7 +19,7 @@ use weir_types::{ClusterVersion, Generation, LogIndex, Medium, Offset, Partition
 
 use crate::fold::write_index;
 use crate::{
-    Aborts, Closed, Draft, Erasure, Extent, History, HistoryRejection, ObjectKey, Parts, Place,
+    Closed, Draft, Erasure, Extent, History, HistoryRejection, ObjectKey, ObjectRef, Parts, Place,
     ReadFailure, Revision, Root, RootName, Spans, Table,
 };
 
@@ -34,13 +35,21 @@ pub struct ErasureStep {
     pub skipped: Spans,
     /// A root, and the one that takes its place.
     pub replaces: Option<(RootName, Root)>,
+    /// If the step is one of regrouping, that is done with the ranges up to here.
+    pub regrouped: Option<LogIndex>,
 }
 
 impl History {
     pub fn erasure(&self, shard: ShardId) -> &Erasure {
         const EMPTY: Spans = Spans(Vec::new());
-        static NONE: Erasure =
-            Erasure { steps: 0, last_replacing: 0, pass: EMPTY, next_pass: EMPTY };
+        static NONE: Erasure = Erasure {
+            steps: 0,
+            last_replacing: 0,
+            pass: EMPTY,
+            next_pass: EMPTY,
+            regroups_from: LogIndex(0),
+            last_regrouped: LogIndex(0),
+        };
         self.shards.get(&shard).map_or(&NONE, |shard| &shard.erasure)
     }
 
@@ -58,9 +67,21 @@ impl History {
         extent.straddles(holding.swept).then_some(holding.swept)
     }
 
+    /// Each of the table's objects, with its extents that have not been swept.
+    pub fn unswept(&self, table: &Table) -> Vec<(ObjectRef, Vec<Extent>)> {
+        let mut entries = table.by_object();
+        for (_, extents) in &mut entries {
+            extents.retain(|extent| !self.is_swept(extent));
+        }
+        entries
+    }
+
     /// Records a step, whose generation the caller has found current.
     pub fn erase(&mut self, step: ErasureStep) -> Result<(), HistoryRejection> {
         let is_next = self.erasure(step.shard).steps.checked_add(1) == Some(step.number);
+        let is_swept_into = |it: Extent| self.is_swept(&it) || self.swept_within(&it).is_some();
+        let replacing = step.replaces.as_ref().filter(|_| step.regrouped.is_some());
+        let has_swept_records = replacing.map(|(_, new)| new.table.extents().any(is_swept_into));
         let shard = self.shards.get_mut(&step.shard).filter(|_| is_next);
         let shard = Arc::make_mut(shard.ok_or(HistoryRejection::InputsChanged)?);
         if let Some((old, new)) = step.replaces {
@@ -75,6 +96,16 @@ impl History {
         shard.erasure.steps = step.number;
         shard.erasure.pass.remove_through(step.through);
         shard.erasure.plan(&step.skipped);
+        if let Some(through) = step.regrouped {
+            let from = std::mem::replace(&mut shard.erasure.regroups_from, through);
+            if has_swept_records.is_some() {
+                shard.erasure.last_regrouped = through;
+            }
+            // No sweep has seen the new objects, and none will come back for what it has passed.
+            if has_swept_records == Some(true) {
+                shard.erasure.plan_regrouped_since(from);
+            }
+        }
         Ok(())
     }
 }
@@ -113,19 +144,16 @@ fn revise_trimming(
 ) -> Revised {
     let mut draft = draft_of(key, revision);
     let object = draft.key;
-    let copy = |draft: &mut Draft, place: Place| {
-        let copied = draft.push([place.slice(bytes, 0)]);
-        let is_sound = Place { position: place.position, ..copied } == place;
-        is_sound.then_some(copied).ok_or(ReadFailure::Corrupt(key))
-    };
+    let copy = |draft: &mut Draft, place: Place| draft.copy(key, place, place.slice(bytes, 0));
     let mut extents = Vec::new();
     for extent in live {
-        let moved = match starts.get(&extent.partition).filter(|&&it| extent.straddles(it)) {
-            Some(&start) => extent.append_from(start, bytes, &mut draft)?,
-            None => Extent { object, place: copy(&mut draft, extent.place)?, ..*extent },
-        };
-        let copy_list = |it: Aborts| copy(&mut draft, it.place).map(|place| Aborts { place, ..it });
-        extents.push(Extent { aborts: extent.aborts.map(copy_list).transpose()?, ..moved });
+        extents.push(match starts.get(&extent.partition).filter(|&&it| extent.straddles(it)) {
+            Some(&start) => {
+                let trimmed = extent.append_from(start, bytes, &mut draft)?;
+                trimmed.with_aborts_moved(|place| copy(&mut draft, place))?
+            }
+            None => extent.moved(object, |place| copy(&mut draft, place))?,
+        });
     }
     Ok((draft.close(Parts::Data(extents.clone())), extents))
 }
@@ -142,6 +170,6 @@ pub fn revise_index(
 
 fn draft_of(key: ObjectKey, revision: Revision) -> Draft {
     let mut draft = Draft::new(ObjectKey { revision, ..key });
-    draft.format = ClusterVersion::SIXTH.format_of(Medium::Bucket);
+    draft.format = draft.format.max(ClusterVersion::SIXTH.format_of(Medium::Bucket));
     draft
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_types::{ArrivalTime, BatchView, Offset, PartitionId, Timestamp};
 
+use crate::layout::EXTENT_BYTES;
 use crate::packed_extent::unpack;
 use crate::{ObjectKey, Place, ReadFailure};
 
@@ -45,6 +46,39 @@ impl Extent {
     /// Where it lies in its object.
     pub fn range(&self) -> Range<u64> {
         self.place.range()
+    }
+
+    /// Its parts of its object: the batches, and any list of aborts.
+    pub fn places(&self) -> impl Iterator<Item = Place> + use<> {
+        [self.place].into_iter().chain(self.aborts.map(|it| it.place))
+    }
+
+    /// The same records in another object, once `copy` has put each of its [`places`](Self::places) there.
+    pub(crate) fn moved<E>(
+        &self,
+        object: ObjectKey,
+        mut copy: impl FnMut(Place) -> Result<Place, E>,
+    ) -> Result<Self, E> {
+        let place = copy(self.place)?;
+        Self { object, place, ..*self }.with_aborts_moved(copy)
+    }
+
+    pub(crate) fn with_aborts_moved<E>(
+        self,
+        copy: impl FnOnce(Place) -> Result<Place, E>,
+    ) -> Result<Self, E> {
+        let aborts = self.aborts.map(|it| copy(it.place).map(|place| Aborts { place, ..it }));
+        Ok(Self { aborts: aborts.transpose()?, ..self })
+    }
+
+    /// Whether it may have been sealed in one range with the partition's `next`. A regrouped object's key
+    /// no longer says, but a range would have made one extent of two small ones.
+    pub fn may_share_a_range_with(&self, next: &Self) -> bool {
+        let (own, other) = (self.object.range, next.object.range);
+        match self.object.is_regrouped() || next.object.is_regrouped() {
+            true => other.from < own.to && self.bytes + next.bytes > EXTENT_BYTES as u64,
+            false => own == other,
+        }
     }
 
     /// Whether one GET can fetch this extent and `next` with no waste.

@@ -3,14 +3,16 @@
 //! The roots hold all that goes into the pages. So a fold reads nothing from the bucket, and
 //! the index objects of lower levels stay where they are.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_types::format::encode_versioned;
-use weir_types::{ClusterVersion, Generation, ShardId};
+use weir_types::{ClusterVersion, Generation, Medium, ShardId};
 
 use crate::history::{Fold, Root, RootName};
 use crate::object::{Closed, Draft, IndexContents, Parts};
 use crate::page::{StoredPage, live_children, point_at};
+use crate::regrouping::is_of_one_topic;
 use crate::table::Table;
 use crate::{Attempt, Extent, History, Kind, ObjectKey, ObjectRef, RangeName};
 
@@ -71,10 +73,18 @@ pub(crate) fn write_index(
     mut draft: Draft,
     below: &Table,
 ) -> (Closed, Vec<Extent>) {
+    let mut apart = BTreeSet::new();
+    if below.is_regrouped() {
+        draft.format = ClusterVersion::SEVENTH.format_of(Medium::Bucket);
+        let objects = below.by_object().into_iter();
+        apart.extend(objects.filter(|(_, all)| is_of_one_topic(all)).map(|(it, _)| it.key));
+    }
     let extents: Vec<Extent> = below.extents().collect();
     let mut pointers = Vec::new();
     for page in extents.chunk_by(|a, b| a.partition == b.partition) {
-        let place = draft.push([encode_versioned(draft.format, &StoredPage(page.to_vec()))]);
+        let is_apart = page.iter().all(|it| apart.contains(&it.object));
+        let stored = StoredPage { extents: page.to_vec(), is_apart };
+        let place = draft.push([encode_versioned(draft.format, &stored)]);
         pointers.push(point_at(page, draft.key, place));
     }
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
@@ -82,8 +92,19 @@ pub(crate) fn write_index(
     (draft.close(Parts::Index(contents)), pointers)
 }
 
-/// The roots that an index object with this table was made from, without what was swept by then.
+/// The roots that an index object with this table was made from, without what was swept by then. Ranges that
+/// have been regrouped can no longer be told apart, and make one root.
 pub fn unfold(below: &Table) -> Vec<Root> {
+    if let Some(regrouped) = below.objects().iter().find(|it| it.key.is_regrouped()) {
+        let ranges = || below.objects().iter().map(|it| it.key.range);
+        let RootName { mut range, level, attempt } = regrouped.key.into();
+        range.from = ranges().map(|it| it.from).fold(range.from, Ord::min);
+        range.to = ranges().map(|it| it.to).fold(range.to, Ord::max);
+        return vec![Root {
+            name: RootName { range, level, attempt },
+            table: below.clone().into(),
+        }];
+    }
     let name = |(object, _): &(ObjectRef, _)| RootName::from(object.key);
     let root = |part: &[(ObjectRef, Vec<Extent>)]| {
         let table = Table::of_objects(part.to_vec());

@@ -112,6 +112,8 @@ pub struct Swept {
     pub checkpoints_through: LogIndex,
     /// Where it left released extents, in objects that have live ones too. `None` before cluster version 6.
     pub left: Option<Spans>,
+    /// How far regrouping had come in the history that was swept.
+    pub regrouped: LogIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -251,14 +253,23 @@ impl History {
             let end = left.map(|extent| extent.end).fold(start.max(holding.swept), Offset::max);
             holding.end = holding.end.min(end);
         }
-        Arc::make_mut(self.shards.entry(shard).or_default()).roots = roots;
+        let shard = Arc::make_mut(self.shards.entry(shard).or_default());
+        // What has been unfolded may have gone back to its shared objects.
+        let unfolded = roots.iter().find(|root| root.name.level == 0);
+        let from = &mut shard.erasure.regroups_from;
+        *from = unfolded.map_or(*from, |root| root.name.range.from.min(*from));
+        shard.roots = roots;
     }
 
     /// For a restore that makes up some of the extents that it has lost. Their range must not be folded.
     pub fn add_to_range(&mut self, seal: &Seal) {
         let roots = &mut Arc::make_mut(self.shards.entry(seal.range.shard).or_default()).roots;
         let at = roots.partition_point(|it| it.name.range.to < seal.range.to);
-        if let Some(root) = roots.get_mut(at).filter(|it| it.name.range == seal.range) {
+        let has_it = |it: &Root| {
+            it.name.range == seal.range
+                || it.table.is_regrouped() && it.name.range.from <= seal.range.from
+        };
+        if let Some(root) = roots.get_mut(at).filter(|it| has_it(it)) {
             let objects = [root.table.objects(), seal.table.objects()].concat();
             let extents = root.table.extents().chain(seal.table.extents()).collect();
             root.table = Arc::new(crate::Table::new(objects, extents).expect("they lie in gaps"));
@@ -291,6 +302,10 @@ impl History {
         shard.roots.retain(|root| !swept.roots.contains(&root.name));
         shard.superseded.retain(|key| key.range.to > swept.checkpoints_through);
         swept.left.iter().for_each(|left| shard.erasure.plan(left));
+        // It saw the objects that those were made from, and cannot say what it has left in them.
+        if !swept.reached.is_empty() {
+            shard.erasure.plan_regrouped_since(swept.regrouped);
+        }
 
         let holdings = Arc::make_mut(&mut self.holdings);
         for &(partition, reached) in &swept.reached {

@@ -78,6 +78,8 @@ impl Attempt {
 pub enum Kind {
     /// One of a range's objects of records, by number.
     Data(u32),
+    /// Records that were regrouped by topic, named after the first. Its range is an index object's.
+    Topic(TopicId),
     Checkpoint,
     /// An index object, by level. Level 1 points at data.
     Index(u8),
@@ -90,7 +92,7 @@ pub enum Kind {
 impl Kind {
     pub fn level(self) -> u8 {
         match self {
-            Self::Data(_) | Self::Checkpoint | Self::Compacted(_) => 0,
+            Self::Data(_) | Self::Topic(_) | Self::Checkpoint | Self::Compacted(_) => 0,
             Self::CompactedIndex => 1,
             Self::Index(level) => level,
         }
@@ -127,6 +129,10 @@ impl ObjectKey {
         Self { range, attempt, kind, revision: Revision::ORIGINAL }
     }
 
+    pub fn is_regrouped(&self) -> bool {
+        matches!(self.kind, Kind::Topic(_))
+    }
+
     /// The key of every revision begins with this one.
     pub fn original(self) -> Self {
         Self { revision: Revision::ORIGINAL, ..self }
@@ -150,6 +156,7 @@ impl ObjectKey {
         let attempt = Attempt(u64::from_str_radix(field("")?, 16).ok()?);
         let kind = match field("")? {
             "data" => Kind::Data(field("")?.parse().ok()?),
+            "topic" => Kind::Topic(TopicId(field("")?.parse().ok()?)),
             "index" => Kind::Index(field("")?.parse().ok()?),
             "checkpoint" => Kind::Checkpoint,
             _ => return None,
@@ -215,6 +222,7 @@ impl fmt::Display for ObjectKey {
         f.write_str(&self.upload_prefix())?;
         match self.kind {
             Kind::Data(number) | Kind::Compacted(number) => write!(f, "data-{number}"),
+            Kind::Topic(topic) => write!(f, "topic-{topic}"),
             Kind::CompactedIndex => write!(f, "index-1"),
             Kind::Checkpoint => write!(f, "checkpoint"),
             Kind::Index(level) => write!(f, "index-{level}"),

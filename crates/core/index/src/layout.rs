@@ -23,7 +23,7 @@ use crate::packed_extent::{Guess, pack};
 use crate::{Aborts, Draft, Extent, Table};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
-const EXTENT_BYTES: usize = 1 << 20;
+pub(crate) const EXTENT_BYTES: usize = 1 << 20;
 /// A single connection to S3 carries under 100 MB/s.
 const OBJECT_BYTES: usize = 32 << 20;
 /// A partition or a topic with this much gets objects of its own. A PUT costs as much as keeping it for two days.
@@ -333,7 +333,7 @@ fn size(run: &FinishedRun) -> usize {
 }
 
 /// Groups neighbours that may go together, up to `limit`. A larger item is a group by itself.
-fn group<T>(
+pub(crate) fn group<T>(
     items: impl Iterator<Item = T>,
     limit: usize,
     size: impl Fn(&T) -> usize,

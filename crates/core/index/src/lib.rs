@@ -8,7 +8,7 @@
 //! |---|---|
 //! | what is in the bucket | `key`, `place`, `object`, `extent`, `packed_extent`, `format` |
 //! | writing a range | `layout`, `seal` |
-//! | the index | `table`, `history`, `fold`, `page`, `erasure`, `prefix`, `compaction` |
+//! | the index | `table`, `history`, `fold`, `page`, `erasure`, `regrouping`, `prefix`, `compaction` |
 //! | what can go wrong | `error` |
 //!
 //! Invariant: every byte taken from the bucket is checked against a checksum that was reached from
@@ -31,6 +31,7 @@ mod packed_extent;
 mod page;
 mod place;
 mod prefix;
+mod regrouping;
 mod seal;
 mod spans;
 mod table;
@@ -48,9 +49,10 @@ pub use key::{
 pub use layout::{Chunk, ExtentDraft, Filling, FinishedRun, Layout, RetentionClass};
 pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
 pub use packed_extent::pack_sparse;
-pub use page::{Page, live_children, open_index, open_page};
+pub use page::{Page, live_children, open_index, open_page, open_page_apart};
 pub use place::Place;
 pub use prefix::{Prefix, block_of};
+pub use regrouping::{Policy, Regrouping, TopicObject};
 pub use seal::{Fate, Pace, Progress, Seal, Upload, UploadListing};
 pub use spans::{Erasure, Spans};
 pub use table::Table;

@@ -67,8 +67,9 @@ pub struct Draft {
 
 impl Draft {
     pub fn new(key: ObjectKey) -> Self {
-        let format = ClusterVersion::FIRST.format_of(Medium::Bucket);
-        Self { key, format, pieces: Vec::new(), size: 0 }
+        let version =
+            if key.is_regrouped() { ClusterVersion::SEVENTH } else { ClusterVersion::FIRST };
+        Self { key, format: version.format_of(Medium::Bucket), pieces: Vec::new(), size: 0 }
     }
 
     /// Appends one part, made of these pieces.
@@ -86,6 +87,25 @@ impl Draft {
             length: narrow(self.size - position),
             checksum: digest.finalize() as u32,
         }
+    }
+
+    /// Appends a part of another object, if these are its bytes.
+    pub(crate) fn copy(
+        &mut self,
+        from: ObjectKey,
+        part: Place,
+        bytes: Bytes,
+    ) -> Result<Place, ReadFailure> {
+        let copied = self.push([bytes]);
+        let is_sound = Place { position: part.position, ..copied } == part;
+        is_sound.then_some(copied).ok_or(ReadFailure::Corrupt(from))
+    }
+
+    /// Where [`copy`](Self::copy) would put the part. Such a draft is good only for its name.
+    pub(crate) fn leave_room(&mut self, part: Place) -> Place {
+        let position = self.push([]).position;
+        self.size += part.length as usize;
+        Place { position, ..part }
     }
 
     /// Closes the object with its contents and trailer.

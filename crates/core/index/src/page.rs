@@ -20,7 +20,11 @@ pub type Page = Arc<[Extent]>;
 
 /// A [`Page`] as a part of its object. It is read without the object's contents, so it has a version
 /// of its own.
-pub(crate) struct StoredPage(pub Vec<Extent>);
+pub(crate) struct StoredPage {
+    pub extents: Vec<Extent>,
+    /// The index names no other topic's extent in any of their objects. It is said only among regrouped ones.
+    pub is_apart: bool,
+}
 
 /// The table's objects that no sweep has finished with.
 pub fn live_children(history: &History, table: &Table) -> Vec<Child> {
@@ -56,18 +60,23 @@ pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Exte
 
 /// The page that `pointer` points at, out of the bytes at its place.
 pub fn open_page(pointer: &Extent, bytes: &[u8]) -> Result<Page, ReadFailure> {
-    let page = decode_page(pointer.object, pointer.place, bytes)?;
-    if point_at(&page, pointer.object, pointer.place) != *pointer {
-        return Err(ReadFailure::Corrupt(pointer.object));
-    }
-    Ok(page.into())
+    open_page_apart(pointer, bytes).map(|(page, _)| page)
 }
 
-fn decode_page(key: ObjectKey, place: Place, bytes: &[u8]) -> Result<Vec<Extent>, ReadFailure> {
-    let StoredPage(page) = decode_part(key, place, bytes, decode_versioned)?;
+/// Likewise, and whether the objects that it names are known to be its topic's alone.
+pub fn open_page_apart(pointer: &Extent, bytes: &[u8]) -> Result<(Page, bool), ReadFailure> {
+    let StoredPage { extents, is_apart } = decode_page(pointer.object, pointer.place, bytes)?;
+    if point_at(&extents, pointer.object, pointer.place) != *pointer {
+        return Err(ReadFailure::Corrupt(pointer.object));
+    }
+    Ok((extents.into(), is_apart))
+}
+
+fn decode_page(key: ObjectKey, place: Place, bytes: &[u8]) -> Result<StoredPage, ReadFailure> {
+    let page: StoredPage = decode_part(key, place, bytes, decode_versioned)?;
     // Every step of a search goes down a level, so none can go round in circles.
     let goes_down = |extent: &Extent| extent.object.kind.level() < key.kind.level();
-    if page.is_empty() || !page.iter().all(goes_down) {
+    if page.extents.is_empty() || !page.extents.iter().all(goes_down) {
         return Err(ReadFailure::malformed(key));
     }
     Ok(page)
@@ -78,7 +87,7 @@ pub fn open_index(key: ObjectKey, parts: Parts, bytes: &Bytes) -> Result<Table, 
     let Parts::Index(contents) = parts else { return Err(ReadFailure::malformed(key)) };
     let mut extents = Vec::new();
     for place in contents.pages {
-        extents.extend(decode_page(key, place, &place.slice(bytes, 0))?);
+        extents.extend(decode_page(key, place, &place.slice(bytes, 0))?.extents);
     }
     Table::new(contents.children.iter().map(|child| child.object).collect(), extents)
         .ok_or(ReadFailure::malformed(key))

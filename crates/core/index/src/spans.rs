@@ -17,6 +17,10 @@ pub struct Erasure {
     /// a sweep cannot strike off what that sweep left.
     pub pass: Spans,
     pub next_pass: Spans,
+    /// Regrouping is done with the ranges up to here.
+    pub regroups_from: LogIndex,
+    /// Where that stood after the last step which wrote anything, or 0.
+    pub last_regrouped: LogIndex,
 }
 
 /// Parts of a shard's log, each `from + 1 ..= to`, sorted and apart. When there are too many, the two nearest
@@ -55,6 +59,12 @@ impl Spans {
 }
 
 impl Erasure {
+    pub(crate) fn plan_regrouped_since(&mut self, from: LogIndex) {
+        if from < self.last_regrouped {
+            self.plan(&Spans(vec![(from, self.last_regrouped)]));
+        }
+    }
+
     pub(crate) fn plan(&mut self, spans: &Spans) {
         spans.0.iter().for_each(|&(from, to)| self.next_pass.add(from, to));
         if self.pass.is_empty() {

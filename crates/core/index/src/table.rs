@@ -118,6 +118,10 @@ impl Table {
         &self.objects
     }
 
+    pub fn is_regrouped(&self) -> bool {
+        self.objects.iter().any(|it| it.key.is_regrouped())
+    }
+
     pub(crate) fn rows(&self) -> &[Row] {
         &self.rows
     }

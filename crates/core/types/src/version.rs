@@ -134,6 +134,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether shared objects are rewritten by topic.
+    pub fn regroups_history(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether erasure takes the records before a partition's start out of the extent that it lies in.
     pub fn trims_extents(self) -> bool {
         self >= Self::SEVENTH

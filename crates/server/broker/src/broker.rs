@@ -9,7 +9,10 @@ use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
-use weir_archive::{CompactionConfig, CompactionStats, MaintenanceConfig, compact};
+use weir_archive::{
+    CompactionConfig, CompactionStats, MaintenanceConfig, RegroupingConfig, RegroupingStats,
+    compact, regroup,
+};
 use weir_bucket::{S3Bucket, Uplink};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{
@@ -130,6 +133,7 @@ struct Broker<'a> {
     compaction_bucket: Arc<S3Bucket>,
     uplink: Uplink,
     compaction: Arc<std::sync::Mutex<CompactionStats>>,
+    regrouping: Arc<std::sync::Mutex<RegroupingStats>>,
     bytes_by_rack: BytesByRack,
     meters: Meters,
     stale_metadata: StaleMetadata,
@@ -169,6 +173,7 @@ impl<'a> Broker<'a> {
             compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink)),
             uplink,
             compaction: Arc::default(),
+            regrouping: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
             stale_metadata: StaleMetadata::default(),
@@ -256,6 +261,7 @@ impl<'a> Broker<'a> {
             cold_bucket: self.cold_bucket.clone(),
             compaction_bucket: self.compaction_bucket.clone(),
             compaction: self.compaction.clone(),
+            regrouping: self.regrouping.clone(),
             cold: self.cold.clone(),
             bytes_by_rack: self.bytes_by_rack.clone(),
             meters: self.meters.clone(),
@@ -356,7 +362,14 @@ impl<'a> Broker<'a> {
         });
         let this = Arc::new(maintenance::ThisBroker::new(self.node.clone(), inflating.clone()));
         let (bucket, config) = (self.compaction_bucket.clone(), compaction_config(self.settings));
-        self.pools.compaction.spawn(compact(bucket, this, config, self.compaction.clone()));
+        self.pools.compaction.spawn(compact(
+            bucket.clone(),
+            this.clone(),
+            config,
+            self.compaction.clone(),
+        ));
+        let config = regrouping_config(self.settings);
+        self.pools.compaction.spawn(regroup(bucket, this, config, self.regrouping.clone()));
         let config = maintenance_config(self.settings);
         background.spawn(maintenance::run(
             self.node.clone(),
@@ -452,6 +465,16 @@ fn compaction_config(settings: &Settings) -> CompactionConfig {
         memory_bytes: settings.compaction_memory() as usize,
         seed: rand::random(),
         ..CompactionConfig::default()
+    }
+}
+
+fn regrouping_config(settings: &Settings) -> RegroupingConfig {
+    RegroupingConfig {
+        interval: settings.tuning.chore_interval,
+        memory_bytes: settings.compaction_memory(),
+        bytes_per_s: settings.regrouping.bandwidth.0,
+        seed: rand::random(),
+        ..RegroupingConfig::default()
     }
 }
 

@@ -1,7 +1,8 @@
 //! Gives a restored catalog another revision of each object whose own a copy of the bucket lacks.
 //!
 //! Erasure moves old records into new objects, which may reach a copy after the segment that names them.
-//! What they replace stays for a backup window, so the copy has that instead.
+//! What they replace stays for a backup window, so the copy has that instead. A regrouped object has no earlier
+//! revision, but the index object above it has, and that names the shared objects.
 //!
 //! Invariant (P2): a revision is taken only if it has every record that is still wanted. If none has, the
 //! object's range is left unfolded, where `late_objects` finds that it is missing.
@@ -20,7 +21,7 @@ use weir_index::{
     open_index, unfold,
 };
 
-use crate::late_objects::{Recent, exists, is_released};
+use crate::late_objects::{Recent, exists, is_released, missing};
 use crate::stand_ins::archive_error;
 
 const DATA_READS: usize = 32;
@@ -67,6 +68,22 @@ struct Search<'a> {
 
 /// The roots to have instead, or `None` if nothing is missing.
 type Mended = Result<Option<Vec<Root>>, ArchiveError>;
+
+/// Of the ways to the records under one index object, the first that lacks the fewest.
+#[derive(Default)]
+struct Best(Option<(u64, Vec<Root>)>);
+
+impl Best {
+    fn offer(&mut self, lacking: u64, roots: Vec<Root>) {
+        if self.0.as_ref().is_none_or(|(least, _)| lacking < *least) {
+            self.0 = Some((lacking, roots));
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        matches!(self.0, Some((0, _)))
+    }
+}
 
 impl Search<'_> {
     fn mend_all<'a>(&'a self, roots: &'a [Root], doubt: Doubt) -> BoxFuture<'a, Mended> {
@@ -118,7 +135,8 @@ impl Search<'_> {
             });
             Some((other, found.collect::<Option<_>>()?))
         };
-        if let Some(other) = self.other_revision(object.key, open).await? {
+        let others = &mut self.other_revisions(object.key).await?;
+        if let Some(other) = self.next_revision(others, open).await? {
             (*object, *extents) = other;
         }
         Ok(true)
@@ -132,13 +150,22 @@ impl Search<'_> {
         if !is_recent && doubt == Doubt::None {
             return Ok(None);
         }
+        let is_in_doubt = !is_original && doubt == Doubt::Under(key.revision);
+        let mut best = Best::default();
         let failure = match read_index(self.bucket, index).await {
-            Ok(below) if !is_original && doubt == Doubt::Under(key.revision) => {
+            Ok(_) if !is_recent && !is_in_doubt => return Ok(None),
+            Ok(below) if below.is_regrouped() => {
+                let Some(mended) = self.mend_all(&unfold(&below), Doubt::Each).await? else {
+                    return Ok(None);
+                };
+                best.offer(self.lacking(&mended).await?, mended);
+                None
+            }
+            Ok(below) => {
+                let doubt = if is_in_doubt { doubt } else { Doubt::None };
                 return self.mend_all(&unfold(&below), doubt).await;
             }
-            Ok(below) if is_recent => return self.mend_all(&unfold(&below), Doubt::None).await,
-            Ok(_) => return Ok(None),
-            Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => failure,
+            Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => Some(failure),
             Err(failure) => return Err(archive_error(failure)),
         };
         // Revisions differ only in how many of each partition's first records they leave out.
@@ -150,12 +177,37 @@ impl Search<'_> {
             });
             has_all.then(|| (unfold(&below), Doubt::Under(other.key.revision)))
         };
-        let other = self.other_revision(key, open).await?;
-        match other.or_else(|| Some((self.recent.inputs_of(key.into())?, Doubt::Each))) {
-            Some((inputs, doubt)) => Ok(self.mend_all(&inputs, doubt).await?.or(Some(inputs))),
-            None if !self.recent.is_older(root.name) => Err(archive_error(failure)),
-            None => Ok(None),
+        let (others, mut inputs) =
+            (&mut self.other_revisions(key).await?, self.recent.inputs_of(key.into()));
+        while !best.is_whole() {
+            let other = self.next_revision(others, &open).await?;
+            let Some((roots, doubt)) = other.or_else(|| Some((inputs.take()?, Doubt::Each))) else {
+                break;
+            };
+            match self.mend_all(&roots, doubt).await? {
+                Some(mended) if key.kind.level() == 1 => {
+                    best.offer(self.lacking(&mended).await?, mended)
+                }
+                mended => best.offer(0, mended.unwrap_or(roots)),
+            }
         }
+        match (best.0, failure) {
+            (None, Some(failure)) if !self.recent.is_older(root.name) => {
+                Err(archive_error(failure))
+            }
+            (best, _) => Ok(best.map(|(_, roots)| roots)),
+        }
+    }
+
+    /// How many wanted offsets of these ranges lie in objects that are missing.
+    async fn lacking(&self, ranges: &[Root]) -> Result<u64, ArchiveError> {
+        let wanted = self.wanted(ranges.iter().flat_map(|root| root.table.extents()));
+        let missing = missing(self.bucket, wanted.iter().map(|it| it.object).collect()).await?;
+        Ok(wanted
+            .iter()
+            .filter(|it| missing.contains(&it.object))
+            .map(|it| it.end.0 - it.base.0)
+            .sum())
     }
 
     /// Whether `other` begins at the first record of `wanted` that has not been released, or earlier.
@@ -168,17 +220,22 @@ impl Search<'_> {
         extents.filter(|it| !is_released(it, self.catalog)).collect()
     }
 
-    /// The first that `open` takes, of the earlier ones from the newest back, and then of the later ones.
-    async fn other_revision<T>(
-        &self,
-        key: ObjectKey,
-        open: impl Fn(ObjectRef, Parts, &Bytes) -> Option<T>,
-    ) -> Result<Option<T>, ArchiveError> {
+    /// From the last: the earlier ones from the newest back, and then the later ones.
+    async fn other_revisions(&self, key: ObjectKey) -> Result<Vec<ObjectKey>, ArchiveError> {
         let (original, prefix) = (key.original(), format!("{}.", key.original()));
         let listed = retry(|| self.bucket.list(&prefix, None)).await?;
         let revised = listed.iter().filter_map(|it| ObjectKey::parse(&it.key));
         let mut others = Vec::from_iter(revised.chain([original]).filter(|&it| it != key));
         others.sort_by_key(|&it| (it < key, it));
+        Ok(others)
+    }
+
+    /// The next of those that `open` takes.
+    async fn next_revision<T>(
+        &self,
+        others: &mut Vec<ObjectKey>,
+        open: impl Fn(ObjectRef, Parts, &Bytes) -> Option<T>,
+    ) -> Result<Option<T>, ArchiveError> {
         while let Some(other) = others.pop() {
             let name = other.to_string();
             let bytes = match retry(|| self.bucket.get(&name, None)).await {

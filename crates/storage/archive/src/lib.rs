@@ -9,6 +9,7 @@
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance`, `growth` |
 //! | what every broker does for compacted topics | `compaction` |
+//! | and for topics that share objects | `regrouping` |
 //! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `late_prefixes`, `lost_markers`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -28,6 +29,7 @@ mod maintenance;
 mod other_writers;
 mod ownership;
 mod recall;
+mod regrouping;
 mod replay;
 mod restore;
 mod roll_call;
@@ -52,6 +54,7 @@ pub use other_writers::CopyWatch;
 pub use ownership::{
     Owner, check_holds_archive, has_segment, newest_segment_beyond, owner, owner_unless_down,
 };
+pub use regrouping::{RegroupingConfig, RegroupingStats, regroup};
 pub use restore::{
     archived_catalog, archived_catalog_from, bare_claim, check_not_lately_running,
     check_not_running, check_starting_point, check_unused, claim_unused, is_claimed, prepare_claim,

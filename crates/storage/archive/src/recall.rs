@@ -55,7 +55,7 @@ async fn recent_extents(
 ) -> Result<Vec<Extent>, ReadFailure> {
     let (mut found, mut ranges, mut newest) = (Vec::<Extent>::new(), 0, Timestamp::MIN);
     while let Some(extent) = unless_lost(walk.next(&Uncached(bucket)).await)? {
-        ranges += usize::from(found.last().is_none_or(|it| it.object.range != extent.object.range));
+        ranges += usize::from(found.last().is_none_or(|it| !extent.may_share_a_range_with(it)));
         newest = newest.max(extent.max_timestamp);
         let is_old = extent.max_timestamp + RETRIES_LAST < newest;
         if ranges > if is_old { LEAST_RANGES } else { MOST_RANGES }

@@ -33,6 +33,8 @@ const MIB_AT_ONCE: u32 = 32;
 const MIB_PER_STEP: u32 = 128;
 /// Index objects are read one after the other, so each counts for this much more of a step.
 const MIB_PER_INDEX_OBJECT: u32 = 3;
+/// One path down the index must leave a step room for records, however many partitions it has.
+const MOST_MIB_FOR_AN_INDEX_OBJECT: u32 = 12;
 
 /// The search for orphans finds the others again.
 const MOST_DEMANDED: usize = 50_000;
@@ -98,7 +100,15 @@ pub async fn erase<'a>(
     let erasure = history.erasure(shard);
     let number = erasure.steps.saturating_add(1);
     let (through, skipped) = (LogIndex(u64::MAX), Spans::default());
-    let step = ErasureStep { shard, generation, number, through, skipped, replaces: None };
+    let step = ErasureStep {
+        shard,
+        generation,
+        number,
+        through,
+        skipped,
+        replaces: None,
+        regrouped: None,
+    };
     let mut walk = Walk {
         bucket,
         shared,
@@ -141,7 +151,7 @@ struct Walk<'a> {
 impl Walk<'_> {
     /// `None` if nothing in or under the table was revised.
     async fn revise_table(&mut self, table: &Table) -> Option<Table> {
-        let mut entries = self.unswept(table);
+        let mut entries = self.history.unswept(table);
         let (mut outcomes, mut to_copy) = (Vec::new(), Vec::new());
         for (at, (object, live)) in entries.iter().enumerate() {
             if !self.is_due(object, live) {
@@ -177,17 +187,9 @@ impl Walk<'_> {
         is_revised.then(|| Table::of_objects(entries))
     }
 
-    fn unswept(&self, table: &Table) -> Vec<Entry> {
-        let mut entries = table.by_object();
-        for (_, extents) in &mut entries {
-            extents.retain(|extent| !self.history.is_swept(extent));
-        }
-        entries
-    }
-
     fn is_due(&self, object: &ObjectRef, live: &[Extent]) -> bool {
-        let places = live.iter().flat_map(|it| [Some(it.place), it.aborts.map(|it| it.place)]);
-        let live_bytes: u64 = places.flatten().map(|place| u64::from(place.length)).sum();
+        let places = live.iter().flat_map(Extent::places);
+        let live_bytes: u64 = places.map(|place| u64::from(place.length)).sum();
         let may_hold_more =
             object.key.kind.level() > 0 || live_bytes < object.contents.position.into();
         // A sweep will delete it sooner than a revision could take its place.
@@ -208,7 +210,9 @@ impl Walk<'_> {
             self.stop_at(object.key.range.from);
             return ControlFlow::Break(());
         }
-        self.spent_mib += mib(object);
+        let is_index = object.key.kind.level() > 0;
+        self.spent_mib +=
+            if is_index { mib(object).min(MOST_MIB_FOR_AN_INDEX_OBJECT) } else { mib(object) };
         ControlFlow::Continue(())
     }
 
@@ -226,7 +230,9 @@ impl Walk<'_> {
         let below = read_index(self.bucket, object).await?;
         let below = match self.revise_table(&below).await {
             Some(revised) => revised,
-            None if self.shared.is_demanded(object) => Table::of_objects(self.unswept(&below)),
+            None if self.shared.is_demanded(object) => {
+                Table::of_objects(self.history.unswept(&below))
+            }
             None => return Ok(None),
         };
         self.upload(revise_index(self.history, object.key, &below, self.revision)).await.map(Some)

@@ -8,6 +8,7 @@
 //! | writing | `upload`, `landings`, `fold`, `store` |
 //! | reading | `lookup`, `pages`, `read` |
 //! | letting go | `front`, `sweep`, `erasure`, `listing`, `orphan` |
+//! | rewriting by topic | `regrouping` |
 //! | checking it all | `audit` |
 //!
 //! Nothing here spawns a task, or reads a clock or randomness that it was not given, so that all
@@ -29,6 +30,7 @@ mod ninety_days;
 mod orphan;
 mod pages;
 mod read;
+mod regrouping;
 mod store;
 mod sweep;
 mod upload;
@@ -51,6 +53,7 @@ pub use lookup::{
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
 pub use read::{download_checkpoint, read_aborts, read_extent, read_once};
+pub use regrouping::{Found, Unit, find_unit, has_landed, make_objects};
 pub use store::store;
 pub use sweep::{Starts, Sweep, is_needed, sweep};
 pub use upload::{run_upload, upload};

@@ -78,6 +78,10 @@ impl<'a> Judge<'a> {
             let recorded = (self.generation, self.history.erasure(range.shard).steps);
             return (key.revision.generation, key.revision.step) > recorded;
         }
+        // An earlier generation's waits too. That cluster may go on to delete what it was made from.
+        if key.is_regrouped() {
+            return range.generation > self.generation || self.history.may_regroup(range);
+        }
         if range.generation != self.generation {
             return range.generation > self.generation;
         }

@@ -2,7 +2,8 @@
 //!
 //! An object is released when every extent in it ends at or before its partition's log start. The
 //! history remembers how far each partition has been swept, so a sweep opens only the index objects
-//! that a log start has moved through since, however deep they lie.
+//! that a log start has moved through since, however deep they lie. Where topics have been regrouped into
+//! objects of their own, and only a few are due, it reads only their pages.
 //!
 //! Invariants:
 //! - No partition is swept past an index object that cannot be read (I8). If that is lost or damaged,
@@ -10,14 +11,21 @@
 //! - An index object is deleted after all that it names. So a released one that is missing has
 //!   been dealt with, and a sweep that was cut short can simply be repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_index::{Extent, History, ObjectKey, ReadFailure, Root, RootName, Spans, Swept, Table};
+use weir_index::{
+    Extent, History, ObjectKey, ReadFailure, Revision, Root, RootName, Spans, Swept, Table,
+};
 use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::Bucket;
 use crate::orphan::leads_to;
-use crate::pages::read_index;
+use crate::pages::{read_index, read_pages};
+
+/// Topics' own pages are read if they are at most one part in this many of their index object,
+const OWN_PAGES_PART: u64 = 4;
+/// and the topics are no more than this, since each takes a GET.
+const MOST_TOPICS_BY_THEIR_PAGES: usize = 32;
 
 /// Each partition's log start, or `None` once its topic is deleted.
 pub type Starts<'a> = &'a (dyn Fn(PartitionId) -> Option<Offset> + Sync);
@@ -132,6 +140,7 @@ async fn try_sweep(
         doomed: BTreeMap::from([(0, checkpoints)]),
         left: Spans::default(),
         straddled: Vec::new(),
+        last_regrouped: history.erasure(shard).last_regrouped,
     };
     let mut roots = Vec::new();
     let more = walk.visit_roots(history.roots(shard), &mut roots).await? == Visit::OutOfBudget;
@@ -141,8 +150,8 @@ async fn try_sweep(
     let reached: Vec<_> = walk.reached.into_iter().collect();
     let doomed = lowest_level_first(walk.doomed);
     let is_idle = doomed.is_empty() && reached.is_empty() && deleted.is_empty() && roots.is_empty();
-    let swept =
-        Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(walk.left) };
+    let (left, regrouped) = (Some(walk.left), history.erasure(shard).regroups_from);
+    let swept = Swept { shard, reached, deleted, roots, checkpoints_through, left, regrouped };
     Ok((!is_idle).then_some(Sweep {
         doomed,
         swept,
@@ -191,6 +200,7 @@ struct Walk<'a> {
     /// For erasure.
     left: Spans,
     straddled: Vec<Extent>,
+    last_regrouped: LogIndex,
 }
 
 #[derive(PartialEq)]
@@ -230,17 +240,26 @@ impl Walk<'_> {
                 continue;
             }
             let released = extents.iter().all(|extent| is_released(self.starts, extent));
-            let level = object.key.kind.level();
-            if level > 0 {
+            if object.key.kind.level() > 0 {
                 if self.budget == 0 {
                     return Ok(Visit::OutOfBudget);
                 }
-                match read_index(self.bucket, &object).await {
-                    Ok(below) => {
-                        if Box::pin(self.visit(&below)).await? == Visit::OutOfBudget {
-                            return Ok(Visit::OutOfBudget);
-                        }
-                    }
+                let own = self.of_due_topics(&extents);
+                let own_bytes: u64 = own.iter().map(|it| u64::from(it.place.length)).sum();
+                let are_few = own.chunk_by(Extent::adjoins).count() <= MOST_TOPICS_BY_THEIR_PAGES
+                    && own_bytes * OWN_PAGES_PART <= object.contents.position.into();
+                let by_pages =
+                    if are_few && !released { self.visit_pages(&own).await } else { None };
+                let visit = match by_pages {
+                    Some(visit) => Ok(visit),
+                    None => match read_index(self.bucket, &object).await {
+                        Ok(below) => Ok(Box::pin(self.visit(&below)).await?),
+                        Err(why) => Err(why),
+                    },
+                };
+                match visit {
+                    Ok(Visit::Finished) => {}
+                    Ok(Visit::OutOfBudget) => return Ok(Visit::OutOfBudget),
                     // An earlier sweep deleted it, and so all under it, but was cut short.
                     Err(ReadFailure::Missing(_)) if released => {}
                     Err(why) => {
@@ -248,23 +267,73 @@ impl Walk<'_> {
                         return Err(Stuck { why, partitions: partitions.collect() });
                     }
                 }
-                if level == 1 {
-                    self.budget -= 1;
-                }
             }
-            self.reached.extend(reaches);
-            let ends_within = |it: &&Extent| self.reach(it).is_some_and(|(_, end)| end < it.end);
-            let straddled =
-                Vec::from_iter(extents.iter().filter(|_| level == 0).filter(ends_within));
-            self.straddled.extend(straddled);
-            let is_left = |it: &Extent| self.reach(it).is_some() && is_released(self.starts, it);
-            if released {
-                self.doom(object.key);
-            } else if level == 0 && extents.iter().any(is_left) {
-                self.left.add(object.key.range.from, object.key.range.to);
-            }
+            self.finish(object.key, &extents, released);
         }
         Ok(Visit::Finished)
+    }
+
+    /// Likewise under an index object's pointers, which are all that it has of their topics. `None` if that is
+    /// not enough to tell, and the whole object must be read. What it has done by then still holds.
+    ///
+    /// It cannot tell that an index object is released. One that these topics alone kept becomes an orphan.
+    async fn visit_pages(&mut self, pointers: &[Extent]) -> Option<Visit> {
+        let index = pointers[0].object;
+        let names_data = index.kind.level() == 1;
+        if index.range.from >= self.last_regrouped
+            || names_data && index.revision == Revision::ORIGINAL
+        {
+            return None;
+        }
+        let (extents, is_apart) = read_pages(self.bucket, pointers).await.ok()?;
+        if names_data && !is_apart {
+            return None;
+        }
+        let mut objects = BTreeMap::<_, Vec<_>>::new();
+        for extent in extents {
+            objects.entry((extent.object.range.from, extent.object)).or_default().push(extent);
+        }
+        objects.retain(|_, extents| extents.iter().any(|it| self.reach(it).is_some()));
+        for ((_, key), extents) in objects {
+            if key.kind.level() > 0 {
+                let own = self.of_due_topics(&extents);
+                if self.budget == 0 || Box::pin(self.visit_pages(&own)).await? == Visit::OutOfBudget
+                {
+                    return Some(Visit::OutOfBudget);
+                }
+            }
+            let released = names_data && extents.iter().all(|it| is_released(self.starts, it));
+            self.finish(key, &extents, released);
+        }
+        Some(Visit::Finished)
+    }
+
+    /// The pointers of every topic that has something due under one of them.
+    fn of_due_topics(&self, pointers: &[Extent]) -> Vec<Extent> {
+        let due = pointers.iter().filter(|it| self.reach(it).is_some());
+        let topics = BTreeSet::from_iter(due.map(|it| it.partition.topic));
+        pointers.iter().filter(|it| topics.contains(&it.partition.topic)).copied().collect()
+    }
+
+    /// For an object with something due in it, once all under it has been visited.
+    fn finish(&mut self, key: ObjectKey, extents: &[Extent], released: bool) {
+        let level = key.kind.level();
+        if level == 1 {
+            self.budget -= 1;
+        }
+        for (partition, end) in Vec::from_iter(extents.iter().filter_map(|it| self.reach(it))) {
+            let reached = self.reached.entry(partition).or_default();
+            *reached = end.max(*reached);
+        }
+        let ends_within = |it: &&Extent| self.reach(it).is_some_and(|(_, end)| end < it.end);
+        let straddled = Vec::from_iter(extents.iter().filter(|_| level == 0).filter(ends_within));
+        self.straddled.extend(straddled);
+        let is_left = |it: &Extent| self.reach(it).is_some() && is_released(self.starts, it);
+        if released {
+            self.doom(key);
+        } else if level == 0 && extents.iter().any(is_left) {
+            self.left.add(key.range.from, key.range.to);
+        }
     }
 
     /// How far the extent's partition is swept once it has been visited, if any of it is due.

@@ -1,9 +1,10 @@
-//! The rewriting of shared objects by topic, as `journal/rewriting-history-by-topic.md` designs it. It is not built.
+//! The rewriting of shared objects by topic, beside erasure, sweeps and a copy of the bucket that lags.
 //!
 //! One root has two ranges, each of which is an object with an extent of two topics. Two workers race, and either
 //! may pause or crash at any step. Each regroups the root by topic, or erases from one object as a revision does.
-//! One topic may be released and swept meanwhile, and the catalog may lose all that is not archived.
-//! Left out: copies of the bucket, generations, moves and the backup window.
+//! A topic or a range is released and swept meanwhile, and the catalog may lose all that is not archived. A copy
+//! of the bucket may lack whatever was written since the horizon, and has every deletion.
+//! Left out: generations, moves, folds and compaction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,25 +12,28 @@ use stateright::{Model, Property};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A root is replaced only by one that was made from it.
-    SameRootOnly,
-    /// A worker reads only what is archived.
-    ArchivedInput,
-    /// Deletion goes by an archived catalog.
-    ArchivedProof,
-    /// An object that was made from the present root or a later one stays, since it may yet be recorded.
+    /// A step is recorded only on top of the one that it was made from.
+    NextStepOnly,
+    /// Deletion goes by the horizon.
+    HorizonsProof,
+    /// An object that may yet be recorded stays.
     SparePending,
-    /// If a sweep has ended since the worker read its input, the new root is swept again.
-    SweepAgain,
+    /// If a sweep has been into the root, what regrouping records gets a pass of erasure.
+    EraseAfterASweep,
+    /// So it does if a sweep that began before it is recorded after it.
+    EraseAfterALateSweep,
+    /// A restore that lacks a regrouped object takes an earlier revision of the index.
+    RestoreGoesBack,
 }
 
 impl Rule {
-    pub const ALL: [Self; 5] = [
-        Self::SameRootOnly,
-        Self::ArchivedInput,
-        Self::ArchivedProof,
+    pub const ALL: [Self; 6] = [
+        Self::NextStepOnly,
+        Self::HorizonsProof,
         Self::SparePending,
-        Self::SweepAgain,
+        Self::EraseAfterASweep,
+        Self::EraseAfterALateSweep,
+        Self::RestoreGoesBack,
     ];
 }
 
@@ -39,57 +43,79 @@ pub struct Regrouping {
     pub without: Vec<Rule>,
 }
 
-/// The topic that may be released.
-const DOOMED: u8 = 0;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Extent {
     topic: u8,
     range: u8,
 }
 
+/// What is released: the first topic, as by a purge, or the first range, as by retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Release {
+    Topic,
+    Range,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
-    Sealed { range: u8 },
-    Rewritten { from_revision: u8, attempt: u8, part: u8 },
+    Sealed {
+        range: u8,
+    },
+    /// It is named after what it holds, so that tries share it.
+    Regrouped {
+        topic: u8,
+        extents: usize,
+    },
+    Revised {
+        step: u8,
+        attempt: u8,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Root {
-    revision: u8,
+    steps: u8,
+    is_regrouped: bool,
     places: BTreeMap<Extent, Key>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Catalog {
     root: Root,
-    is_released: bool,
+    released: Option<Release>,
     is_swept: bool,
-    /// A sweep has left released extents in the bucket, and no pass has yet found them all gone.
+    /// No pass has found the swept extents gone since one was planned.
     wants_erasure: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Proposal {
-    root: Root,
-    input_was_swept: bool,
+/// A sweep that has deleted, and is yet to be recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Swept {
+    has_left_some: bool,
+    saw_regrouped: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     bucket: BTreeMap<Key, BTreeSet<Extent>>,
+    /// Those that were written since the horizon.
+    young: BTreeSet<Key>,
     catalog: Catalog,
     archived: Catalog,
-    workers: [Option<Proposal>; 2],
+    horizon: Catalog,
+    workers: [Option<Root>; 2],
+    sweep: Option<Swept>,
     attempts: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Release,
+    Release(Release),
     Sweep,
+    RecordSweep,
     EndErasure,
     Archive,
+    PassAWindow,
     LoseTheUnarchived,
     Regroup(usize),
     Erase(usize, Key),
@@ -103,46 +129,72 @@ fn all_extents() -> impl Iterator<Item = Extent> {
 
 impl Catalog {
     fn needs(&self, extent: &Extent) -> bool {
-        !(self.is_released && extent.topic == DOOMED)
+        match self.released {
+            Some(Release::Topic) => extent.topic > 0,
+            Some(Release::Range) => extent.range > 0,
+            None => true,
+        }
     }
 
+    fn is_unswept(&self, extent: &Extent) -> bool {
+        !self.is_swept || self.needs(extent)
+    }
+
+    /// An object in which all has been swept is an orphan, though the index lists it.
     fn names(&self, key: Key) -> bool {
-        self.root.places.values().any(|&it| it == key)
+        self.root.places.iter().any(|(extent, &it)| it == key && self.is_unswept(extent))
+    }
+
+    fn may_record(&self, key: Key) -> bool {
+        match key {
+            Key::Sealed { .. } => false,
+            Key::Regrouped { .. } => !self.root.is_regrouped,
+            Key::Revised { step, .. } => step > self.root.steps,
+        }
     }
 }
 
 impl World {
-    fn has(&self, catalog: &Catalog, extent: &Extent) -> bool {
-        let object = catalog.root.places.get(extent).and_then(|key| self.bucket.get(key));
+    fn has(&self, root: &Root, extent: &Extent) -> bool {
+        let object = root.places.get(extent).and_then(|key| self.bucket.get(key));
         object.is_some_and(|it| it.contains(extent))
     }
 
-    /// Whether an object that the catalog names, and that is therefore no orphan, has the doomed topic's records.
-    fn keeps_the_doomed(&self) -> bool {
-        let mut named = self.bucket.iter().filter(|(key, _)| self.catalog.names(**key));
-        named.any(|(_, extents)| extents.iter().any(|it| it.topic == DOOMED))
+    /// Whether a copy that lacks all that is young has what the archive needs, by way of this root.
+    fn copy_is_whole(&self, root: &Root) -> bool {
+        let mut needed = all_extents().filter(|it| self.archived.needs(it));
+        needed.all(|it| self.has(root, &it) && !self.young.contains(&root.places[&it]))
     }
 
-    /// Copies the needed extents of the chosen objects, each into the part that is given. `None` if one is missing.
+    /// Whether an object that the catalog names has records that are released.
+    fn keeps_the_released(&self, catalog: &Catalog) -> bool {
+        let mut named = self.bucket.iter().filter(|(key, _)| catalog.names(**key));
+        named.any(|(_, extents)| extents.iter().any(|it| !catalog.needs(it)))
+    }
+
+    /// Copies the unswept extents of the chosen objects. `None` if one is missing.
     fn rewrite(
         &mut self,
-        input: &Catalog,
         is_chosen: impl Fn(Key) -> bool,
-        part_of: impl Fn(Extent) -> u8,
-    ) -> Option<Proposal> {
-        let (from_revision, attempt) = (input.root.revision, self.attempts);
-        let mut root = Root { revision: from_revision + 1, ..input.root.clone() };
+        into: impl Fn(Extent) -> Key,
+    ) -> Option<Root> {
+        let input = self.archived.clone();
+        let mut root = Root { steps: input.root.steps + 1, ..input.root.clone() };
+        let before = self.clone();
         for (&extent, _) in input.root.places.iter().filter(|(_, key)| is_chosen(**key)) {
             root.places.remove(&extent);
-            if input.needs(&extent) {
-                self.has(input, &extent).then_some(())?;
-                let key = Key::Rewritten { from_revision, attempt, part: part_of(extent) };
-                self.bucket.entry(key).or_default().insert(extent);
+            if input.is_unswept(&extent) {
+                let key = into(extent);
+                if !before.bucket.contains_key(&key) {
+                    before.has(&input.root, &extent).then_some(())?;
+                    self.bucket.entry(key).or_default().insert(extent);
+                    self.young.insert(key);
+                }
                 root.places.insert(extent, key);
             }
         }
         self.attempts += 1;
-        Some(Proposal { root, input_was_swept: input.is_swept })
+        Some(root)
     }
 }
 
@@ -157,20 +209,14 @@ impl Model for Regrouping {
             world.bucket.entry(key).or_default().insert(extent);
             world.catalog.root.places.insert(extent, key);
         }
-        vec![World { archived: world.catalog.clone(), ..world }]
+        vec![World { archived: world.catalog.clone(), horizon: world.catalog.clone(), ..world }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([
-            Release,
-            Sweep,
-            EndErasure,
-            Archive,
-            LoseTheUnarchived,
-            Record(0),
-            Record(1),
-        ]);
+        steps.extend([self::Release::Topic, self::Release::Range].map(Release));
+        steps.extend([Sweep, RecordSweep, EndErasure, Archive, PassAWindow, LoseTheUnarchived]);
+        steps.extend([Record(0), Record(1)]);
         steps.extend(world.bucket.keys().copied().map(DeleteOrphan));
         for worker in (0..2).filter(|_| world.attempts < self.attempts) {
             steps.push(Regroup(worker));
@@ -181,43 +227,64 @@ impl Model for Regrouping {
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
         let mut world = before.clone();
         let keeps = |rule| !self.without.contains(&rule);
-        let archived_if = |rule| if keeps(rule) { &before.archived } else { &before.catalog };
-        let (input, proof) = (archived_if(Rule::ArchivedInput), archived_if(Rule::ArchivedProof));
+        let World { catalog, archived, .. } = before;
+        let proof = if keeps(Rule::HorizonsProof) { &before.horizon } else { archived };
         match step {
-            Step::Release => world.catalog.is_released = true,
+            Step::Release(what) => _ = world.catalog.released.get_or_insert(what),
             Step::Sweep => {
-                (proof.is_released && !before.catalog.is_swept).then_some(())?;
+                (proof.released.is_some() && !archived.is_swept).then_some(())?;
                 world
                     .bucket
-                    .retain(|key, it| !proof.names(*key) || it.iter().any(|it| proof.needs(it)));
-                world.catalog.is_swept = true;
-                world.catalog.wants_erasure = world.keeps_the_doomed();
+                    .retain(|key, it| !archived.names(*key) || it.iter().any(|it| proof.needs(it)));
+                let has_left_some = world.keeps_the_released(archived);
+                world.sweep =
+                    Some(Swept { has_left_some, saw_regrouped: archived.root.is_regrouped });
             }
-            Step::EndErasure => world.catalog.wants_erasure &= before.keeps_the_doomed(),
-            Step::Archive => world.archived = before.catalog.clone(),
-            Step::LoseTheUnarchived => world.catalog = before.archived.clone(),
+            Step::RecordSweep => {
+                let Swept { has_left_some, saw_regrouped } = world.sweep.take()?;
+                let is_late = catalog.root.is_regrouped && !saw_regrouped;
+                world.catalog.is_swept = true;
+                world.catalog.wants_erasure |=
+                    has_left_some || is_late && keeps(Rule::EraseAfterALateSweep);
+            }
+            Step::EndErasure => world.catalog.wants_erasure &= before.keeps_the_released(catalog),
+            Step::Archive => world.archived = catalog.clone(),
+            Step::PassAWindow => (world.horizon, world.young) = (archived.clone(), BTreeSet::new()),
+            Step::LoseTheUnarchived => world.catalog = archived.clone(),
             Step::Regroup(worker) => {
-                world.workers[worker] = Some(world.rewrite(input, |_| true, |it| it.topic)?);
+                (!archived.root.is_regrouped).then_some(())?;
+                let count = |topic| {
+                    all_extents().filter(|it| it.topic == topic && archived.is_unswept(it)).count()
+                };
+                let into = |Extent { topic, .. }| Key::Regrouped { topic, extents: count(topic) };
+                world.workers[worker] =
+                    Some(Root { is_regrouped: true, ..world.rewrite(|_| true, into)? });
             }
             Step::Erase(worker, key) => {
-                (input.wants_erasure && input.names(key)).then_some(())?;
-                world.workers[worker] = Some(world.rewrite(input, |it| it == key, |_| 0)?);
+                (archived.wants_erasure && archived.names(key)).then_some(())?;
+                let revised =
+                    Key::Revised { step: archived.root.steps + 1, attempt: before.attempts };
+                world.workers[worker] = Some(world.rewrite(|it| it == key, |_| revised)?);
             }
             Step::Record(worker) => {
-                let Proposal { root, input_was_swept } = world.workers[worker].take()?;
-                if root.revision == before.catalog.root.revision + 1 || !keeps(Rule::SameRootOnly) {
+                let root = world.workers[worker].take()?;
+                if root.steps == catalog.root.steps + 1 || !keeps(Rule::NextStepOnly) {
+                    let regroups = root.is_regrouped && !catalog.root.is_regrouped;
+                    world.catalog.wants_erasure |=
+                        regroups && catalog.is_swept && keeps(Rule::EraseAfterASweep);
                     world.catalog.root = root;
-                    world.catalog.is_swept &= input_was_swept || !keeps(Rule::SweepAgain);
                 }
             }
             Step::DeleteOrphan(key) => {
-                let is_pending = matches!(key, Key::Rewritten { from_revision, .. }
-                    if from_revision >= proof.root.revision && keeps(Rule::SparePending));
-                if !is_pending && !proof.names(key) {
+                let stays =
+                    |it: &Catalog| it.names(key) || it.may_record(key) && keeps(Rule::SparePending);
+                if !stays(archived) && !stays(proof) {
                     world.bucket.remove(&key);
                 }
             }
         }
+        let World { young, bucket, .. } = &mut world;
+        young.retain(|key| bucket.contains_key(key));
         (world != *before).then_some(world)
     }
 
@@ -227,18 +294,28 @@ impl Model for Regrouping {
                 "the cluster, and a restore, has every record (P1, P2)",
                 |_, w: &World| {
                     let is_whole =
-                        |it: &Catalog| all_extents().all(|e| !it.needs(&e) || w.has(it, &e));
+                        |it: &Catalog| all_extents().all(|e| !it.needs(&e) || w.has(&it.root, &e));
                     is_whole(&w.catalog) && is_whole(&w.archived)
+                },
+            ),
+            Property::always(
+                "so has a restore from a copy that lags (P2)",
+                |model: &Self, w: &World| {
+                    let goes_back = !model.without.contains(&Rule::RestoreGoesBack);
+                    w.copy_is_whole(&w.archived.root)
+                        || goes_back && w.copy_is_whole(&w.horizon.root)
                 },
             ),
             Property::always(
                 "what is released is gone, or something is to remove it",
                 |_, w: &World| {
-                    !w.catalog.is_swept || w.catalog.wants_erasure || !w.keeps_the_doomed()
+                    !w.catalog.is_swept
+                        || w.catalog.wants_erasure
+                        || !w.keeps_the_released(&w.catalog)
                 },
             ),
             Property::sometimes("only one topic's own object is left", |_, w: &World| {
-                w.bucket.len() == 1
+                matches!(Vec::from_iter(w.bucket.keys())[..], [Key::Regrouped { .. }])
             }),
         ]
     }

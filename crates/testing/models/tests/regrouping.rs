@@ -4,7 +4,8 @@ use weir_models::explore;
 use weir_models::regrouping::{Regrouping, Rule};
 
 #[test]
-fn racing_rewrites_a_sweep_and_a_lost_catalog_lose_no_record_and_keep_no_erased_one() {
+fn racing_rewrites_a_sweep_a_lost_catalog_and_a_lagging_copy_lose_no_record_and_keep_no_erased_one()
+{
     let finding = explore(Regrouping { attempts: 3, without: Vec::new() }, 2, false);
     println!("{} states", finding.states);
     assert!(finding.counterexample.is_none() && finding.unreached.is_empty(), "{finding:#?}");

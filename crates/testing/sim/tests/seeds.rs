@@ -26,6 +26,7 @@ fn every_promise_holds_through_hundreds_of_storms() {
     assert!(counts.follower_reads > SEEDS * 2, "followers served little: {counts:?}");
     assert!(counts.partitions_granted > SEEDS, "consumer groups did little: {counts:?}");
     assert!(counts.extents_moved_by_erasure > SEEDS, "little was erased: {counts:?}");
+    assert!(counts.extents_regrouped > SEEDS, "little was regrouped: {counts:?}");
     assert!(counts.upgrades > SEEDS / 10, "few clusters were upgraded: {counts:?}");
 }
 
@@ -152,6 +153,7 @@ fn every_backup_is_whole_and_every_promise_holds_in_a_new_era() {
     let failures = failures.join("\n");
     assert!(failures.is_empty(), "`weir-sim replay --backed-up SEED` shows each:\n{failures}");
     assert!(counts.backups > SEEDS / 8, "few backups were made: {counts:?}");
+    assert!(counts.backups_without_regrouped > 0, "no copy lacked a regrouped object: {counts:?}");
 }
 
 #[test]

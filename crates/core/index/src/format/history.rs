@@ -225,7 +225,7 @@ impl Format for Swept {
     type Proto = proto::Swept;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { shard, reached, deleted, roots, checkpoints_through, left } = self;
+        let Self { shard, reached, deleted, roots, checkpoints_through, left, regrouped } = self;
         proto::Swept {
             shard: shard.to_proto(),
             partitions: Some(pack_partitions(reached.iter().map(|&(partition, _)| partition))),
@@ -234,6 +234,7 @@ impl Format for Swept {
             roots: roots.to_proto(),
             checkpoints_through: checkpoints_through.to_proto(),
             left: left.to_proto(),
+            regrouped_index: regrouped.to_proto(),
         }
     }
 
@@ -248,6 +249,7 @@ impl Format for Swept {
             roots: live(proto.roots)?,
             checkpoints_through: live(proto.checkpoints_through)?,
             left: live(proto.left)?,
+            regrouped: live(proto.regrouped_index)?,
         })
     }
 }
@@ -270,12 +272,14 @@ impl Format for Erasure {
     type Proto = proto::Erasure;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { steps, last_replacing, pass, next_pass } = self;
+        let Self { steps, last_replacing, pass, next_pass, regroups_from, last_regrouped } = self;
         proto::Erasure {
             steps: *steps,
             last_replacing_step: *last_replacing,
             pass: Some(pass.to_proto()),
             next_pass: Some(next_pass.to_proto()),
+            regroups_from_index: regroups_from.to_proto(),
+            last_regrouped_index: last_regrouped.to_proto(),
         }
     }
 
@@ -285,6 +289,8 @@ impl Format for Erasure {
             last_replacing: proto.last_replacing_step,
             pass: live(proto.pass.unwrap_or_default())?,
             next_pass: live(proto.next_pass.unwrap_or_default())?,
+            regroups_from: live(proto.regroups_from_index)?,
+            last_regrouped: live(proto.last_regrouped_index)?,
         })
     }
 }
@@ -293,13 +299,14 @@ impl Format for ErasureStep {
     type Proto = proto::ErasureStep;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { shard, generation, number, through, skipped, replaces } = self;
+        let Self { shard, generation, number, through, skipped, replaces, regrouped } = self;
         proto::ErasureStep {
             shard: shard.to_proto(),
             generation: generation.to_proto(),
             number: *number,
             through_index: through.to_proto(),
             skipped: Some(skipped.to_proto()),
+            regrouped_index: regrouped.to_proto(),
             old_root: replaces.as_ref().map(|(old, _)| old.to_proto()),
             new_root: replaces.as_ref().map(|(_, new)| new.to_proto()),
         }
@@ -312,6 +319,7 @@ impl Format for ErasureStep {
             number: proto.number,
             through: live(proto.through_index)?,
             skipped: required(proto.skipped)?,
+            regrouped: live(proto.regrouped_index)?,
             replaces: match (proto.old_root, proto.new_root) {
                 (None, None) => None,
                 (old, new) => Some((required(old)?, required(new)?)),

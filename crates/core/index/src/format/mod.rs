@@ -17,7 +17,7 @@ use weir_proto::records::Unit;
 use weir_proto::tier as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{Aborted, Offset, ProducerId, format_as_inner};
+use weir_types::{Aborted, Offset, ProducerId, TopicId, format_as_inner};
 
 use self::columns::{deltas, pack_places, pack_rows, rows_in, sums, unpack_places, unpack_rows};
 use crate::aborts::AbortList;
@@ -63,6 +63,7 @@ impl Format for ObjectKey {
         let Self { range, attempt, kind, revision } = self;
         let kind = match *kind {
             Kind::Data(number) => Stored::DataNumber(number),
+            Kind::Topic(topic) => Stored::Topic(topic.0),
             Kind::Checkpoint => Stored::Checkpoint(Unit {}),
             Kind::Index(level) => Stored::IndexLevel(level.into()),
             Kind::Compacted(number) => Stored::CompactedNumber(number),
@@ -77,6 +78,7 @@ impl Format for ObjectKey {
         use proto::object_key::Kind as Stored;
         let kind = match proto.kind.ok_or(Malformed)? {
             Stored::DataNumber(number) => Kind::Data(number),
+            Stored::Topic(topic) => Kind::Topic(TopicId(topic)),
             Stored::Checkpoint(Unit {}) => Kind::Checkpoint,
             Stored::IndexLevel(0) => return Err(Malformed),
             Stored::IndexLevel(level) => Kind::Index(live(level)?),
@@ -205,12 +207,13 @@ impl Format for StoredPage {
             });
             Row::new(extent, *number)
         };
-        let rows: Vec<_> = self.0.iter().map(row).collect();
-        proto::Page { objects, extents: Some(pack_rows(&rows)) }
+        let rows: Vec<_> = self.extents.iter().map(row).collect();
+        proto::Page { objects, extents: Some(pack_rows(&rows)), is_apart: self.is_apart }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        extents_in(&live::<Vec<_>>(proto.objects)?, proto.extents).map(Self)
+        let extents = extents_in(&live::<Vec<_>>(proto.objects)?, proto.extents)?;
+        Ok(Self { extents, is_apart: proto.is_apart })
     }
 }
 

@@ -110,6 +110,7 @@ fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
         roots: inputs,
         checkpoints_through: LogIndex(5_000),
         left: None,
+        regrouped: LogIndex(0),
     };
     check_sample("tier/swept", &swept);
     check_erasure(swept);
@@ -127,9 +128,17 @@ fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
 
 fn check_erasure(swept: Swept) {
     let spans = |from| Spans(vec![(LogIndex(from), RANGE.from), (RANGE.to, LogIndex(7_000))]);
-    check_sample("tier/swept-leaving", &Swept { left: Some(spans(1)), ..swept });
-    let erasure = Erasure { steps: 9, last_replacing: 8, pass: spans(2), next_pass: spans(3) };
+    check_sample("tier/swept-leaving", &Swept { left: Some(spans(1)), ..swept.clone() });
+    check_sample("tier/swept-after-regrouping", &Swept { regrouped: RANGE.from, ..swept });
+    let (pass, next_pass) = (spans(2), spans(3));
+    let erasure = Erasure { steps: 9, last_replacing: 8, pass, next_pass, ..Erasure::default() };
     check_sample("tier/erasure", &erasure);
+    let regrouping = Erasure { regroups_from: RANGE.to, last_regrouped: RANGE.from, ..erasure };
+    check_sample("tier/erasure-with-regrouping", &regrouping);
+    let regrouped = object(Kind::Topic(TopicId(12))).key;
+    assert!(regrouped.to_string().ends_with(".topic-12"));
+    assert_eq!(ObjectKey::parse(&regrouped.to_string()), Some(regrouped));
+    check_sample("tier/regrouped-key", &regrouped);
     let revision = Revision { generation: Generation(3), step: 10, nonce: 0xfeed_f00d };
     check_sample("tier/revised-key", &ObjectKey { revision, ..object(DATA[0]).key });
     let step = ErasureStep {
@@ -139,8 +148,10 @@ fn check_erasure(swept: Swept) {
         through: RANGE.to,
         skipped: spans(4),
         replaces: Some((RootName { attempt: Attempt(76), ..root(DATA).name }, root(DATA))),
+        regrouped: None,
     };
     check_sample("tier/erasure-step", &step);
+    check_sample("tier/regrouping-step", &ErasureStep { regrouped: Some(RANGE.to), ..step });
 }
 
 #[test]
@@ -196,10 +207,16 @@ fn what_an_object_holds_keeps_its_encoding() {
     let index = IndexContents { children: DATA.map(child).to_vec(), pages: vec![PLACE] };
     check_sample("tier/index-contents", &contents(Kind::Index(1), Parts::Index(index)));
 
-    let page = StoredPage(DATA.map(|kind| extent(1, kind)).to_vec());
-    let format = Draft::new(object(Kind::Index(1)).key).format;
-    for stored in check_sample_bytes("tier/page", &encode_versioned(format, &page)) {
-        assert_eq!(decode_versioned::<StoredPage>(Medium::Bucket, &stored).unwrap().0, page.0);
+    for (name, kinds, is_apart) in
+        [("page", DATA, false), ("page-apart", [Kind::Topic(TopicId(1)); 2], true)]
+    {
+        let page = StoredPage { extents: kinds.map(|kind| extent(1, kind)).to_vec(), is_apart };
+        let format = Draft::new(object(kinds[0]).key).format;
+        for stored in check_sample_bytes(&format!("tier/{name}"), &encode_versioned(format, &page))
+        {
+            let read: StoredPage = decode_versioned(Medium::Bucket, &stored).unwrap();
+            assert_eq!((&read.extents, read.is_apart), (&page.extents, is_apart));
+        }
     }
 }
 

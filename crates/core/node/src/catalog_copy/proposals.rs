@@ -100,6 +100,10 @@ impl Proposals {
         let is_large = match &command {
             Command::Seal(seal) => seal.extents().nth(EXTENTS_AT_ONCE).is_some(),
             Command::Fold(fold) => fold.root().table.extents().nth(EXTENTS_AT_ONCE).is_some(),
+            Command::Erase(step) => step
+                .replaces
+                .iter()
+                .any(|(_, it)| it.table.extents().nth(EXTENTS_AT_ONCE).is_some()),
             _ => false,
         };
         let proposal = Proposal { id, command };

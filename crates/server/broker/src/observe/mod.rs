@@ -82,6 +82,7 @@ pub(crate) struct Parts {
     pub cold: ColdReader,
     pub compaction_bucket: Arc<S3Bucket>,
     pub compaction: Arc<std::sync::Mutex<weir_archive::CompactionStats>>,
+    pub regrouping: Arc<std::sync::Mutex<weir_archive::RegroupingStats>>,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
     pub accounts: Accounts,

@@ -5,7 +5,7 @@
 //! | an eighth, or `cold.memory` | cold reads |
 //! | a sixteenth | the log's segment map |
 //! | a sixteenth | what has bounds of its own: connections, queues, ledgers and the catalog |
-//! | the rest | the shards' entries and tails; without a backlog, compaction's keys take up to a sixteenth of the whole |
+//! | the rest | the shards' entries and tails; without a backlog, compaction's keys and regrouping's records each take up to a sixteenth of the whole |
 
 use std::sync::LazyLock;
 

@@ -75,6 +75,8 @@ pub struct Settings {
     pub seal: Seal,
     /// Copying the bucket.
     pub backup: Backup,
+    /// The rewriting of shared objects by topic.
+    pub regrouping: Regrouping,
     /// Reading records from the bucket.
     pub cold: Cold,
     /// Replacing the replicas of a broker that is gone.
@@ -136,6 +138,20 @@ pub struct Backup {
 impl Default for Backup {
     fn default() -> Self {
         Self { window: weir_archive::MaintenanceConfig::default().backup_window }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
+#[serde(default, deny_unknown_fields)]
+pub struct Regrouping {
+    /// The most that this broker copies in a second, to give small topics objects of their own. With 0,
+    /// whatever its shards seal meanwhile stays in shared objects for good.
+    pub bandwidth: ByteSize,
+}
+
+impl Default for Regrouping {
+    fn default() -> Self {
+        Self { bandwidth: ByteSize(weir_archive::RegroupingConfig::default().bytes_per_s) }
     }
 }
 

@@ -47,6 +47,7 @@ pub fn settings_reference() -> String {
     text += &section::<LogSettings>("log");
     text += &section::<Seal>("seal");
     text += &section::<Backup>("backup");
+    text += &section::<super::Regrouping>("regrouping");
     text += &section::<Cold>("cold");
     text += &section::<RepairSettings>("repair");
     text += &section::<Balance>("balance");

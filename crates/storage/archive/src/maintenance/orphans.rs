@@ -1,4 +1,4 @@
-//! Deletes the objects that were uploaded and can never be recorded, and those that erasure has replaced.
+//! Deletes the objects that were uploaded and can never be recorded, and those that erasure or regrouping has replaced.
 //!
 //! A listing only suggests where to look: each key is judged against an archived catalog (I8), and
 //! one that cannot be judged is left alone. The listing repeats for ever, because a PUT can land
@@ -109,9 +109,9 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
     }
     // No earlier generation deletes a revision of this one's.
     for (shard, spans) in at_risk {
-        let (reached, deleted, roots, checkpoints_through) = Default::default();
-        let swept =
-            Swept { shard, reached, deleted, roots, checkpoints_through, left: Some(spans) };
+        let (reached, deleted, roots, checkpoints_through, regrouped) = Default::default();
+        let left = Some(spans);
+        let swept = Swept { shard, reached, deleted, roots, checkpoints_through, left, regrouped };
         maintenance.broker.propose(Command::Swept(swept)).await;
     }
     // Keys that deletion has taken since the listing count as orphans. Over a slow bucket those take minutes.

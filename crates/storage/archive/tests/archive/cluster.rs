@@ -12,11 +12,12 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use weir_archive::{
-    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain, restore,
+    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, RegroupingConfig,
+    RegroupingStats, compact, maintain, regroup, restore,
 };
 use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection};
-use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName, Seal};
+use weir_index::{Attempt, Chunk, Filling, FinishedRun, Layout, RangeName, Seal};
 use weir_types::{
     BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Offset,
     PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
@@ -41,6 +42,10 @@ pub struct Cluster {
     last_era: Arc<Mutex<Era>>,
     /// Each of one record.
     pub batches_per_run: u64,
+    /// As if its ranges filled quickly, so that even a few topics share an object.
+    pub shares_objects: bool,
+    pub regrouping: RegroupingConfig,
+    pub regrouped: Arc<Mutex<RegroupingStats>>,
     /// So many offsets, as those do that a revival saves beyond its hole.
     pub records_skip: u64,
     /// Records have one of so many keys, and every eighth is a tombstone.
@@ -115,6 +120,9 @@ impl Cluster {
             began: Instant::now(),
             last_era: Arc::default(),
             batches_per_run: 1,
+            shares_objects: false,
+            regrouping: RegroupingConfig { least_topics: 2, ..RegroupingConfig::default() },
+            regrouped: Arc::default(),
             records_skip: 0,
             key_count: None,
             upgrades_before_a_sweep: Arc::default(),
@@ -162,6 +170,13 @@ impl Cluster {
         };
         let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
         RunningMaintenance(tokio::spawn(compact(bucket, broker, config, Arc::default())))
+    }
+
+    /// Likewise.
+    pub fn regrouper(&self) -> RunningMaintenance {
+        let config = RegroupingConfig { seed: self.draw(), ..self.regrouping.clone() };
+        let (bucket, broker) = (Arc::new(self.bucket.clone()), Arc::new(self.clone()));
+        RunningMaintenance(tokio::spawn(regroup(bucket, broker, config, self.regrouped.clone())))
     }
 
     /// As a broker does that hears of a revival.
@@ -261,9 +276,12 @@ impl Cluster {
         };
         loop {
             let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
-            if let Ok(seal) =
-                upload(&self.bucket, range, attempt, Layout::new(runs.clone(), None), state).await
-            {
+            let quickly = Filling { age: Duration::ZERO, interval: Duration::MAX };
+            let layout = match self.shares_objects {
+                true => Layout::shared(runs.clone(), Some(quickly)),
+                false => Layout::new(runs.clone(), None),
+            };
+            if let Ok(seal) = upload(&self.bucket, range, attempt, layout, state).await {
                 return seal;
             }
         }

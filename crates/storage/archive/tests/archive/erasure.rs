@@ -21,8 +21,8 @@ use crate::cluster::{Cluster, SHARD, founding, settle};
 
 /// More than get objects of their own, so the last ones share.
 const TOPICS: usize = 68;
-const FOR_EVER: (&str, &str) = ("retention.ms", "-1");
-const WINDOW: Duration = Duration::from_secs(600);
+pub const FOR_EVER: (&str, &str) = ("retention.ms", "-1");
+pub const WINDOW: Duration = Duration::from_secs(600);
 /// Only in the keys of revisions.
 const REVISED: &str = "-r";
 
@@ -34,11 +34,11 @@ fn crowd(cluster: &Cluster) -> Vec<PartitionId> {
     Vec::from_iter((0..TOPICS).map(create)).split_off(TOPICS - 4)
 }
 
-fn purge(cluster: &Cluster, name: &str) {
+pub fn purge(cluster: &Cluster, name: &str) {
     cluster.apply(Command::DeleteTopic { name: name.into() }).unwrap();
 }
 
-async fn read(cluster: &Cluster, partitions: &[PartitionId]) -> Records {
+pub async fn read(cluster: &Cluster, partitions: &[PartitionId]) -> Records {
     futures::future::join_all(partitions.iter().map(|&it| cluster.read(it))).await
 }
 
@@ -53,10 +53,11 @@ fn leaked(cluster: &Cluster) -> Vec<Extent> {
     };
     let catalog = cluster.now();
     let is_released = |it: &Extent| catalog.start(it.partition).is_none_or(|start| it.base < start);
-    cluster.keys(".data-").into_iter().flat_map(extents).filter(is_released).collect()
+    let keys = [cluster.keys(".data-"), cluster.keys(".topic-")].concat();
+    keys.into_iter().flat_map(extents).filter(is_released).collect()
 }
 
-async fn assert_tidy(cluster: &Cluster) {
+pub async fn assert_tidy(cluster: &Cluster) {
     assert_eq!(leaked(cluster).first(), None);
     let report = verify(&cluster.bucket).await;
     assert!(report.is_sound(), "{report:?}");
@@ -65,7 +66,7 @@ async fn assert_tidy(cluster: &Cluster) {
 }
 
 /// The cluster as it is, with a bucket of its own that has only these keys.
-fn copy(cluster: &Cluster, keys: impl IntoIterator<Item = String>) -> Cluster {
+pub fn copy(cluster: &Cluster, keys: impl IntoIterator<Item = String>) -> Cluster {
     let mut copy = cluster.clone();
     copy.bucket = MemoryBucket::new(0);
     keys.into_iter().for_each(|key| copy.bucket.replace(&key, cluster.bucket.peek(&key)));

@@ -19,6 +19,7 @@ mod moves;
 mod ownership;
 mod pace;
 mod recall;
+mod regrouping;
 mod repeated_restores;
 mod revival;
 mod splits;

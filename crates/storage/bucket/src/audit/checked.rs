@@ -44,6 +44,17 @@ impl Checked {
         candidate.is_some_and(|span| span.start <= range.from.0)
     }
 
+    /// Whether an extent was checked in its own range, before it was regrouped with those of others.
+    pub(super) fn had(&self, extent: &Extent) -> bool {
+        let overlaps = |spans: &[Range<u64>], from: u64, to: u64| {
+            spans.get(spans.partition_point(|it| it.end <= from)).is_some_and(|it| it.start < to)
+        };
+        let RangeName { shard, from, to, .. } = extent.object.range;
+        extent.object.is_regrouped()
+            && self.entries.get(&shard).is_some_and(|it| overlaps(&it.0, from.0, to.0))
+            && overlaps(self.offsets_of(extent.partition), extent.base.0, extent.end.0)
+    }
+
     pub(super) fn cover(&mut self, range: RangeName) {
         self.entries.entry(range.shard).or_default().add(range.from.0..range.to.0);
     }

@@ -237,7 +237,7 @@ impl Audit {
         objects
             .retain(|(it, _)| it.key.prefix_name().is_some() || !self.earlier.covers(it.key.range));
         objects.retain_mut(|(_, extents)| {
-            extents.retain(|extent| self.is_live(starts, extent));
+            extents.retain(|extent| self.is_live(starts, extent) && !self.earlier.had(extent));
             for trusted in extents.extract_if(.., |extent| !self.scope.may_lead_into_span(extent)) {
                 found.see_extent(&trusted);
             }

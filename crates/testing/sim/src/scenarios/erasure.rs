@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use weir_catalog::Catalog;
-use weir_index::{Extent, ObjectKey, ObjectRef, Parts, Revision};
+use weir_index::{Extent, Kind, ObjectKey, ObjectRef, Parts, Revision};
 
 use crate::world::World;
 
@@ -30,6 +30,24 @@ pub async fn check_released_records_are_erased(world: &World) {
     let moved =
         stored_extents(world, &catalog).filter(|it| it.object.revision != Revision::ORIGINAL);
     world.counts.borrow_mut().extents_moved_by_erasure += moved.count() as u64;
+}
+
+/// Regrouping catches up with the folds, and each object that it makes holds one topic.
+pub async fn check_history_is_regrouped(world: &World) {
+    let behind = |catalog: &Catalog| {
+        let history = catalog.history();
+        let shards = history.shards().filter(|_| catalog.cluster_version().regroups_history());
+        shards.map(|shard| history.bytes_to_regroup(shard)).sum::<u64>()
+    };
+    let mut catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
+    while let left @ 1.. = behind(&catalog) {
+        let has_moved = async || world.cluster().catalog().filter(|it| behind(it) != left);
+        catalog = world.eventually("regrouping takes another step", has_moved).await;
+    }
+    for extent in stored_extents(world, &catalog).filter(|it| it.object.is_regrouped()) {
+        assert_eq!(extent.object.kind, Kind::Topic(extent.partition.topic), "topics were mixed");
+        world.counts.borrow_mut().extents_regrouped += 1;
+    }
 }
 
 /// By the objects' own contents, whether the index names them or not. Uploads that may yet be recorded are left out.

@@ -26,7 +26,10 @@ pub struct Counts {
     pub disasters: u64,
     pub upgrades: u64,
     pub backups: u64,
+    /// Those that lacked some regrouped objects, and were restored all the same.
+    pub backups_without_regrouped: u64,
     pub extents_moved_by_erasure: u64,
+    pub extents_regrouped: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
     pub vouches: u64,
@@ -130,7 +133,9 @@ impl AddAssign for Counts {
         self.lower_commits_taken += more.lower_commits_taken;
         self.disasters += more.disasters;
         self.backups += more.backups;
+        self.backups_without_regrouped += more.backups_without_regrouped;
         self.extents_moved_by_erasure += more.extents_moved_by_erasure;
+        self.extents_regrouped += more.extents_regrouped;
         self.upgrades += more.upgrades;
         self.revivals += more.revivals;
         self.vouches += more.vouches;

@@ -1,4 +1,4 @@
-//! Runs the catalog's maintenance for as long as a process leads the catalog, and its share of compaction.
+//! Runs the catalog's maintenance for as long as a process leads the catalog, and its share of compaction and regrouping.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use weir_archive::{
-    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, compact, maintain,
+    CompactingBroker, CompactionConfig, LocalBroker, MaintenanceConfig, RegroupingConfig, compact,
+    maintain, regroup,
 };
 use weir_catalog::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
 use weir_node::job::SegmentEnd;
@@ -61,6 +62,24 @@ pub fn run_compactor(
     };
     let broker = ThisBroker { me: machine.id, node_client, raised: Mutex::default() };
     compact(machine.bucket(world), Arc::new(broker), config, Arc::default())
+}
+
+pub fn run_regrouping(
+    world: &World,
+    machine: &Machine,
+    node_client: Arc<NodeClient>,
+) -> impl Future<Output = ()> + use<> {
+    let config = RegroupingConfig {
+        interval: world.dice.millis(100..=1000),
+        memory_bytes: world.dice.pick(&[8 << 10, 64 << 20]),
+        object_bytes: world.dice.pick(&[2000, 16 << 20]),
+        least_topics: 2,
+        least_life: Duration::ZERO,
+        seed: world.dice.number(),
+        ..RegroupingConfig::default()
+    };
+    let broker = ThisBroker { me: machine.id, node_client, raised: Mutex::default() };
+    regroup(machine.bucket(world), Arc::new(broker), config, Arc::default())
 }
 
 struct ThisBroker {

@@ -51,6 +51,7 @@ pub(super) fn render(
         .is_if_known(sealed.as_deref().map(Sealed::stored_bytes));
     cold_reads(&mut out, parts);
     compaction(&mut out, parts);
+    regrouping(&mut out, parts);
     groups(&mut out, own);
     if has_names {
         clients::topics(&mut out, &view.catalog, &totals.clients);
@@ -242,8 +243,24 @@ fn compaction(out: &mut Exposition, parts: &Parts) {
     out.family("weir_compaction_read_bytes_total", "Of extents, as stored.").is(it.read_bytes);
     out.family("weir_compaction_written_bytes_total", "Of new objects.").is(it.written_bytes);
     let requests = parts.compaction_bucket.counts();
-    out.family("weir_compaction_requests_total", "To the bucket.")
+    out.family("weir_compaction_requests_total", "To the bucket, with those of regrouping.")
         .by("kind", [("get", requests.gets), ("put", requests.puts)]);
+}
+
+fn regrouping(out: &mut Exposition, parts: &Parts) {
+    let it = *parts.regrouping.lock().expect("a panic ends the process");
+    out.family("weir_regrouping_behind_bytes", "Batches that this broker has yet to look at.")
+        .is(it.behind_bytes);
+    out.family(
+        "weir_regrouping_steps_total",
+        "Index objects whose records were rewritten by topic.",
+    )
+    .is(it.steps);
+    out.family("weir_regrouping_failures_total", "Steps that were given up.").is(it.failures);
+    out.family("weir_regrouping_written_bytes_total", "Of new objects.")
+        .by("kind", [("records", it.written_bytes), ("index", it.index_bytes)]);
+    out.family("weir_regrouping_requests_total", "For records.")
+        .by("kind", [("get", it.gets), ("put", it.puts)]);
 }
 
 fn cold_reads(out: &mut Exposition, parts: &Parts) {
