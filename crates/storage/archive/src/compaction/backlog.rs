@@ -4,7 +4,9 @@
 //! an end of what may be compacted, and what it holds is remembered for as long as that stays true.
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
 
+use futures::future::join_all;
 use weir_bucket::{IndexSource, top_extents};
 use weir_catalog::Catalog;
 use weir_cleaner::{Backlog, Policy};
@@ -24,7 +26,10 @@ pub(super) struct Standing {
 }
 
 #[derive(Default)]
-pub(super) struct Backlogs {
+pub(super) struct Backlogs(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
     /// What each pointer holds after an offset, and whether that has been asked lately.
     opened: BTreeMap<(Extent, Offset), (Dirt, bool)>,
     /// The bucket is not asked again on this turn, since each try would take seconds.
@@ -41,8 +46,20 @@ struct Dirt {
 }
 
 impl Backlogs {
-    pub async fn standing(
-        &mut self,
+    /// Of one job's partitions, side by side, since each may wait for the bucket.
+    pub async fn standings(
+        &self,
+        context: &Context<'_>,
+        catalog: &Catalog,
+        partitions: &[PartitionId],
+        now: Timestamp,
+    ) -> Vec<(PartitionId, Result<Standing, ReadFailure>)> {
+        let look = |&it| async move { (it, self.standing(context, catalog, it, now).await) };
+        join_all(Vec::from_iter(partitions.iter().map(look))).await
+    }
+
+    async fn standing(
+        &self,
         context: &Context<'_>,
         catalog: &Catalog,
         partition: PartitionId,
@@ -83,13 +100,18 @@ impl Backlogs {
     }
 
     /// Call it after each turn.
-    pub fn forget_unused(&mut self) {
-        self.opened.retain(|_, (_, was_used)| std::mem::take(was_used));
-        self.outage = None;
+    pub fn forget_unused(&self) {
+        let known = &mut *self.known();
+        known.opened.retain(|_, (_, was_used)| std::mem::take(was_used));
+        known.outage = None;
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().expect("no holder panics")
     }
 
     async fn sum_up(
-        &mut self,
+        &self,
         pages: &dyn IndexSource,
         mut extents: Vec<Extent>,
         from: Offset,
@@ -121,25 +143,26 @@ impl Backlogs {
     }
 
     async fn open(
-        &mut self,
+        &self,
         pages: &dyn IndexSource,
         pointer: Extent,
         from: Offset,
         policy: Policy,
         now: Timestamp,
     ) -> Result<Dirt, ReadFailure> {
-        if let Some((dirt, was_used)) = self.opened.get_mut(&(pointer, from))
+        if let Some((dirt, was_used)) = self.known().opened.get_mut(&(pointer, from))
             && dirt.too_young.is_none_or(|it| !policy.is_old_enough(it, now))
         {
             *was_used = true;
             return Ok(*dirt);
         }
-        self.outage.clone().map_or(Ok(()), Err)?;
+        self.known().outage.clone().map_or(Ok(()), Err)?;
         let page = pages.page(&pointer).await;
-        self.outage =
-            page.as_ref().err().filter(|it| matches!(it, ReadFailure::Bucket(..))).cloned();
+        if let Err(outage @ ReadFailure::Bucket(..)) = &page {
+            self.known().outage = Some(outage.clone());
+        }
         let dirt = self.sum_up(pages, page?.to_vec(), from, policy, now).await?;
-        self.opened.insert((pointer, from), (dirt, true));
+        self.known().opened.insert((pointer, from), (dirt, true));
         Ok(dirt)
     }
 }

@@ -1,7 +1,7 @@
 //! Divides the compacted partitions into jobs, and the jobs among the brokers.
 //!
-//! Invariant: prefixes that share an object are of one job, which rewrites them all. So no neighbour
-//! keeps a partition's erased values in the bucket.
+//! Invariant: prefixes that share an object are of one job, which rewrites them all, in one round or
+//! the next few. So no neighbour keeps a partition's erased values in the bucket.
 
 use std::collections::BTreeMap;
 

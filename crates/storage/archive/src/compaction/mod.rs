@@ -87,10 +87,10 @@ struct Due {
 
 impl Compactor<'_> {
     async fn look_for_work(&self) {
-        let (mut backlogs, mut raised) = (Backlogs::default(), None);
+        let (backlogs, mut raised) = (Backlogs::default(), None);
         loop {
             sleep(self.context.config.interval).await;
-            let (due, unread) = self.find_due(&mut backlogs).await;
+            let (due, unread) = self.find_due(&backlogs).await;
             backlogs.forget_unused();
             self.context.stopwatches().forget_gone(&self.context.broker.catalog());
             let trouble = self.enqueue(due).or(unread);
@@ -102,7 +102,7 @@ impl Compactor<'_> {
     }
 
     /// This broker's jobs that are due, and why any partition could not be looked at.
-    async fn find_due(&self, backlogs: &mut Backlogs) -> (Vec<(Job, Lane)>, Option<String>) {
+    async fn find_due(&self, backlogs: &Backlogs) -> (Vec<(Job, Lane)>, Option<String>) {
         let broker = self.context.broker;
         let (catalog, mut due, mut trouble) = (broker.catalog(), Vec::new(), None);
         let may_run = catalog.may_compact() && broker.has_the_bucket();
@@ -110,8 +110,10 @@ impl Compactor<'_> {
         let (mut dirty_bytes, mut due_partitions) = (0, 0);
         for (job, partitions) in Job::share_of(&catalog, broker.id(), &broker.compactors()) {
             let (mut bytes, due_before) = (0, due_partitions);
-            for partition in partitions {
-                match backlogs.standing(&self.context, &catalog, partition, now).await {
+            for (partition, standing) in
+                backlogs.standings(&self.context, &catalog, &partitions, now).await
+            {
+                match standing {
                     Ok(Standing { backlog, is_due }) => {
                         bytes += backlog.clean_bytes + backlog.cleanable_bytes;
                         dirty_bytes += backlog.cleanable_bytes;

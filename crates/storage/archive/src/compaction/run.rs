@@ -33,6 +33,8 @@ const SHARE_FOR_EXTENTS: usize = 8;
 /// A round that is interrupted keeps nothing. So a survey ends after this long, once it has read as much as the
 /// old prefix holds, and a long backlog is compacted in steps.
 const USUAL_SURVEY: Duration = Duration::from_secs(10);
+/// Likewise, a round takes on no further partition after this long. Those that it leaves are first in the next.
+const USUAL_ROUND: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Ending {
@@ -107,9 +109,16 @@ impl<'a> Run<'a> {
         let Self { context, catalog, now, .. } = self;
         // The one object of the small prefixes.
         let mut shared = None;
-        let (mut backlogs, mut partitions) = (Backlogs::default(), job.partitions(catalog));
-        for &partition in &partitions {
-            let result = match backlogs.standing(context, catalog, partition, now).await {
+        let (began, mut partitions) = (Instant::now(), job.partitions(catalog));
+        let has_done_enough = |run: &Self| !run.cleaned.is_empty() && began.elapsed() > USUAL_ROUND;
+        partitions.sort_by_key(|&it| catalog.history().prefix(it).map(|it| it.written_at));
+        for (partition, standing) in
+            Backlogs::default().standings(context, catalog, &partitions, now).await
+        {
+            if has_done_enough(&self) {
+                break;
+            }
+            let result = match standing {
                 Ok(standing) if standing.is_due => self.clean(partition, false, &mut shared).await,
                 standing => standing.map(drop).map_err(Trouble::from),
             };
@@ -123,6 +132,10 @@ impl<'a> Run<'a> {
             !cleaned.contains(it) && object_of(it).is_some_and(|it| replaced.contains(&it))
         });
         for neighbour in partitions {
+            // Those that are left behind are due for that reason.
+            if has_done_enough(&self) {
+                break;
+            }
             let result = self.clean(neighbour, true, &mut shared).await;
             self.note(neighbour, result, ending).await?;
         }

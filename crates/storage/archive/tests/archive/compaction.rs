@@ -426,9 +426,7 @@ async fn a_job_that_was_held_up_and_then_overtaken_runs_again_at_once() {
     assert_eq!(table.cluster.now().history().compacted_end(table.first()), Offset(20));
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "none of 32 is compacted")]
 async fn many_small_partitions_are_compacted_over_a_slow_bucket_by_a_broker_that_keeps_restarting()
 {
     for partitions in [1, 32] {
@@ -446,6 +444,34 @@ async fn many_small_partitions_are_compacted_over_a_slow_bucket_by_a_broker_that
         let has_any = table.cluster.now().history().prefixes().next().is_some();
         assert!(has_any, "none of {partitions} is compacted");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broker_that_keeps_restarting_compacts_every_partition_in_turn_though_all_are_always_due()
+{
+    let mut table = Table::new(32, 10, &[AT_ONCE]);
+    let _maintenance = table.cluster.maintenance();
+    table.seal(2).await;
+    let compactor = table.cluster.compactor();
+    settle().await;
+    drop(compactor);
+    let first = table.cluster.keys(PREFIXES);
+    let latency = Duration::from_secs(2);
+    let slow = Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() };
+    table.cluster.bucket.set_faults(slow);
+    for _ in 0..20 {
+        table.seal(1).await;
+        let _compactor = table.cluster.compactor();
+        sleep(Duration::from_secs(90)).await;
+    }
+    let ends = Vec::from_iter(table.cluster.now().history().prefixes().map(|it| it.end));
+    let halfway = table.cluster.now().history().sealed_end(table.first()).0 / 2;
+    assert!(ends.len() == 32 && ends.iter().all(|end| end.0 > halfway), "{ends:?}");
+    assert!(!table.cluster.keys(PREFIXES).iter().any(|it| first.contains(it)));
+    table.cluster.bucket.set_faults(Faults::default());
+    let _compactor = table.cluster.compactor();
+    settle().await;
+    table.assert_is_clean().await;
 }
 
 #[tokio::test(start_paused = true)]
