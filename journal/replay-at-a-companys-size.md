@@ -108,5 +108,5 @@ With extents of 107 kB, the downloads take half of a broker's time. That is the 
 It would choose by topic, so that groups still share downloads. A follower would then have to serve sealed offsets to any client, and send it back at the tail. That gives a hot shard three brokers' links and memory.
 It was left for lack of time. Meanwhile a broker that replays counts as full, so leads spread over the brokers.
 
-**[Rewriting history by topic](rewriting-history-by-topic.md)** would cut the GETs fortyfold. Real S3 was not tried, and it promises only 5,500 GETs a second for a prefix.
+**[Rewriting history by topic](rewriting-history-by-topic.md)** has since been built. Real S3 was not tried, and it promises only 5,500 GETs a second for a prefix.
 A hedge that wins closes the loser's connection, so over TLS each also costs a handshake. That was not measured.

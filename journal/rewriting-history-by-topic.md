@@ -1,69 +1,122 @@
-# Rewriting history by topic: a design, not built
+# Rewriting history by topic
 
-**Problem.** History stays cut by range for ever. At 1 GB/s on 2,500 topics and nine shards, a topic has 107 kB in each range of 256 MiB.
-So its replay costs a GET for each 107 kB, and to erase it copies 332 bytes for each of its own. To delete it reads the whole index.
-[Replay in place](replay-at-a-companys-size.md) is now five times as fast, but it takes 6,500 GETs a second for 700 MB/s, and S3 promises 5,500 for a prefix.
+**Problem.** History stayed cut by range for ever. At 1 GB/s on 2,500 topics and nine shards, a topic has 107 kB in each range of 256 MiB.
+So its replay cost a GET for each 107 kB, and to erase it copied 332 bytes for each of its own. To delete it read the whole index.
+[Replay in place](replay-at-a-companys-size.md) takes 6,500 GETs a second for 700 MB/s, and S3 promises 5,500 for a prefix.
 
-Every figure here is arithmetic. Only the model was run.
+The cure is called *regrouping*, and [the design page](../docs/design/sealing.md#regrouping) says how it works. Its unit is one index object of the lowest level: 64 ranges, which are 17 GB and fill in 155 s.
 
-## The design
+## What was decided
 
-The unit of work is one root of the first level: 64 ranges of one shard, which is 17 GB and fills in 155 s.
+The options that lost were reasoned about, and not built.
 
-1. **Who.** Any broker, chosen by rendezvous hashing of the root, as for compaction. It works at the lowest priority, from an archived catalog.
-2. **Reading.** A range's objects are sorted by partition. So the worker goes through the topics in slices of 512 MB, and makes one GET in each range for each slice. Every byte is read once.
-3. **Writing.** A topic with 2 MB or more gets objects of its own. Smaller ones share objects of 2 MB with topics of like retention. Extents are copied as they are, packed, and checked against the index.
-4. **The index.** It writes a new index object for the root. Pages already lie in the order of their partitions, so a topic's are together and take one GET.
-5. **Recording.** It finds all that it wrote in the bucket, after one more segment of the archive. It then proposes the new root, as a step of erasure does.
-6. **Deleting.** It deletes nothing. The search for orphans takes the originals, once the horizon has the new root. A root is folded to the second level only after this, or after a day.
+| question | chosen | the others |
+|---|---|---|
+| How is it recorded? | As a step of erasure, with one more field. The copying of an extent, the revision of the index, the horizon's protection and `weir verify` then serve both. | A command of its own needs all of those again. |
+| How does a step of minutes survive a restart? | The index has each extent's size and checksum, so an object's last byte is known before a record is read. Its key has a checksum of that, and the next try asks the bucket what is there. | Steps of 512 MB would each write the index again, which is 34 times as much of it. A list of progress in the catalog is more state to restore. |
+| When is an unnamed new object an orphan? | Once one number for each shard has passed its range. | Tied to the step's number, every step of erasure would throw the copying away. |
+| Which way does it go? | From old to new, which needs only that number. After an upgrade the newest history therefore waits longest. | From new to old needs a set of spans, and one that may not be rounded. |
+| What does a copy that lags restore from? | An earlier revision of the index object, which stays for `backup.window` anyway. Of all the revisions, it takes the one that lacks the fewest offsets. | The first design kept the old root in the catalog. To record a step only a window after its objects were written would leave two hours of plans waiting. |
+| Who does it? | Shards are dealt out in turn. | Compaction's rendezvous hash would leave about three of nine brokers without a shard. |
+| How does a sweep know that an object is one topic's? | Its page says so. | The key cannot say it for a large topic's objects, which are not rewritten. |
+| How fast? | So as to clear the backlog in 200 s. | A fixed rate is a burst for a small cluster, and too slow for a large one. |
 
-**Written once.** Erasure is the same job on fewer objects: read the live extents, place them, write the index above them, and replace the root if it is unchanged.
-So the two differ only in which objects they choose and where they place an extent. Compaction changes records and keeps its prefixes outside the index.
-It can share the reading, the writing of objects, the proof that they landed and the choice of a worker, but not the recording.
+With compaction it shares the thread pool, the connections, the pause while sealing is behind, and the proof that objects lie beside the archive. Compaction changes records, so it cannot share the copying.
+
+## What it came to
+
+`cargo run --release -p weir-bucket --example regrouped_history RANGES TOPICS PARTITIONS` builds one shard's history in memory, with the real fanout and records of 100 bytes.
+Depth and width are built apart, since both at once would be billions of extents. Each was run once, and ends with an audit of every record.
+
+| | wide: 128 ranges, 2,500 topics of 4 partitions | deep: 873,707 ranges, 6 topics |
+|---|---|---|
+| index that a purge reads, against the topic's own, as sealed | 2,479 | 8.3 |
+| the same, regrouped | 1.00 | 1.31 |
+| bytes that erasure writes for each of the topic's, as sealed | 846 | 14 |
+| the same, regrouped | 0 | under 0.05 |
+| GETs and PUTs of a step, without its looks | 13,761 and 2,500 | 66 and 7 |
+| index that a step writes | 11 MB | 46 kB |
+
+The deep one has as many ranges as 90 days of `peak`, and all three levels. At 1 GB/s a shard has 3.7 times as many, which only adds roots.
+Records this small make the index most of what erasure writes as sealed. With real ones that is about 80, by arithmetic.
+
+These are from a quiet machine of 32 cores, in three runs that alternate. Every record was checked.
+
+| `scripts/figures` | ack p99, ms | brokers' cores | largest broker, MB |
+|---|---|---|---|
+| `peak-not-regrouping` | 62.2, 21.1, 28.8 | 19.3, 17.9, 17.4 | 611, 602, 600 |
+| `peak-regrouping` | 24.7, 32.7, 29.9 | 18.1, 18.2, 18.3 | 833, 822, 826 |
+
+Both cut ranges at 4 MiB, so that a fold comes within the run. That and the bucket fill the machine, and the host kept it waiting for 8 to 70 s in each run.
+So the p99 decides little: the medians are 28.8 and 29.9, and the runs differ by far more. Leaving out the first run, regrouping 300 MB/s takes about 0.6 cores. It kept up, reading 4.0 GB while 4.4 were sealed.
+
+| over a slow bucket | in place, on a busy machine and earlier | regrouped |
+|---|---|---|
+| `scripts/replay topics:tail`, MB/s | 460, 487 | 1,115, 1,175, 1,044 |
+| there, cores for each GB/s | 5.8 | 2.2, 2.6, 2.3 |
+| `scripts/replay partition:steady`, MB/s over 30 s | 3.8 | 7.05, in one run on a busy machine |
+
+The regrouped runs had `--regrouping ahead`, and the first `--seconds 55`. It reached 2,150 to 2,300 MB/s in its best second, and then ran out of history, which the means include.
+It has 200 topics with the extents of 2,500. The quiet partition got only 6 MB in its first 15 s, in which it reads the index and widens its window.
 
 ## What it adds
 
-For 1 GB/s of stored bytes, at S3's list prices: $5 for a million PUTs, $0.40 for a million GETs, and $0.021 for a GB and month. There are 151,000 roots a month.
+This is arithmetic on the wide run, for 1 GB/s of stored bytes. S3's list prices are $5 for a million PUTs, $0.40 for a million GETs, and $0.021 for a GB and month. There are 151,000 steps a month.
 
-| | for each root | a month |
+| | for each step | a month |
 |---|---|---|
-| GETs, 34 slices of 64 ranges | 2,176 | $130 |
+| bytes downloaded, and uploaded | 17 GB | 2.6 PB, which is free within a region |
+| GETs, with the looks | 16,300 | $990 |
 | PUTs | 2,500 | $1,890 |
-| originals, for each day that they wait to be deleted | | $1,810 |
+| originals, during `backup.window` | | $170 |
+| originals, until the search for orphans comes by | | $700 to $2,900 |
+| **all of it** | | **$3,800 to $6,000** |
 | for comparison, 90 days of storage | | $163,000 |
 
-Each of nine brokers downloads and uploads 111 MB/s more, which doubles its uploads. That needs a limit behind sealing's, and is the largest cost.
+The first design guessed 2,176 GETs, with slices of 512 MB. That is all the memory that it has, and six slices at once are needed to hide a slow bucket.
+The bucket has 1.1 billion objects at 90 days, with or without it, so a search for orphans takes one to three days.
 
-## Against the best in place
+The best in place is 18,700 GETs a second for 2 GB/s of replay, or $19,400 a month if that never stops. Regrouped, the replay above took at most one GET for 500 kB, which is $4,100.
+So requests alone pay for it from 0.5 to 0.8 GB/s of steady replay. Below that it buys speed and cheap deletion.
 
-| | in place | rewritten |
-|---|---|---|
-| GETs for 2 GB/s of replay | 18,700 a second | 480, at 4 MiB each |
-| their price, if that replay never stops | $19,400 a month | $500 |
-| bytes copied to erase one byte of an average topic | 332, or 82 with smaller shared objects | 0 |
-| the same for a topic of 100 kB in a root | more still | 20 |
-| the index that is read to delete a topic | all of it | its own pages |
-| rows of the index | 340 billion | the same |
+## The model, the simulator and the planted bugs
 
-So it pays for itself above about 0.4 GB/s of steady replay, with a day's window. It should be on only for shards with many small topics.
-To join a partition's 64 small extents into one would cut the index about thirtyfold. That unpacks and packs every byte again, and is a second step.
-
-The last but one row also needs the sweep to stop reading a root's other pages. It may do so once the root says that no object is shared, beyond those of 2 MB.
-
-## The model
-
-`models/src/regrouping.rs` has two workers that regroup or erase, a topic that is released and swept meanwhile, and a catalog that loses what is not archived.
-With five rules, 131,496 states lose no record and keep no erased one. Each rule was then left out.
+`models/src/regrouping.rs` now has the horizon, a copy that lacks whatever is younger than that, keys that tries share, and a sweep that is recorded late. It was extended after the code was written, and changed nothing in it.
+With six rules, 193,655 states lose no record and keep no erased one. Each rule was then left out.
 
 | rule | without it |
 |---|---|
-| A root is replaced only by one that was made from it. | A late worker's objects are deleted as orphans, though its root is recorded. |
-| A worker reads only what is archived. | It leaves out a topic whose release is then lost. |
-| Deletion goes by an archived catalog. | A restore names deleted objects. |
-| An object that was made from the present root is no orphan yet. | It is deleted before it is recorded. |
-| If a sweep has ended since the worker began, the new root is swept again. | The swept topic's new object stays for ever. |
+| A step is recorded only on top of the one that it was made from. | A late step brings erased records back. |
+| Deletion goes by the horizon. | A copy has neither the old objects nor the new. |
+| An object that may yet be recorded stays. | It is deleted, and then recorded. |
+| If a sweep has been into the root, the new objects get a pass of erasure. | They keep records that expired while they were copied. |
+| So they do if a sweep that began earlier is recorded later. | The same. |
+| A restore that lacks a new object takes an earlier index. | It gives up records that the copy has. |
 
-The first four are compaction's. The last is new: a sweep deletes a topic's own object only if the index names it at that time.
+The first model had the whole root swept again. The real search for orphans already takes an object in which all is swept, so only erasure needs telling.
 
-**Not modelled.** A copy of the bucket may get the new root before its objects. A restore can take another revision of one object today, but here it would have to go back to the whole earlier root.
-So the catalog must keep that root for `backup.window`. That is the open part of the design. Generations, moves and a compacted prefix that overtakes the root are not modelled either.
+Every simulated broker regroups, from two topics on, and one of them takes every shard for its own. A run ends only when regrouping has caught up.
+With `--backed-up`, a copy that lacks half of the newest regrouped objects must restore with nothing missing, and pass an audit.
+
+## What it meets
+
+| it meets | what was decided |
+|---|---|
+| a fold, or a step of erasure | The step is refused, and planned again. Its objects are found, so only the index is written anew. |
+| compaction | Compacted topics are not a reason to regroup. Whatever is not swept is copied, so a restore can still go back to an earlier prefix. |
+| undeletion | A deleted topic has its starts until it is purged, and is copied like any other. |
+| a move | A shard regroups only what it has sealed. |
+| a transaction | A list of aborts moves with its extent. |
+| a revival | A step is made from an archived catalog. |
+| a restore | It waits for `weir resume`. Regrouped ranges unfold into one root. The recall of producers counts them by their extents' sizes. |
+| `weir verify` | One that is resumed passes over the extents that it checked before they were regrouped. |
+| an upgrade | Nothing happens at version 6. Afterwards, older history is regrouped where it lies, under any level. |
+
+## Still weak
+
+- **A long pass of erasure holds its shard's regrouping up,** since its steps are shorter and win each race.
+- **A shard has one worker.** It copies at most 250 MB/s by default, and by arithmetic about 130 at a steady 2 s. A step of 17 GB was never run.
+- **A wide step computes for seconds,** 5.5 in the wide run on a busy machine with a debug build, and its tables are outside the memory that it is given.
+- **One topic's many quiet partitions are not regrouped,** if the topic has objects of its own.
+- **Beyond 4,096 topics in a shard, the smallest go on sharing,** in objects of 2 MiB.
+- **A partition's 64 extents stay 64 rows.** To join them would cut the index about thirtyfold, but unpacks and packs every byte.

@@ -54,5 +54,5 @@ unswept the child is live, and only otherwise are the pages read.
 
 We then broke the sweep and the judge by hand in four ways, and the tests caught each.
 
-**Still weak.** Deleting a topic reads every index object that it appears in: about 43 GB for each shard with 90
+**Still weak,** unless the history has been [regrouped](rewriting-history-by-topic.md). Deleting a topic reads every index object that it appears in: about 43 GB for each shard with 90
 days of it. That is done in bounded steps, oldest first, and the shard's other retention [at first waited behind it](bugs/a-deleted-topic-held-up-retention.md).
