@@ -9,9 +9,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_types::{ArrivalTime, BatchView, Offset, PartitionId, Timestamp};
 
-use crate::layout::EXTENT_BYTES;
 use crate::packed_extent::unpack;
 use crate::{ObjectKey, Place, ReadFailure};
+
+/// An extent is read and checked whole, so this bounds what a reader fetches in vain.
+pub(crate) const EXTENT_BYTES: usize = 1 << 20;
 
 /// Some of one partition's offsets, and where to go for them: to whole batches in a data object
 /// or, as a *pointer*, to a page of smaller extents in an index object.

@@ -19,11 +19,10 @@ use weir_types::{
 };
 
 use crate::aborts::AbortList;
+use crate::extent::EXTENT_BYTES;
 use crate::packed_extent::{Guess, pack};
 use crate::{Aborts, Draft, Extent, Table};
 
-/// An extent is read and checked whole, so this bounds what a reader fetches in vain.
-pub(crate) const EXTENT_BYTES: usize = 1 << 20;
 /// A single connection to S3 carries under 100 MB/s.
 const OBJECT_BYTES: usize = 32 << 20;
 /// A partition or a topic with this much gets objects of its own. A PUT costs as much as keeping it for two days.
