@@ -65,3 +65,7 @@ MirrorMaker has four tasks and batches of 500 kB. All ran on one crowded 32-core
 |---|---|---|
 | `weir link` | 238, 242, 266 | 840, 861, 869 |
 | MirrorMaker 2 | 141, 145, 116 | 80, 90, 88 |
+
+The target was twice MirrorMaker's rate. The ratio of the medians is 1.7, so that is missed, though the link takes a tenth of the processor time.
+The link kept only 0.3 of its two cores busy, and waited for the brokers. Later, at a load average of 160 to 190, it copied 128 to 177 MB/s whether it had 2, 4 or 12 threads, and the brokers took 40 to 55 ms to replicate.
+So this measures the machine more than the link. It was not measured on a quiet one.

@@ -7,9 +7,11 @@ import subprocess
 import pytest
 from confluent_kafka import Consumer, KafkaError, Producer
 
-from cluster import ROOT, SMALL_LOG, http, wait_until, weir
+from cluster import ROOT, SMALL_LOG, WEIR, http, wait_until, weir
 from estate import Broker
 from kits.linking import WIDEST_GAP, Link, contents
+from kits.older_clusters import finish, roll
+from kits.previous_release import PREVIOUS, needs_previous
 from kits.restores import lose_every_disk_and_restore
 
 QUICK = SMALL_LOG | {"seal.interval": "300ms", "tuning.chore_interval": "200ms", "backup.window": "0s"}
@@ -239,6 +241,20 @@ def test_linking_is_a_right_of_its_own(start_cluster, tmp_path):
     pair.write(10)
     assert "ClusterAction" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
     assert [it["copied"] for it in pair.link.status()["partitions"]] == [10, 0, 0]
+
+
+@needs_previous
+def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(settings=QUICK, binary=PREVIOUS))
+    pair.there.create("scans")
+    pair.write(10)
+    pair.target.wait_in_sync()
+    assert "cannot link topics" in pair.link.command("run", succeeds=False)
+    roll(pair.target, str(WEIR))
+    assert "weir upgrade finish" in pair.link.command("run", succeeds=False)
+    finish(pair.target, 7)
+    pair.copy()
+    assert pair.has_a_copy()
 
 
 def test_bad_input_gets_an_error_that_names_its_cause(pair, ports):
