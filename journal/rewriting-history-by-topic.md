@@ -98,6 +98,20 @@ The first model had the whole root swept again. The real search for orphans alre
 Every simulated broker regroups, from two topics on, and one of them takes every shard for its own. A run ends only when regrouping has caught up.
 With `--backed-up`, a copy that lacks half of the newest regrouped objects must restore with nothing missing, and pass an audit.
 
+Nine bugs are planted in `scripts/plant.toml`, and each was caught.
+
+| the bug | what caught it |
+|---|---|
+| New objects count as orphans before they are recorded. | the simulator |
+| The lists of aborts are left behind. | the simulator |
+| The objects that are left alone drop out of the index. | the simulator |
+| A sweep reads only some of a topic's pages. | the simulator |
+| A restore does not go back. | the simulator |
+| No erasure follows an earlier sweep. | the archive's tests; a short run of the simulator did not |
+| No erasure follows a late sweep. | the archive's tests; the simulator was not tried |
+| A sweep takes a shared object for one topic's. | likewise |
+| A resumed verification checks records twice. | likewise |
+
 ## What it meets
 
 | it meets | what was decided |
