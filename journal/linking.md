@@ -31,10 +31,26 @@ The price is that a Weir that was restored from a copy cannot be a source, since
 ## No state in the link
 
 A stored "stopped" flag or a stored leader epoch would need a place, a right and a rule for two links. The link instead compares the record at Weir's last offset with the source's, at every start, error and change of leader.
-That finds a source that was truncated and has grown again. It misses one that has a marker or the very same record at that offset again.
+That finds a source that was truncated and has grown again. Markers are compared by their times. It misses a source that has the very same record at that offset again, or an aborted or compacted one.
 
 A lower offset at the source is either a rewind, or a group that has moved to Weir. Nothing stored tells which, since the commit's metadata must be the source's: Streams keeps its time there.
 The link lowers an offset only if it saw the fall or the group is reading at the source, and otherwise says that the group is ahead.
+
+## What a second reader found
+
+| fault | cure |
+|---|---|
+| A group that was rewound or deleted at the source while no link ran kept its offset on Weir, and skipped records. | The promotion refuses. |
+| A promotion succeeded with a note though a topic was not linked, and called a namesake that was never linked "open already". Streams would have begun with an empty changelog. | It refuses. |
+| Weir's retention goes by record and Kafka's by segment, so a lagging group could be out of range only on Weir, and then go to the end. | It refuses. |
+| A transactional partition nearly always ends with a marker, and any two markers counted as the same. So a truncation went unseen. | A gap's marker had the source's time already, and that is now compared. |
+| When a copy was deleted and made anew under a running link, its idle partitions still counted as copied. | A lane keeps the id of Weir's topic. |
+| ACLs and quotas outlived their end at the source. | A link follows what it sees change, and the promotion refuses over any other allowance. |
+| A tombstone that the source drops while no link runs is missed. | None. A gap does not say what it held, and nothing stored says when a link last ran. |
+
+Always lowering a group to the source's offset would need no flag, but a group that reads the copy on Weir and is down for a moment would then repeat records.
+Making Weir's ACLs equal to the source's would take away those that the operator gave. So both ask the operator.
+A team may shut its producers out of the source with ACLs, and a link copies that. So a link that has no linked topic left stops copying rights.
 
 ## What it meets
 

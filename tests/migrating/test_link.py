@@ -22,8 +22,8 @@ class Pair:
         self.source, self.target, self.link = source, target, Link(source.bootstrap, target.bootstrap)
         self.there, self.here = Broker(source.bootstrap), Broker(target.bootstrap)
 
-    def at_source(self, *words):
-        return weir(*words, f"--dir={self.source.dir}")
+    def at_source(self, *words, **options):
+        return weir(*words, f"--dir={self.source.dir}", **options)
 
     def at_target(self, *words, **options):
         return weir(*words, f"--dir={self.target.dir}", **options)
@@ -108,6 +108,67 @@ def test_a_groups_offsets_follow_its_rewinds_until_it_has_members_on_weir(pair):
                 pair.advance("witness", offset)
                 wait_until(lambda: offsets("witness") == {0: offset}, "another round of the link")
             assert offsets("billing") == {0: 20}
+
+
+def test_no_group_is_promoted_past_records_that_it_would_read_at_the_source(pair):
+    pair.write(100)
+    groups = ["deleted", "moved", "rewound", "slow"]
+    for group in groups:
+        pair.advance(group, 5 if group == "slow" else 60)
+    with pair.link.running():
+        wait_until(lambda: [pair.here.committed(it, "scans") for it in groups] == [{0: 60}] * 3 + [{0: 5}], "the offsets")
+    pair.at_source("group", "delete", "deleted")
+    pair.at_source("group", "rewind", "rewound", "--topic=scans", "--partition=0", "--to=20")
+    pair.at_target("group", "advance", "moved", "--topic=scans", "--partition=0", "--to=80")
+    # As its retention would, which does not wait for a whole segment to be old.
+    pair.at_target("topic", "trim", "scans", "--partition=0", "--before=10")
+
+    refusal = lambda *flags: pair.link.command("promote", "--quiet-for=0s", *flags, succeeds=False)
+    for said in refusal("--dry-run"), refusal():
+        assert "further on Weir than at the source: deleted in scans; moved in scans; rewound in scans." in said
+    for group in "deleted", "rewound":
+        pair.at_target("group", "delete", group, "--topic=scans")
+    assert "have not read: slow in scans." in refusal("--accept-groups=moved")
+    pair.advance("slow", 10)
+    pair.link.command("promote", "--quiet-for=0s", "--accept-groups=moved")
+    assert [pair.here.committed(it, "scans") for it in groups] == [{}, {0: 80}, {0: 20}, {0: 10}]
+
+
+def test_no_topic_is_promoted_while_one_that_was_asked_for_lacks_the_sources_records(pair):
+    pair.copy()
+    pair.there.create("changelog")
+    pair.write(10, "changelog")
+    refusal = lambda: pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+    assert "not linked: changelog." in refusal()
+    pair.here.create("changelog")
+    assert "records beyond their ends: changelog." in refusal()
+    assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s", "--topics=scans")
+
+
+def test_a_copy_that_is_deleted_under_a_running_link_is_made_anew_though_the_source_is_idle(pair):
+    pair.write(10)
+    with pair.link.running("--reuse-names"):
+        pair.link.wait_caught_up("scans")
+        pair.at_target("topic", "delete", "scans")
+        pair.link.wait_caught_up("scans")
+    assert pair.has_a_copy()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="a deleted key lives on"),
+    reason="nothing tells a link that a gap once held a tombstone",
+)
+def test_a_link_that_was_away_misses_no_tombstone(pair):
+    settings = {"cleanup.policy": "compact", "max.compaction.lag.ms": "1", "delete.retention.ms": "0"}
+    pair.there.create("table", **settings)
+    keys = lambda broker: [it[0] for it in broker.read("table")[0]]
+    pair.there.write("table", [("deleted", "value")], partition=0)
+    pair.copy("table")
+    pair.there.write("table", [("deleted", None), ("kept", "value")], partition=0)
+    wait_until(lambda: pair.there.write("table", [("kept", "value")], partition=0) or b"deleted" not in keys(pair.there), "compaction", every=0.5)
+    promotion = subprocess.run([WEIR, "link", "promote", "--quiet-for=0s", *pair.link.flags])
+    assert promotion.returncode != 0 or b"deleted" not in keys(pair.here), "a deleted key lives on"
 
 
 def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_it(pair):
@@ -241,6 +302,48 @@ def test_linking_is_a_right_of_its_own(start_cluster, tmp_path):
     pair.write(10)
     assert "ClusterAction" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
     assert [it["copied"] for it in pair.link.status()["partitions"]] == [10, 0, 0]
+
+
+def test_a_right_or_a_quota_that_ends_at_the_source_ends_on_weir_or_holds_up_the_promotion(start_cluster, tmp_path):
+    secrets = subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split()
+    pair = Pair(start_cluster(*secrets, brokers=1, settings=QUICK), start_cluster(*secrets, brokers=1, settings=QUICK))
+    password = tmp_path / "password"
+    password.write_text("a pencil of some length")
+    pair.at_target("user", "create", "mover", input=password.read_text())
+    # Just the rights that docs/migration.md asks for.
+    for on in "--topic=*", "--group=*":
+        pair.at_target("acl", "create", "mover", "--operation=all", on)
+    operations = ["cluster-action", "alter", "alter-configs", "describe-configs"]
+    pair.at_target("acl", "create", "mover", "--cluster", *(f"--operation={it}" for it in operations))
+    (tmp_path / "source.properties").write_text(
+        f"security.protocol=SASL_SSL\nsasl.mechanism=SCRAM-SHA-256\nssl.truststore.location={tmp_path}/certificate.pem\n"
+        "sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required "
+        f'username="admin" password="{(tmp_path / "admin-password").read_text().strip()}";\n'
+    )
+    pair.link.flags += [f"--from-config={tmp_path}/source.properties", f"--dir={pair.target.dir}", "--user=mover", f"--password-file={password}"]
+
+    pair.at_source("topic", "create", "scans")
+    pair.at_source("produce", "scans", "--partition=0", input="first\nsecond\n")
+    pair.advance("billing", 1)
+    right = lambda user: [user, "--operation=read", "--topic=scans"]
+    users = lambda: {it["user"] for it in json.loads(pair.at_target("acl", "list", "--json"))} - {"mover"}
+    rates = lambda: {it["entity"]["user"]: it["rates"]["producer_byte_rate"] for it in json.loads(pair.at_target("quota", "list", "--json"))}
+    pair.at_target("acl", "create", *right("own"))
+    for user in "van", "hub":
+        pair.at_source("acl", "create", *right(user))
+        pair.at_source("quota", "set", f"--for-user={user}", "producer_byte_rate=1MB")
+    with pair.link.running():
+        wait_until(lambda: (users(), rates()) == ({"own", "van", "hub"}, {"van": 1e6, "hub": 1e6}), "the rights")
+        pair.at_target("quota", "set", "--for-user=hub", "producer_byte_rate=3MB")
+        pair.at_source("acl", "delete", *right("van"))
+        for user in "hub", "van":
+            pair.at_source("quota", "set", f"--for-user={user}", "producer_byte_rate=2MB")
+        wait_until(lambda: (users(), rates()) == ({"own", "hub"}, {"van": 2e6, "hub": 3e6}), "the changes")
+    pair.at_source("acl", "delete", *right("hub"))
+    said = pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+    assert "the source has not: allow hub Read on topic scans from *; allow own Read on topic scans from *." in said
+    assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s", "--accept-acls")
+    assert "billing" in pair.at_target("group", "list")
 
 
 @needs_previous

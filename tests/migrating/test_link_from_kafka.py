@@ -1,4 +1,4 @@
-"""`weir link` from Apache Kafka. A Kafka takes long to start, so each of the two here serves many checks."""
+"""`weir link` from Apache Kafka. A Kafka takes long to start, so most here serve many checks."""
 
 import contextlib
 import itertools
@@ -43,6 +43,17 @@ def meanwhile(step):
     assert not failures
 
 
+@contextlib.contextmanager
+def killed(directory, node):
+    pid = int((directory / f"{node}.pid").read_text())
+    command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+    os.kill(pid, signal.SIGKILL)
+    time.sleep(3)
+    yield
+    with open(directory / f"{node}.log", "ab") as log:
+        (directory / f"{node}.pid").write_text(str(subprocess.Popen(command, stdout=log, stderr=log).pid))
+
+
 def test_a_live_kafka_moves_exactly_while_the_link_and_the_leaders_of_both_are_killed(start_cluster, tmp_path):
     cluster, now = start_cluster(settings=QUICK), int(time.time() * 1000)
     target, serials, billed = Broker(cluster.bootstrap), itertools.count(), []
@@ -78,15 +89,6 @@ def test_a_live_kafka_moves_exactly_while_the_link_and_the_leaders_of_both_are_k
     def counts(broker):
         return sorted((hub, int(count)) for records in broker.read("counts").values() for hub, count, _ in records)
 
-    def restart_kafka(node):
-        directory = tmp_path / "kafka"
-        pid = int((directory / f"{node}.pid").read_text())
-        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
-        os.kill(pid, signal.SIGKILL)
-        time.sleep(3)
-        with open(directory / f"{node}.log", "ab") as log:
-            (directory / f"{node}.pid").write_text(str(subprocess.Popen(command, stdout=log, stderr=log).pid))
-
     def is_the_same(topic):
         here, there = contents(cluster.bootstrap, topic), contents(kafka.bootstrap, topic)
         if not topic.endswith("-changelog"):
@@ -115,7 +117,8 @@ def test_a_live_kafka_moves_exactly_while_the_link_and_the_leaders_of_both_are_k
                         so_far = copied()
                         wait_until(lambda: copied() > so_far, "the links to begin", PATIENCE_S)
                         broker.kill()
-                        restart_kafka(node)
+                        with killed(tmp_path / "kafka", node):
+                            pass
                         broker.restart()
                         cluster.wait_in_sync()
                         wait_until(lambda: is_back(node), "Kafka's replicas", PATIENCE_S, every=0.5)
@@ -142,6 +145,30 @@ def test_a_live_kafka_moves_exactly_while_the_link_and_the_leaders_of_both_are_k
         wait_until(lambda: len(counts(target)) >= total and len(billed) >= total, "the last counts", PATIENCE_S)
     assert counts(target) == [(f"hub {n}".encode(), count + 1) for n in range(10) for count in range(total // 10)]
     assert sorted(billed) == sent(target) and len(billed) == total
+
+
+def test_a_truncation_is_found_though_kafka_has_a_marker_at_that_offset_again(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    with apache_kafka(tmp_path / "kafka", 1, "offsets.topic.num.partitions=1\ntransaction.state.log.num.partitions=1") as kafka:
+
+        def commit(value):
+            producer = Producer(kafka.settings | {"transactional.id": value})
+            producer.init_transactions(PATIENCE_S)
+            producer.begin_transaction()
+            producer.produce("scans", value, partition=0)
+            producer.commit_transaction(PATIENCE_S)
+            wait_until(lambda: contents(kafka.bootstrap, "scans")[0][1] == 2, "the marker")
+
+        link = Link(kafka.bootstrap, cluster.bootstrap)
+        kafka.create("scans")
+        commit("lost")
+        with link.running():
+            link.wait_caught_up("scans")
+        with killed(tmp_path / "kafka", 0):
+            (segment,) = (tmp_path / "kafka").glob("**/scans-0/*.log")
+            segment.write_bytes(b"")
+        commit("in its place")
+        assert "has another record at offset 1" in link.why_stopped("scans")
 
 
 SECURED = """

@@ -14,7 +14,7 @@ use weir_client::primitives::{Input, put_varint, put_zigzag};
 pub const WIDEST: i64 = 1 << 30;
 /// In place of a leader epoch, it tells Weir that a batch is a link's.
 const LINKS_EPOCH: i32 = -119;
-const NO_TIME: i64 = -1;
+pub const NO_TIME: i64 = -1;
 
 /// Where each field of the header starts.
 mod at {
@@ -88,6 +88,11 @@ impl<'a> Batch<'a> {
 
     pub fn is_control(self) -> bool {
         self.attributes() & CONTROL != 0
+    }
+
+    /// Not one that a Weir has put in the place of compacted records.
+    pub fn is_a_true_marker(self) -> bool {
+        self.is_control() && self.transactor() != Some(i64::MAX)
     }
 
     /// The producer, if the batch is a transaction's.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use bytes::Bytes;
 
-use crate::batch::{self, Batch, Record, WIDEST, batches};
+use crate::batch::{self, Batch, NO_TIME, Record, WIDEST, batches};
 
 /// Weir takes no more of them until it has sealed.
 const WIDE_GAPS_AT_ONCE: usize = 3;
@@ -30,6 +30,17 @@ pub struct Copier {
     pub next: i64,
     /// The source's leader epoch when it was last found to have what Weir has.
     pub epoch: i32,
+}
+
+/// What a partition has at one offset.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Found {
+    /// A committed one.
+    Record(Record),
+    /// With its time. The marker of a gap has that of the source's batch at its last offset.
+    Marker(i64),
+    #[default]
+    Nothing,
 }
 
 pub enum Taken {
@@ -104,16 +115,20 @@ impl Copier {
 }
 
 impl Fetched {
-    /// The committed record with that offset, if there is one here.
-    pub fn record_at(&self, offset: i64) -> Result<Option<Record>> {
+    pub fn at(&self, offset: i64) -> Result<Found> {
         for batch in self.judged() {
             let (batch, is_committed) = batch?;
             if batch.offsets().end > offset {
-                let records = if is_committed { batch.records()? } else { Vec::new() };
-                return Ok(records.into_iter().find(|it| it.offset == offset));
+                return Ok(match batch.records()?.into_iter().find(|it| it.offset == offset) {
+                    Some(it) if is_committed => Found::Record(it),
+                    Some(it) if batch.is_a_true_marker() && it.time != NO_TIME => {
+                        Found::Marker(it.time)
+                    }
+                    _ => Found::Nothing,
+                });
             }
         }
-        Ok(None)
+        Ok(Found::Nothing)
     }
 
     /// Each batch, and whether it has committed records, by the rule of Kafka's own consumer.
@@ -257,7 +272,10 @@ mod tests {
                 if is_killed {
                     copier = Copier { end, next: end, epoch: 0 };
                 }
-                let last = log.fetch((end - 1).max(0), 0).record_at(end - 1).unwrap();
+                let last = match log.fetch((end - 1).max(0), 0).at(end - 1).unwrap() {
+                    Found::Record(it) => Some(it),
+                    Found::Marker(_) | Found::Nothing => None,
+                };
                 assert_eq!(last.as_ref(), copied.get(&(end - 1)), "seed {seed}");
             }
             assert_eq!((end, copied), (log.end, log.committed), "seed {seed}");

@@ -29,7 +29,7 @@ pub struct Commit {
 
 pub type Commits = BTreeMap<Partition, Commit>;
 
-pub struct SourceGroup {
+pub struct ListedGroup {
     pub listing: GroupListing,
     /// In linked topics.
     pub commits: Result<Commits>,
@@ -52,14 +52,10 @@ pub enum Copied {
 }
 
 /// With `is_final`, it waits for offsets that an open transaction may yet commit.
-pub async fn of_source(
-    source: &Client,
-    linked: &Linked,
-    is_final: bool,
-) -> Result<Vec<SourceGroup>> {
-    let listed = source.groups().await?.into_iter().filter(|it| it.protocol != "share");
-    let read = async |listing: GroupListing| SourceGroup {
-        commits: commits(source, &listing.name, linked, is_final).await,
+pub async fn all(client: &Client, linked: &Linked, is_final: bool) -> Result<Vec<ListedGroup>> {
+    let listed = client.groups().await?.into_iter().filter(|it| it.protocol != "share");
+    let read = async |listing: GroupListing| ListedGroup {
+        commits: commits(client, &listing.name, linked, is_final).await,
         listing,
     };
     Ok(stream::iter(listed).map(read).buffered(GROUPS_AT_ONCE).collect().await)
@@ -71,7 +67,7 @@ pub async fn lowest(
     linked: &Linked,
 ) -> Result<BTreeMap<Partition, (i64, String)>> {
     let mut lowest = BTreeMap::new();
-    for SourceGroup { listing, commits } in of_source(source, linked, false).await? {
+    for ListedGroup { listing, commits } in all(source, linked, false).await? {
         for (partition, Commit { offset, .. }) in
             commits.with_context(|| format!("group {}", listing.name))?
         {
@@ -154,8 +150,8 @@ async fn follow_rewinds(
             lowered.insert(id.clone(), offset);
         } else {
             notes.insert(format!(
-                "group {group} is further on Weir than at the source in topic {}, and is left so; if it has \
-                 not moved yet, use `weir group rewind`",
+                "group {group} is further on Weir than at the source in topic {}, and is left so; a \
+                 promotion will ask which is right",
                 id.topic
             ));
         }

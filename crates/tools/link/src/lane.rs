@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Error, Result};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 use weir_client::Partition;
 
 use crate::cluster::{Clusters, Leader};
@@ -32,6 +33,8 @@ pub struct Lane {
 }
 
 struct Tracked {
+    /// Of Weir's topic.
+    copy: Uuid,
     state: State,
     status: PartitionStatus,
     /// The highest leader epoch that its batches have had at the source.
@@ -53,11 +56,14 @@ struct Copying {
 }
 
 impl Lane {
-    /// Those that it has already carry on.
-    pub fn assign(&mut self, partitions: impl Iterator<Item = Partition>) {
+    /// Those that it has already carry on, unless their copy has been deleted and made anew.
+    pub fn assign(&mut self, linked: &Linked, partitions: impl Iterator<Item = Partition>) {
         let mut old = std::mem::take(&mut self.partitions);
         for partition in partitions {
-            let tracked = old.remove(&partition).unwrap_or_else(|| Tracked {
+            let copy = linked[&partition.topic].id;
+            let known = old.remove(&partition).filter(|it| it.copy == copy);
+            let tracked = known.unwrap_or_else(|| Tracked {
+                copy,
                 state: State::SurveyAt(Instant::now()),
                 status: PartitionStatus::unknown(
                     &partition,

@@ -8,11 +8,12 @@
 //! | reaching a cluster | `properties`, `key_stores`, `cluster`, `records` |
 //! | decisions, without I/O | `batch`, `copier`, `standing` |
 //! | copying | `survey`, `lane`, `topics`, `groups`, `rights` |
-//! | the commands | `run`, `metrics`, `status`, `promote` |
+//! | the commands | `run`, `metrics`, `status`, `promote`, `differences` |
 
 mod batch;
 mod cluster;
 mod copier;
+mod differences;
 mod groups;
 mod key_stores;
 mod lane;
@@ -28,7 +29,7 @@ mod survey;
 mod topics;
 
 pub use cluster::Endpoint;
-pub use promote::{Promotion, promote, promote_without_source};
+pub use promote::{PromoteOptions, Promotion, promote, promote_without_source};
 pub use run::{RunOptions, run};
 pub use status::{PartitionStatus, Status, status};
 pub use topics::Selection;

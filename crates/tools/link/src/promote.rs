@@ -15,13 +15,14 @@ use weir_client::{Client, Offsets, Partition, is_out_of_range};
 
 use crate::batch::{self, WIDEST};
 use crate::cluster::{Clusters, Endpoint, Layout};
-use crate::groups::{self, Commits, Copied, SourceGroup};
+use crate::groups::{self, Commits, Copied, ListedGroup};
 use crate::lane::Lane;
 use crate::records::{self, Bound};
+use crate::rights::Rights;
 use crate::status::PartitionStatus;
-use crate::survey::survey_patiently;
+use crate::survey::{layout_of, offsets, survey_patiently};
 use crate::topics::{self, LINK_SOURCE, Linked, Mode, Selection, Topics};
-use crate::{Notes, rights};
+use crate::{Notes, differences};
 
 const OPENED_AT_ONCE: usize = 64;
 /// For a broker to hear of the promotion. One that takes longer is most likely down.
@@ -34,20 +35,28 @@ pub struct Promotion {
     pub notes: Notes,
 }
 
+pub struct PromoteOptions {
+    pub selection: Selection,
+    /// How long the source must stand still.
+    pub quiet: Duration,
+    pub is_dry_run: bool,
+    /// Those whose offsets on Weir the operator has accepted.
+    pub accepted_groups: Option<Selection>,
+    pub accepts_acls: bool,
+}
+
 /// All that must stand still at the source.
 struct Sample {
     ends: Offsets,
     groups: BTreeMap<String, Commits>,
 }
 
-/// The source must stand still for `quiet`.
 pub async fn promote(
     source: &Endpoint,
     weir: &Endpoint,
-    selection: &Selection,
-    quiet: Duration,
-    is_dry_run: bool,
+    options: &PromoteOptions,
 ) -> Result<Promotion> {
+    let &PromoteOptions { ref selection, quiet, is_dry_run, .. } = options;
     let advice = "nothing was promoted. If the source is gone for good, see --accept-data-loss";
     let clusters = &match Clusters::connect(source, weir).await {
         Err(error) if weir.connect_to_weir().await.is_ok() => bail!("{error:#}; {advice}"),
@@ -57,20 +66,27 @@ pub async fn promote(
     let mode = if is_dry_run { Mode::Look } else { Mode::Update };
     topics.sync(clusters, selection, mode, &mut notes).await?;
     let linked = topics.linked.clone();
+    ensure!(
+        !linked.is_empty() || !topics.open.is_empty(),
+        "no topic that --topics matches is linked to this source; see `weir link status`"
+    );
+    differences::check_topics(clusters, &topics).await.context("nothing was promoted")?;
     if linked.is_empty() {
-        ensure!(
-            !topics.open.is_empty(),
-            "no topic that --topics matches is linked to this source; see `weir link status`"
-        );
         return Ok(Promotion { promoted: Vec::new(), open_already: topics.open, notes });
     }
     let prepare = async {
         check_none_has_stopped(clusters, &linked).await?;
         let first = Sample::take(&clusters.source, &linked).await?;
-        tokio::join!(sleep(quiet), rights::sync(clusters, !is_dry_run, &mut notes));
+        let mut rights = Rights::default();
+        tokio::join!(sleep(quiet), rights.sync(clusters, !is_dry_run, &mut notes));
         first.check_still_holds(&clusters.source, &linked).await?;
+        if !options.accepts_acls {
+            differences::check_acls(&rights)?;
+        }
+        let accepted = options.accepted_groups.as_ref();
+        let check_groups = differences::check_groups(clusters, &linked, &first.groups, accepted);
         if is_dry_run {
-            return Ok(());
+            return check_groups.await;
         }
         catch_up(clusters, &linked, &first.ends, weir.patience).await?;
         for (group, commits) in &first.groups {
@@ -78,6 +94,7 @@ pub async fn promote(
                 copy_last_offsets(clusters, &linked, (group, commits), &first.ends, &mut notes);
             copied.await.with_context(|| format!("group {group}"))?;
         }
+        check_groups.await?;
         // A trim that is left undone loses nothing.
         let trimmed =
             timeout(SPREADS_WITHIN, topics::follow_trims(clusters, &linked, &first.ends)).await;
@@ -87,7 +104,7 @@ pub async fn promote(
             linked.get(name).is_none_or(|it| now.is_current && it.partitions == now.partitions)
         };
         ensure!(
-            topics.linked.iter().all(has_its_shape),
+            topics.linked.iter().all(has_its_shape) && topics.left_out.is_empty(),
             "a topic has changed at the source meanwhile; ask again"
         );
         first.check_still_holds(&clusters.source, &linked).await
@@ -128,15 +145,15 @@ impl Sample {
     /// Fails if a transaction is open or a group is reading.
     async fn take(source: &Client, linked: &Linked) -> Result<Self> {
         let all = Vec::from_iter(topics::partitions(linked));
-        let stable = ends(source, &all, Bound::StableEnd).await.context("at the source")?;
-        let ends = ends(source, &all, Bound::End).await.context("at the source")?;
+        let stable = offsets(source, &all, Bound::StableEnd).await.context("at the source")?;
+        let ends = offsets(source, &all, Bound::End).await.context("at the source")?;
         if let Some((partition, from)) = stable.iter().find(|(id, it)| ends[id] != **it) {
             bail!(
                 "{partition} is still written to at the source, or has an open transaction from offset {from}; stop its producers"
             );
         }
         let mut groups = BTreeMap::new();
-        for SourceGroup { listing, commits } in groups::of_source(source, linked, true).await? {
+        for ListedGroup { listing, commits } in groups::all(source, linked, true).await? {
             let name = listing.name;
             let commits = commits.with_context(|| format!("group {name} at the source"))?;
             if !["Empty", "Dead"].contains(&listing.state.as_str()) {
@@ -197,7 +214,7 @@ async fn catch_up(
 ) -> Result<()> {
     let (mut lane, mut least, mut deadline) =
         (Lane::default(), i64::MAX, Instant::now() + patience);
-    lane.assign(ends.keys().cloned());
+    lane.assign(linked, ends.keys().cloned());
     loop {
         lane.round(clusters, linked).await;
         lane.statuses().try_for_each(check_goes_on)?;
@@ -234,27 +251,10 @@ async fn copy_last_offsets(
     Ok(())
 }
 
-async fn ends(client: &Client, partitions: &[Partition], bound: Bound) -> Result<Offsets> {
-    let attempt = async |_| {
-        let layout = layout_of(client, partitions).await?;
-        let asked = partitions
-            .iter()
-            .map(|it| Ok((it, layout.leader(it).with_context(|| it.to_string())?)));
-        let listed = records::list(client, &asked.collect::<Result<Vec<_>>>()?, bound).await;
-        listed.into_iter().map(|(id, it)| Ok((id.clone(), it.context(id)?.offset))).collect()
-    };
-    client.persist(attempt).await
-}
-
-async fn layout_of(client: &Client, partitions: &[Partition]) -> Result<Layout> {
-    let mut names = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()));
-    names.dedup();
-    Layout::of(client, Some(&names)).await
-}
-
 async fn skip_offsets(weir: &Client, mut left: Vec<Partition>) -> Result<()> {
     let attempt = async |_| {
-        let (ends, layout) = (ends(weir, &left, Bound::End).await?, layout_of(weir, &left).await?);
+        let (ends, layout) =
+            (offsets(weir, &left, Bound::End).await?, layout_of(weir, &left).await?);
         let gaps = Vec::from_iter(
             ends.iter().map(|(id, &end)| (id, [batch::gap(end..end + WIDEST, None)])),
         );

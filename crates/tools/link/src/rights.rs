@@ -1,102 +1,146 @@
 //! Copies ACLs and quotas, and lists the users whose passwords cannot be.
 //!
-//! Invariant: it only adds, so what the operator has given on Weir stays. No allowance is added while a denial
-//! is missing that Weir could have.
+//! Invariant: it takes away only what it has seen the source lose, so what the operator has given on Weir stays.
+//! No allowance is added while a denial is missing that Weir could have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
-use weir_client::{Acl, Operation, Refusal, Resource};
+use weir_client::{Acl, Operation, QuotaEntity, Quotas, Refusal, Resource};
 
 use crate::Notes;
 use crate::cluster::Clusters;
 
-/// What fails is noted, and holds up nothing else.
-pub async fn sync(clusters: &Clusters, may_change: bool, notes: &mut Notes) {
-    let outcomes = [
-        ("ACLs are not copied", acls(clusters, may_change, notes).await),
-        ("quotas are not copied", quotas(clusters, may_change, notes).await),
-        ("users cannot be compared", users(clusters, notes).await),
-    ];
-    for (what, outcome) in outcomes {
-        notes.extend(outcome.err().map(|error| format!("{what}: {error:#}")));
-    }
+/// What the source had at the last look.
+#[derive(Default)]
+pub struct Rights {
+    acls: BTreeSet<Acl>,
+    rates: Rates,
+    /// Allowances on Weir that the source lacks. Either it has lost them unseen, or the operator has given them.
+    pub surplus: Vec<String>,
 }
 
-async fn acls(
-    Clusters { source, weir }: &Clusters,
-    may_change: bool,
-    notes: &mut Notes,
-) -> Result<()> {
-    let (mut wanted, foreign) = match source.acls_and_foreign(None).await {
-        Err(error) if has_no_security(&error) => return Ok(()),
-        listed => listed.context("at the source")?,
-    };
-    notes.extend(
-        foreign.iter().map(|it| format!("an ACL is not copied, since Weir has none like it: {it}")),
-    );
-    // At the source that is a right of its brokers, and here it would let them link topics.
-    for acl in wanted.extract_if(.., |it| it.allow && it.operation == Operation::ClusterAction) {
-        notes.insert(format!(
-            "an ACL is not copied, since on Weir it allows linking: {}",
-            shown(&acl)
-        ));
-    }
-    if wanted.is_empty() {
-        return Ok(());
-    }
-    let had = BTreeSet::from_iter(weir.acls(None).await.context("in Weir")?);
-    wanted.retain(|it| !had.contains(it));
-    wanted.sort_by_key(|it| it.allow);
-    for acl in &wanted {
-        if !may_change {
-            notes.insert(format!("an ACL is not copied so far: {}", shown(acl)));
-        } else if let Err(error) = weir.create_acl(acl).await {
-            let error = error.context(shown(acl));
-            if !acl.allow {
-                return Err(error);
-            }
-            notes.insert(format!("an ACL is not copied: {error:#}"));
+type Rates = BTreeMap<(QuotaEntity, String), f64>;
+
+impl Rights {
+    /// What fails is noted, and holds up nothing else.
+    pub async fn sync(&mut self, clusters: &Clusters, may_change: bool, notes: &mut Notes) {
+        let outcomes = [
+            ("ACLs are not copied", self.acls(clusters, may_change, notes).await),
+            ("quotas are not copied", self.quotas(clusters, may_change, notes).await),
+            ("users cannot be compared", users(clusters, notes).await),
+        ];
+        for (what, outcome) in outcomes {
+            notes.extend(outcome.err().map(|error| format!("{what}: {error:#}")));
         }
     }
-    Ok(())
-}
 
-/// A rate that Weir has already is kept, since there it counts for the whole cluster and may have been raised.
-async fn quotas(
-    Clusters { source, weir }: &Clusters,
-    may_change: bool,
-    notes: &mut Notes,
-) -> Result<()> {
-    let wanted = source.quotas().await.context("at the source")?;
-    if wanted.is_empty() {
-        return Ok(());
+    async fn acls(
+        &mut self,
+        Clusters { source, weir }: &Clusters,
+        may_change: bool,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let (mut wanted, foreign) = match source.acls_and_foreign(None).await {
+            Err(error) if has_no_security(&error) => return Ok(()),
+            listed => listed.context("at the source")?,
+        };
+        notes.extend(
+            foreign
+                .iter()
+                .map(|it| format!("an ACL is not copied, since Weir has none like it: {it}")),
+        );
+        // At the source that is a right of its brokers, and here it would let them link topics.
+        let allows_linking = |it: &Acl| it.allow && it.operation == Operation::ClusterAction;
+        for acl in wanted.extract_if(.., |it| allows_linking(it)) {
+            notes.insert(format!(
+                "an ACL is not copied, since on Weir it allows linking: {}",
+                shown(&acl)
+            ));
+        }
+        let wanted = BTreeSet::from_iter(wanted);
+        let had = match weir.acls(None).await {
+            Err(error) if has_no_security(&error) && wanted.is_empty() => return Ok(()),
+            listed => BTreeSet::from_iter(listed.context("in Weir")?),
+        };
+
+        // The link's own user needs other rights here than there.
+        let linkers =
+            BTreeSet::from_iter(had.iter().filter(|it| allows_linking(it)).map(|it| &it.user));
+        let others = had.difference(&wanted).filter(|it| !linkers.contains(&it.user));
+        let (lost, unknown): (Vec<_>, Vec<_>) = others.partition(|it| self.acls.contains(it));
+        self.surplus = unknown.into_iter().filter(|it| it.allow).map(shown).collect();
+        notes.extend(
+            self.surplus.iter().map(|it| format!("Weir has an ACL that the source has not: {it}")),
+        );
+
+        // Whatever narrows a right comes before whatever widens one.
+        let mut changes = Vec::from_iter(lost.into_iter().map(|it| (it, false)));
+        changes.extend(wanted.difference(&had).map(|it| (it, true)));
+        changes.sort_by_key(|&(acl, is_added)| acl.allow == is_added);
+        self.acls.extend(wanted.iter().cloned());
+        for (acl, is_added) in changes {
+            if !may_change {
+                notes.insert(format!("an ACL is not copied so far: {}", shown(acl)));
+            } else if !is_added {
+                weir.delete_acl(acl).await.with_context(|| format!("removing {}", shown(acl)))?;
+            } else if let Err(error) = weir.create_acl(acl).await {
+                let error = error.context(shown(acl));
+                if !acl.allow {
+                    return Err(error);
+                }
+                notes.insert(format!("an ACL is not copied: {error:#}"));
+            }
+        }
+        self.acls = wanted;
+        Ok(())
     }
-    notes.insert("quotas are copied as they are, but Kafka's count for each broker, and Weir's for the whole cluster".into());
-    let had = weir.quotas().await.context("in Weir")?;
-    for quotas in wanted {
-        let names = quotas
-            .entity
-            .iter()
-            .map(|(kind, name)| format!("{kind} {}", name.as_deref().unwrap_or("(default)")));
-        let whose = Vec::from_iter(names).join(", ");
-        let here = had.iter().find(|it| it.entity == quotas.entity);
-        for (key, rate) in quotas.rates {
-            let why = match here.and_then(|it| it.rates.get(&key)) {
-                Some(&own) if own == rate => continue,
+
+    /// A rate of Weir's own is kept, since there it counts for the whole cluster and may have been raised.
+    async fn quotas(
+        &mut self,
+        Clusters { source, weir }: &Clusters,
+        may_change: bool,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        let wanted = rates(source.quotas().await.context("at the source")?);
+        if wanted.is_empty() && self.rates.is_empty() {
+            return Ok(());
+        }
+        notes.insert("quotas are copied as they are, but Kafka's count for each broker, and Weir's for the whole cluster".into());
+        let had = rates(weir.quotas().await.context("in Weir")?);
+        for (id, before) in &self.rates {
+            if had.get(id) == Some(before) && wanted.get(id) != Some(before) {
+                weir.alter_quotas(&id.0, &[(id.1.clone(), wanted.get(id).copied())]).await?;
+            }
+        }
+        for (id @ (entity, key), &rate) in &wanted {
+            let why = match had.get(id) {
+                Some(own) if *own == rate || Some(own) == self.rates.get(id) => continue,
                 Some(own) => format!("Weir has {own}"),
                 None if !may_change => "`weir link run` has not set it".into(),
-                None => match weir.alter_quotas(&quotas.entity, &[(key.clone(), Some(rate))]).await
-                {
+                None => match weir.alter_quotas(entity, &[(key.clone(), Some(rate))]).await {
                     Ok(()) => continue,
                     Err(error) => format!("{error:#}"),
                 },
             };
+            let names = entity
+                .iter()
+                .map(|(kind, name)| format!("{kind} {}", name.as_deref().unwrap_or("(default)")));
+            let whose = Vec::from_iter(names).join(", ");
             notes.insert(format!("the quota {key}={rate} of {whose} is not copied: {why}"));
         }
+        self.rates = wanted;
+        Ok(())
     }
-    Ok(())
+}
+
+fn rates(all: Vec<Quotas>) -> Rates {
+    let each = |Quotas { entity, rates }| {
+        rates.into_iter().map(move |(key, rate)| ((entity.clone(), key), rate))
+    };
+    all.into_iter().flat_map(each).collect()
 }
 
 async fn users(Clusters { source, weir }: &Clusters, notes: &mut Notes) -> Result<()> {

@@ -16,12 +16,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use weir_client::Partition;
 
+use crate::Notes;
 use crate::cluster::{Clusters, Endpoint};
 use crate::groups::{self, Commits};
 use crate::lane::Lane;
 use crate::metrics::Board;
+use crate::rights::Rights;
 use crate::topics::{self, Linked, Mode, Selection, Topics};
-use crate::{Notes, rights};
 
 const CHORES_EVERY: Duration = Duration::from_secs(1);
 /// In a large cluster a chore rests this many times as long as it took, up to the next.
@@ -69,7 +70,7 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
     }
 
     let current = || linked.borrow().clone();
-    let mut seen = BTreeMap::new();
+    let (mut seen, mut rights) = (BTreeMap::new(), Rights::default());
     tokio::select! {
         _ = ended.recv() => Err(anyhow!("a thread of the link has failed")),
         never = repeat(async |notes| {
@@ -84,7 +85,10 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
         never = repeat(async |notes| copy_groups(clusters, &current(), &board, &mut seen, notes).await) => match never {},
         never = repeat(async |_| topics::follow_trims(clusters, &current(), &board.copied()).await) => match never {},
         never = repeat(async |notes| {
-            rights::sync(clusters, true, notes).await;
+            // What is done to a source that has been left must not reach Weir's users.
+            if !current().is_empty() {
+                rights.sync(clusters, true, notes).await;
+            }
             Ok(())
         }) => match never {},
         never = repeat(async |notes| {
@@ -114,7 +118,7 @@ async fn copy(
     loop {
         if news.has_changed().unwrap_or(false) {
             linked = news.borrow_and_update().clone();
-            lane.assign(topics::partitions(&linked).filter(is_own));
+            lane.assign(&linked, topics::partitions(&linked).filter(is_own));
         }
         match &clusters {
             Some(clusters) => lane.round(clusters, &linked).await,
@@ -140,7 +144,7 @@ async fn copy_groups(
     seen: &mut BTreeMap<String, Commits>,
     notes: &mut Notes,
 ) -> Result<()> {
-    let all = groups::of_source(&clusters.source, linked, false)
+    let all = groups::all(&clusters.source, linked, false)
         .await
         .context("groups are not copied: at the source")?;
     let mut copied = board.copied();

@@ -4,7 +4,8 @@
 
 use std::ops::Range;
 
-use crate::batch::{Record, WIDEST};
+use crate::batch::WIDEST;
+use crate::copier::Found;
 
 pub struct Facts {
     pub is_compacted: bool,
@@ -13,9 +14,9 @@ pub struct Facts {
     pub weir: Range<i64>,
     /// The first that a disaster has left in Weir's partition.
     pub hole: Option<Range<i64>>,
-    /// The record at Weir's last offset, here and at the source.
-    pub last_copied: Option<Record>,
-    pub original: Option<Record>,
+    /// What lies at Weir's last offset, here and at the source.
+    pub last_copied: Found,
+    pub original: Found,
     /// Of the source's groups that have an offset in the partition. It is needed only after a loss.
     pub lowest_group: Option<(i64, String)>,
 }
@@ -43,7 +44,7 @@ pub enum Stop {
 impl Facts {
     /// Whether records have left the source uncopied. A link begins wherever the source does.
     pub fn has_a_loss(&self) -> bool {
-        let has_no_record_yet = self.weir.end % WIDEST == 0 && self.last_copied.is_none();
+        let has_no_record_yet = self.weir.end % WIDEST == 0 && self.last_copied == Found::Nothing;
         self.source.start > self.weir.end && !has_no_record_yet
     }
 
@@ -65,8 +66,12 @@ impl Facts {
             return Err(Stop::Lost { offsets: end..source.start, unread_by });
         }
         let is_in_both = source.start < end && !self.weir.is_empty();
-        let is_compacted_away = self.is_compacted && self.original.is_none();
-        if is_in_both && !is_compacted_away && self.original != self.last_copied {
+        let agrees = match (&self.last_copied, &self.original) {
+            (Found::Record(_), Found::Nothing) => self.is_compacted,
+            (Found::Marker(_), Found::Nothing) | (Found::Nothing, Found::Marker(_)) => true,
+            (copy, original) => copy == original,
+        };
+        if is_in_both && !agrees {
             return Err(Stop::Diverged(end - 1));
         }
         Ok(end.max(source.start))
@@ -76,14 +81,15 @@ impl Facts {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::batch::Record;
 
-    fn record(time: i64) -> Option<Record> {
-        Some(Record { offset: 49, time, body: Default::default() })
+    fn record(time: i64) -> Found {
+        Found::Record(Record { offset: 49, time, body: Default::default() })
     }
 
     fn copied_to_50(source: Range<i64>) -> Facts {
-        let (last_copied, original) = (record(1), record(1).filter(|_| source.contains(&49)));
-        let (hole, lowest_group) = (None, None);
+        let original = if source.contains(&49) { record(1) } else { Found::Nothing };
+        let (last_copied, hole, lowest_group) = (record(1), None, None);
         Facts {
             is_compacted: false,
             source,
@@ -98,7 +104,11 @@ mod tests {
     #[test]
     fn a_link_begins_where_the_source_does_even_after_a_crash_in_a_wide_gap() {
         for end in [0, 2 * WIDEST] {
-            let facts = Facts { weir: 0..end, last_copied: None, ..copied_to_50(1 << 40..1 << 41) };
+            let facts = Facts {
+                weir: 0..end,
+                last_copied: Found::Nothing,
+                ..copied_to_50(1 << 40..1 << 41)
+            };
             assert_eq!(facts.judge(), Ok(1 << 40));
         }
     }
@@ -122,9 +132,23 @@ mod tests {
         let with = |original, is_compacted| {
             Facts { original, is_compacted, ..copied_to_50(0..90) }.judge()
         };
-        assert_eq!([with(record(1), false), with(None, true)], [Ok(50), Ok(50)]);
-        for outcome in [with(record(2), false), with(record(2), true), with(None, false)] {
+        assert_eq!([with(record(1), false), with(Found::Nothing, true)], [Ok(50), Ok(50)]);
+        for outcome in [with(record(2), false), with(record(2), true), with(Found::Nothing, false)]
+        {
             assert_eq!(outcome, Err(Stop::Diverged(49)));
+        }
+    }
+
+    #[test]
+    fn another_marker_at_the_last_offset_shows_a_truncation_too() {
+        let with = |last_copied, original| {
+            Facts { last_copied, original, is_compacted: true, ..copied_to_50(0..90) }.judge()
+        };
+        for original in [Found::Marker(1), Found::Nothing] {
+            assert_eq!(with(Found::Marker(1), original), Ok(50));
+        }
+        for last_copied in [Found::Marker(1), record(2)] {
+            assert_eq!(with(last_copied, Found::Marker(2)), Err(Stop::Diverged(49)));
         }
     }
 }

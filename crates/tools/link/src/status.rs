@@ -4,10 +4,11 @@ use anyhow::Result;
 use serde::Serialize;
 use weir_client::Partition;
 
+use crate::Notes;
 use crate::cluster::{Clusters, Endpoint};
+use crate::rights::Rights;
 use crate::survey::{Surveyed, is_lasting, survey_patiently};
 use crate::topics::{Mode, Selection, Topics};
-use crate::{Notes, rights};
 
 #[derive(Serialize)]
 pub struct Status {
@@ -35,7 +36,7 @@ pub async fn status(source: &Endpoint, weir: &Endpoint, selection: &Selection) -
     let clusters = Clusters::connect(source, weir).await?;
     let (mut topics, mut notes) = (Topics::default(), Notes::new());
     topics.sync(&clusters, selection, Mode::Look, &mut notes).await?;
-    rights::sync(&clusters, false, &mut notes).await;
+    Rights::default().sync(&clusters, false, &mut notes).await;
     let surveyed = survey_patiently(&clusters, &topics.linked).await?;
     let partitions = surveyed.into_iter().map(|(partition, it)| PartitionStatus::of(partition, it));
     Ok(Status { partitions: partitions.collect(), open: topics.open, notes })

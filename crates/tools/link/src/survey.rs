@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use tokio::time::{Instant, sleep};
-use weir_client::{Client, Partition, is_final, is_out_of_range};
+use weir_client::{Client, Offsets, Partition, is_final, is_out_of_range};
 
-use crate::batch::Record;
 use crate::cluster::{Clusters, Layout, Leader};
+use crate::copier::Found;
 use crate::groups;
 use crate::records::{self, Bound, Outcomes};
 use crate::standing::{Facts, Stop};
@@ -83,12 +83,12 @@ pub async fn survey(
                     .remove(partition)
                     .transpose()
                     .context("in Weir")?
-                    .flatten(),
+                    .unwrap_or_default(),
                 original: original
                     .remove(partition)
                     .transpose()
                     .context("at the source")?
-                    .flatten(),
+                    .unwrap_or_default(),
                 lowest_group: None,
             })
         };
@@ -133,6 +133,25 @@ pub fn is_lasting(error: &Error) -> bool {
     error.is::<Stop>() || (is_final(error) && !is_out_of_range(error))
 }
 
+/// Of all these partitions, or else it fails.
+pub async fn offsets(client: &Client, partitions: &[Partition], bound: Bound) -> Result<Offsets> {
+    let attempt = async |_| {
+        let layout = layout_of(client, partitions).await?;
+        let asked = partitions
+            .iter()
+            .map(|it| Ok((it, layout.leader(it).with_context(|| it.to_string())?)));
+        let listed = records::list(client, &asked.collect::<Result<Vec<_>>>()?, bound).await;
+        listed.into_iter().map(|(id, it)| Ok((id.clone(), it.context(id)?.offset))).collect()
+    };
+    client.persist(attempt).await
+}
+
+pub async fn layout_of(client: &Client, partitions: &[Partition]) -> Result<Layout> {
+    let mut names = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()));
+    names.dedup();
+    Layout::of(client, Some(&names)).await
+}
+
 struct Span {
     offsets: Range<i64>,
     hole: Option<Range<i64>>,
@@ -148,12 +167,12 @@ async fn spans(client: &Client, asked: &[(&Partition, &Leader)]) -> Outcomes<Spa
     starts.into_values().zip(ends).map(|(start, (it, end))| (it, span(start, end))).collect()
 }
 
-/// The committed record, if any, at one offset of each partition that `offset` names one for.
+/// What lies at one offset of each partition that `offset` names one for.
 async fn records_at(
     client: &Client,
     of: &[(&Partition, &Leader)],
     offset: impl Fn(&Partition) -> Option<i64>,
-) -> Outcomes<Option<Record>> {
+) -> Outcomes<Found> {
     let mut left = Vec::from_iter(of.iter().filter_map(|it| Some((it.0, it.1, offset(it.0)?))));
     // Only a response's first partition gets a batch that is larger than was asked for.
     let (mut outcomes, mut bytes) = (Outcomes::new(), 64 << 10);
@@ -163,7 +182,7 @@ async fn records_at(
         left.retain(|&(partition, _, offset)| {
             let outcome = match fetched.remove(partition).expect("it was asked") {
                 Ok(it) if crate::batch::batches(&it.records).next().is_none() => return true,
-                it => it.and_then(|it| it.record_at(offset)),
+                it => it.and_then(|it| it.at(offset)),
             };
             outcomes.insert(partition.clone(), outcome);
             false

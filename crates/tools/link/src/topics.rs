@@ -11,6 +11,7 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use regex_lite::Regex;
+use uuid::Uuid;
 use weir_client::{
     Address, Client, Offsets, Partition, Refusal, WORK_WITHIN_MS, check_explained, topic_name,
 };
@@ -52,6 +53,8 @@ pub type Linked = BTreeMap<String, LinkedTopic>;
 pub struct LinkedTopic {
     /// See [`Layout::source_of`].
     pub source: String,
+    /// Weir's. It is nil until the next look at a topic that has just been created.
+    pub id: Uuid,
     /// The source still has that topic.
     pub is_current: bool,
     pub partitions: usize,
@@ -74,6 +77,8 @@ pub struct Topics {
     pub linked: Linked,
     /// Those of the source that Weir has too, open for writes.
     pub open: Vec<String>,
+    /// Those of the source that are neither.
+    pub left_out: Vec<String>,
     /// Why Weir refuses a setting with a value, if it does.
     verdicts: BTreeMap<(String, String), Option<String>>,
 }
@@ -127,10 +132,10 @@ impl Topics {
             match settings.remove(LINK_SOURCE) {
                 Some(source) if there.is_cluster_of(&source) => {
                     let is_current = there.source_of(name).as_ref() == Some(&source);
-                    let partitions = here.topics[name].leaders.len();
+                    let (id, partitions) = (here.topics[name].id, here.topics[name].leaders.len());
                     linked.insert(
                         name.clone(),
-                        LinkedTopic::new(source, is_current, partitions, settings),
+                        LinkedTopic::new(source, id, is_current, partitions, settings),
                     );
                 }
                 Some(_) => drop(notes.insert(format!("topic {name} is linked to another cluster"))),
@@ -163,7 +168,10 @@ impl Topics {
                 }
             };
             match outcome {
-                Ok(()) => drop(linked.insert(name, LinkedTopic::new(source, true, count, &wanted))),
+                Ok(()) => {
+                    let id = here.topics.get(&name).map_or(Uuid::nil(), |it| it.id);
+                    linked.insert(name, LinkedTopic::new(source, id, true, count, &wanted));
+                }
                 Err(error) if concerns_every_topic(&error) => {
                     return Err(error.context("the cluster at --bootstrap cannot link topics"));
                 }
@@ -173,6 +181,10 @@ impl Topics {
                 Err(error) => drop(notes.insert(format!("topic {name}: {error:#}"))),
             }
         }
+        let names = selected(&there, selection).into_iter().map(str::to_owned);
+        let left_out =
+            names.filter(|it| !linked.contains_key(it) && open.binary_search(it).is_err());
+        self.left_out = left_out.collect();
         (self.linked, self.open) = (linked, open);
         Ok(())
     }
@@ -208,11 +220,17 @@ impl Topics {
 }
 
 impl LinkedTopic {
-    fn new(source: String, is_current: bool, partitions: usize, settings: &Settings) -> Self {
+    fn new(
+        source: String,
+        id: Uuid,
+        is_current: bool,
+        partitions: usize,
+        settings: &Settings,
+    ) -> Self {
         let policy = settings.get("cleanup.policy").map_or("delete", String::as_str);
         let (is_compacted, may_be_trimmed) =
             (policy.contains("compact"), policy.contains("delete"));
-        Self { source, is_current, partitions, is_compacted, may_be_trimmed }
+        Self { source, id, is_current, partitions, is_compacted, may_be_trimmed }
     }
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use weir_link::{Endpoint, Notes, PartitionStatus, Promotion, RunOptions, Selection, Status};
+use weir_link::{
+    Endpoint, Notes, PartitionStatus, PromoteOptions, Promotion, RunOptions, Selection, Status,
+};
 
 use super::Confirmation;
 use super::connecting::ClientArgs;
@@ -61,6 +63,12 @@ enum Command {
         /// How long the source must stand still
         #[arg(long, default_value = "2s", value_parser = weir_input::duration::parse)]
         quiet_for: Duration,
+        /// Let these groups go on from their offsets on Weir, though they would read other records at the source
+        #[arg(long, value_name = "REGEX")]
+        accept_groups: Option<Selection>,
+        /// Go on though Weir has ACLs that the source has not
+        #[arg(long)]
+        accept_acls: bool,
         /// Do without the source, and give up the records and the groups' offsets that are not copied
         #[arg(long)]
         accept_data_loss: bool,
@@ -97,7 +105,14 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
             );
             Ok(())
         }
-        Command::Promote { dry_run, quiet_for, accept_data_loss, confirmation } => {
+        Command::Promote {
+            dry_run,
+            quiet_for,
+            accept_groups,
+            accept_acls,
+            accept_data_loss,
+            confirmation,
+        } => {
             let promotion = if accept_data_loss {
                 if !dry_run {
                     confirmation
@@ -105,7 +120,14 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
                 }
                 weir_link::promote_without_source(&weir, &selection, dry_run).await?
             } else {
-                weir_link::promote(&source()?, &weir, &selection, quiet_for, dry_run).await?
+                let options = PromoteOptions {
+                    selection,
+                    quiet: quiet_for,
+                    is_dry_run: dry_run,
+                    accepted_groups: accept_groups,
+                    accepts_acls: accept_acls,
+                };
+                weir_link::promote(&source()?, &weir, &options).await?
             };
             if json {
                 return print_json(&promotion);
