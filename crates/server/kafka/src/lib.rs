@@ -232,3 +232,5 @@ impl<B: Backend> Wire<B> {
         })
     }
 }
+
+pub mod trial;
