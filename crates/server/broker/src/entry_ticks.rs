@@ -57,27 +57,22 @@ impl EntryTicks {
             match state.measured.1.saturating_sub(before).div_duration_f64(now - then) {
                 SLOWER_ABOVE.. => state.pace = self.configured * 3 / 2,
                 ..QUICKER_BELOW => state.pace = self.configured,
-                _ if state.pace != self.configured => state.pace = self.configured * 3 / 2,
                 _ => {}
             }
         }
-        if let Some(pace) = weir_kafka::knob!(PACE) { state.pace = Duration::from_micros((pace * 1e3) as u64); }
     }
 
     /// The thread last `looked` at its sockets then. Nobody waits for one that is not busy.
     pub fn for_producers(&self, thread: usize, now: Moment, looked: Moment, is_busy: bool) -> Next {
         let State { pace, paced_until, looks, .. } = &mut *self.lock();
         looks.resize(looks.len().max(thread + 1), Moment::NEVER);
-        let (tick, has_looked) = (looks[thread], looks[thread] <= if weir_kafka::knob!(LOOKED).is_some() { now } else { looked });
+        let (tick, has_looked) = (looks[thread], looks[thread] <= looked);
         looks[thread] = match is_busy && now < *paced_until {
             true if has_looked || tick == Moment::NEVER => now.next_tick(*pace),
             true => tick,
             false => Moment::NEVER,
         };
-        let is_last = has_looked && match weir_kafka::knob!(HALF) {
-            Some(_) => { let n = looks.iter().filter(|&&it| it != Moment::NEVER).count(); looks.iter().filter(|&&it| it <= tick).count() == n / 2 }
-            None => looks.iter().all(|&other| other > tick),
-        };
+        let is_last = has_looked && looks.iter().all(|&other| other > tick);
         Next {
             tells_the_shards: is_last.then_some(*pace),
             looks_at: Some(looks[thread]).filter(|&it| it != Moment::NEVER),

@@ -31,7 +31,7 @@ impl OverlappingWrites {
     }
 
     pub fn are_allowed(&self, now: Instant) -> bool {
-        weir_kafka::knob!(OVERLAP).is_some() && now >= self.allowed_from && self.usual.is_some_and(|usual| usual >= WORTH_IT_FROM)
+        now >= self.allowed_from && self.usual.is_some_and(|usual| usual >= WORTH_IT_FROM)
     }
 
     pub fn note_write(&mut self, began: Instant, ended: Instant, overlapped: bool) {

@@ -49,7 +49,7 @@ pub(crate) fn count_request() {
 
 /// Whether this thread should take on no work that another can do.
 pub(crate) fn is_full() -> bool {
-    weir_kafka::knob!(NOFRAMES).is_some() || SLEEP_SHARE.get().after(Instant::now(), false).share < LEAST_SLEEP
+    SLEEP_SHARE.get().after(Instant::now(), false).share < LEAST_SLEEP
 }
 
 /// A moving average, as of `at`.
@@ -69,9 +69,6 @@ impl SleepShare {
 impl PollCoalescing {
     /// Call when the thread has nothing left to do, before it waits for its sockets.
     pub fn sleep(&self) {
-        thread_local!(static TURN: Cell<Option<f64>> = const { Cell::new(None) });
-        let turn = if self.among_producers.is_some() { weir_kafka::knob!(PTURN) } else { weir_kafka::knob!(CTURN) };
-        if TURN.replace(turn) != turn { weir_process::ask_for_turns(Duration::from_micros((turn.unwrap_or(0.0) * 1e3) as u64), turn > Some(3.0)); }
         self.awake.falls_asleep();
         SLEEP_SHARE.set(SLEEP_SHARE.get().after(Instant::now(), false));
         let is_busy = REQUESTS.get() >= WORTHWHILE * AVERAGED_OVER;
@@ -86,9 +83,7 @@ impl PollCoalescing {
         }
         if is_busy {
             let until = next.looks_at.map_or(woke_at + self.nap, |at| clock.instant(at));
-            let most = weir_kafka::knob!(NAP).filter(|_| self.among_producers.is_some()).unwrap_or(99.0);
-            let most = weir_kafka::knob!(CNAP).filter(|_| self.among_producers.is_none()).unwrap_or(most);
-            self.answers.nap(until.saturating_duration_since(Instant::now()).min(Duration::from_secs_f64(most / 1e3)));
+            self.answers.nap(until.saturating_duration_since(Instant::now()));
         }
     }
 

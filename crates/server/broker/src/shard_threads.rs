@@ -106,15 +106,6 @@ impl ShardThreads {
                 load.backed_up.update(queue.backed_up_for(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
-            if let Some(way) = weir_kafka::knob!(SOCK) {
-                let mut shards = 0;
-                for (name, task, _) in tasks.iter() {
-                    let is_shard = name.starts_with("shard");
-                    let to = match way as u32 { 0 => 0, 1 => usize::from(!is_shard), _ => if is_shard { shards += 1; (shards - 1) % threads.len() } else { threads.len() - 1 } };
-                    task.thread.store(to, Relaxed);
-                }
-                continue;
-            }
             let place = |(_, task, load): &mut (String, Arc<Task>, Load)| {
                 load.update(task.busy_for(), elapsed);
                 PlacedTask { thread: task.thread.load(Relaxed), share: load.share }

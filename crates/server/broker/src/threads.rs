@@ -44,12 +44,7 @@ impl MachineThread {
     pub fn new(number: usize) -> io::Result<Self> {
         let (mut builder, awake) = (Builder::new_current_thread(), Arc::<AwakeTime>::default());
         let (parking, waking) = (awake.clone(), awake.clone());
-        builder.on_thread_park(move || {
-            thread_local!(static TURN: std::cell::Cell<Option<f64>> = const { std::cell::Cell::new(None) });
-            let turn = weir_kafka::knob!(STURN);
-            if TURN.replace(turn) != turn { weir_process::ask_for_turns(Duration::from_micros((turn.unwrap_or(0.1) * 1e3) as u64), false); }
-            parking.falls_asleep()
-        });
+        builder.on_thread_park(move || parking.falls_asleep());
         builder.on_thread_unpark(move || waking.wakes());
         Ok(Self { number, runtime: Box::leak(Box::new(builder.enable_all().build()?)), awake })
     }

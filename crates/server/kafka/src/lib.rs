@@ -232,5 +232,3 @@ impl<B: Backend> Wire<B> {
         })
     }
 }
-
-pub mod trial;

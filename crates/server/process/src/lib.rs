@@ -45,7 +45,7 @@ pub fn ask_for_long_turns() {
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps sched_setattr")]
-pub fn ask_for_turns(turn: Duration, is_batch: bool) {
+fn ask_for_turns(turn: Duration, is_batch: bool) {
     let wish = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: if is_batch { libc::SCHED_BATCH } else { libc::SCHED_OTHER } as u32,
