@@ -52,7 +52,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md). A timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
-- [Several writes of the log in flight](writes-in-flight.md). A tenth off a commit, and what the tail on a real disk is not.
+- [Several writes of the log in flight](writes-in-flight.md). Why they were removed again, and what the tail on a real disk is not.
 - [Writing large entries from where they lie](writing-entries-in-place.md). Zeros before a frame, in place of a copy.
 - [Latency from page faults and new log segments](page-faults-and-new-segments.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.

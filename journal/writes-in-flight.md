@@ -3,6 +3,8 @@
 **Problem.** With a sync of 0.7 ms, a flush took twice that: it waited for the write before it, and then for its own.
 The aims were 0.8 times the mean commit in `light`, and 0.3 times the ack p99 in `peak-on-disk`. **Both were missed.** The commit takes 0.92 times as long, and the p99 is not the log's to cure.
 
+**It was [removed again](#timed-by-itself-and-removed) before any release.** The rest of this entry describes it as it was.
+
 ## The design
 
 A write is *begun* under the log's lock, *made* without it, and *finished* in order (`wal/writer/in_flight.rs`). Only then does the mark name it, and is its flush reported.
@@ -64,3 +66,19 @@ We suspect the window for heavy users, which narrows on a noisy disk. With its n
 
 - **A write that repeats those in flight.** Recovery would need no earlier write, but the bytes would double, and two torn writes would still look like damage.
 - **Overlapping across segments.** It would spare one wait in 64 MiB, and recovery could no longer order the segments by their first writes.
+
+## Timed by itself, and removed
+
+One build ran with and without overlapping, on a machine of 32 EPYC cores. Each cell is one run of 8 s. The p99 is that of the median second, since the machine's host was busy at times.
+
+| | overlapping | ack p99, ms | mean commit, ms | cores | thousands of writes a second |
+|---|---|---|---|---|---|
+| `light` | on | 9.7 | 2.64 | 3.29 | 5.4 |
+| | off | 9.7 | 2.65 | 2.62 | 3.2 |
+| `one-shard` | on | 15.6 | 3.01 | 7.42 | 1.7 |
+| | off | 15.6 | 3.24 | 7.89 | 1.7 |
+
+A commit needs only the quicker follower, which hides much of one disk's wait. And where one broker leads all that another follows, entries come once in a tick, which is longer than a write.
+So `one-shard` hardly ever overlapped, and `production` makes fewer writes than it has ticks. `peak-on-disk` had shown no gain above, and was not run again.
+
+It cost half a core and two thirds more writes in `light`, 1,100 lines, [two bugs](bugs/two-flaws-of-overlapping-writes.md) and a weaker promise about damage. That promise is as it was again.

@@ -27,3 +27,5 @@ That matters where a file system refuses direct writes, or quietly buffers them.
 **What remains.** In a larger cluster, such a record is lost if every disk that has it is damaged in its last few writes at a crash. Before version 7 it had to be the very last.
 
 **Test.** `test_a_single_broker_notices_damage_to_any_write_but_its_last`.
+
+**Since then,** writes [no longer overlap](../writes-in-flight.md#timed-by-itself-and-removed) on any broker, so nothing of either flaw remains.

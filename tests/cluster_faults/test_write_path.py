@@ -31,7 +31,7 @@ from kits.file_systems import (
     troubles_of,
 )
 from kits.late_commands import sleep_until
-from kits.old_disks import holds_within, kill_at_once, reboot
+from kits.old_disks import holds_within, reboot
 from kits.topics import create
 from traffic import Topic
 
@@ -153,44 +153,8 @@ def segments_hold(broker, text):
     return any(text in it.read_bytes() for it in broker.data_dir.rglob("segment-*"))
 
 
-@pytest.mark.parametrize("is_rebooted", [False, True])
-def test_a_write_that_overtakes_a_lost_one_is_neither_acknowledged_nor_recovered(
-    disks, monkeypatch, start_cluster, is_rebooted
-):
-    monkeypatch.setenv("VOLATILE_DISK_US", "20000")
-    cluster = start_cluster(shards=1, settings=LARGE_LOGS_ALONE | {"log.compress": "false"})
-    topic, later = Topic(cluster, partitions=1), b"Yt3-overtakes_5Lp"
-    topic.write(100)
-    cluster.wait_in_sync()
-    leader = cluster.leader()
-
-    disks.hold(cluster.brokers)
-    with ThreadPoolExecutor() as threads:
-        try:
-            answers = [threads.submit(acknowledged_at, leader, topic.name, MARKER.encode())]
-            wait_until(lambda: disks.are_holding(cluster.brokers), "the write to reach the disks")
-            answers.append(threads.submit(acknowledged_at, leader, topic.name, later))
-            wait_until(lambda: all(segments_hold(it, later) for it in cluster.brokers), "the next write to overtake it")
-            assert not wait(answers, timeout=1).done
-        finally:
-            kill_at_once(*cluster.brokers)
-    disks.release()
-
-    # The second start is after more writes.
-    for _ in range(2):
-        if is_rebooted:
-            cluster.lose_marks(*cluster.brokers)
-        for broker in cluster.brokers:
-            broker.restart()
-        cluster.wait_in_sync()
-        topic.write(10)
-        assert topic.bounds(0) == (0, topic.count())
-        topic.check()
-        kill_at_once(*cluster.brokers)
-
-
 def test_a_single_broker_notices_damage_to_any_write_but_its_last(disks, monkeypatch, start_cluster):
-    """It has no peer from which to get back a write that it took for torn, so its writes do not overlap."""
+    """It has no peer from which to get back a write that it took for torn."""
     monkeypatch.setenv("VOLATILE_DISK_US", "20000")
     cluster = start_cluster(brokers=1, shards=1, settings=LARGE_LOGS_ALONE | {"log.compress": "false"})
     (broker,), topic, later = cluster.brokers, Topic(cluster, partitions=1), b"Yt3-overtakes_5Lp"
@@ -235,7 +199,7 @@ def cut_the_power(cluster, drives, seed):
     cluster.wait_in_sync()
 
 
-def test_power_cuts_among_overlapping_writes_lose_nothing(disks, monkeypatch, tmp_path):
+def test_power_cuts_among_slow_writes_lose_nothing(disks, monkeypatch, tmp_path):
     monkeypatch.setenv("VOLATILE_DISK_US", "25000")
     with (
         Drives(tmp_path, "ext4", 4) as drives,
@@ -247,7 +211,6 @@ def test_power_cuts_among_overlapping_writes_lose_nothing(disks, monkeypatch, tm
                 topic.wait_for_progress()
                 cut_the_power(cluster, drives, seed)
         topic.check()
-        assert all(segments_hold(broker, b"Wei1") for broker in cluster.brokers), "no writes overlapped"
 
 
 def test_what_is_acknowledged_in_the_last_moment_outlives_a_power_cut(tmp_path):

@@ -3,7 +3,7 @@
 // A write to a log segment reaches the file only if it is synced: by its file's flags, or by a later fsync.
 // And if it holds the text in the file $VOLATILE_DISK/hold-PID, it neither reaches the file nor returns
 // while that file exists. It makes $VOLATILE_DISK/held-PID to say so.
-// With $VOLATILE_DISK_US set, each write takes that long to reach the file, and several may be on their way.
+// With $VOLATILE_DISK_US set, each write takes that long to reach the file.
 // Linux tells of a failed write-back only once for each opening of a file, so two writes that share one end the process.
 
 #define _GNU_SOURCE

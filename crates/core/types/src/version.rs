@@ -144,11 +144,6 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
-    /// Whether a write of the log may begin before the last is durable.
-    pub fn overlaps_log_writes(self) -> bool {
-        self >= Self::SEVENTH
-    }
-
     /// Whether an ACL may name a user of over 255 bytes, as a certificate's subject can have.
     pub fn has_long_user_names(self) -> bool {
         self >= Self::SEVENTH

@@ -51,7 +51,6 @@ mod node_handle;
 mod observe;
 mod open_transactions;
 mod orders;
-mod overlapping_writes;
 mod pauses;
 mod peers;
 mod poll_coalescing;

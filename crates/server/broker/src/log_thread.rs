@@ -7,15 +7,10 @@
 //! a quick disk does. So the first shard thread makes the writes itself while [`QuickWrites`] allows it.
 //! If such a write is slow after all, this thread runs the other's tasks until it has ended.
 //!
-//! On a slow disk this thread lets go of the log while its write is at the disk, if [`OverlappingWrites`] allows
-//! it. A *helper* thread can then begin the next. Each thread makes the write that it began, so that takes no
-//! more wake-ups than one write at a time does.
-//!
-//! Invariant: whoever takes the waiting flushes holds the log, so they are written in order. They are reported
-//! in order too, once every write up to theirs is durable. A disk that stalls holds up
-//! no machine for more than a few milliseconds.
+//! Invariant: whoever takes the waiting flushes holds the log, so they are written in order. A disk that
+//! stalls holds up no machine for more than a few milliseconds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -23,11 +18,10 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use weir_log::Change;
-use weir_node::{Address, Event, Flush, FlushId};
-use weir_wal::{BegunWrite, LARGEST_WRITE, Log, LogError};
+use weir_node::{Address, Event, Flush};
+use weir_wal::{LARGEST_WRITE, Log, LogError};
 
 use crate::node_handle::{Input, NodeHandle};
-use crate::overlapping_writes::OverlappingWrites;
 use crate::quick_writes::QuickWrites;
 use crate::threads::MachineThread;
 
@@ -48,9 +42,6 @@ pub(crate) struct LogThread {
     /// For the log's thread, while it sleeps and while it stands in.
     changed: Condvar,
     returned: Notify,
-    help_is_wanted: Condvar,
-    /// For the threads that have made a write without the log.
-    log_is_back: Condvar,
     /// For the first shard thread.
     write_is_due: Notify,
     first: MachineThread,
@@ -58,18 +49,8 @@ pub(crate) struct LogThread {
 }
 
 struct State {
-    /// `None` while a thread is using it.
-    log: Option<Box<HeldLog>>,
-    /// That thread is the first shard thread.
-    is_lent: bool,
-    /// The log's thread has let go of the log to make a write.
-    is_away: bool,
-    is_helped: bool,
-    /// After a reboot, damage to a write that the last one overlapped passes for a torn end. Only a peer can
-    /// give back what that drops, so a single broker's writes do not overlap.
-    has_peers: bool,
-    /// How many threads wait for the log with a write that they have made.
-    returning: usize,
+    /// `None` while either thread is using it.
+    log: Option<Box<Log>>,
     flushes: Vec<(Address, Flush)>,
     /// The log's thread is to have the log next.
     is_wanted: bool,
@@ -78,20 +59,6 @@ struct State {
     is_closed: bool,
     written_at: Instant,
     quick_writes: QuickWrites,
-    overlapping_writes: OverlappingWrites,
-}
-
-struct HeldLog {
-    log: Log,
-    /// Each machine's last flush, and how many writes must be durable before it is reported.
-    unreported: VecDeque<(u64, BTreeMap<Address, FlushId>)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Writer {
-    LogThread,
-    Helper,
-    ShardThread,
 }
 
 impl Flushes {
@@ -119,7 +86,6 @@ impl Drop for Open {
     fn drop(&mut self) {
         let mut state = self.0.lock();
         state.is_closed = true;
-        self.0.help_is_wanted.notify_all();
         self.0.wake(state);
     }
 }
@@ -136,40 +102,20 @@ impl LogThread {
         node.tell(Event::Space(log.space()));
         let now = Instant::now();
         let state = Mutex::new(State {
-            log: Some(Box::new(HeldLog { log, unreported: VecDeque::new() })),
-            is_lent: false,
-            is_away: false,
-            is_helped: false,
-            has_peers: false,
-            returning: 0,
+            log: Some(Box::new(log)),
             flushes: Vec::new(),
             is_wanted: true,
             is_watched: false,
             is_closed: false,
             written_at: now,
             quick_writes: QuickWrites::new(now),
-            overlapping_writes: OverlappingWrites::new(now),
         });
-        let (changed, returned, help_is_wanted, log_is_back, write_is_due) = Default::default();
-        let this = Arc::new(Self {
-            state,
-            changed,
-            returned,
-            help_is_wanted,
-            log_is_back,
-            write_is_due,
-            first,
-            node,
-        });
+        let (changed, returned, write_is_due) = Default::default();
+        let this = Arc::new(Self { state, changed, returned, write_is_due, first, node });
         let (own, lender) = (this.clone(), this.clone());
         std::thread::Builder::new().name("log".into()).spawn(move || {
             weir_process::ask_for_short_turns();
             drop(hand_back.send(or_exit(own.run(overwrite_within))));
-        })?;
-        let helper = this.clone();
-        std::thread::Builder::new().name("log".into()).spawn(move || {
-            weir_process::ask_for_short_turns();
-            or_exit(helper.help());
         })?;
         this.first.spawn(move || {
             loop {
@@ -184,17 +130,14 @@ impl LogThread {
         let (mut patience, mut look_at) = (Duration::ZERO, Instant::now());
         let opened = look_at;
         loop {
-            let (held, flushes, is_closed) = self.wait_for_the_log(patience);
-            let mut held = self.write(held, flushes, Writer::LogThread)?;
+            let (mut log, flushes, is_closed) = self.wait_for_the_log(patience);
+            self.write(&mut log, flushes)?;
             if is_closed {
-                return Ok(held.log);
+                return Ok(*log);
             }
-            let log = &mut held.log;
             let (now, told) = (Instant::now(), log.space());
             if now >= look_at {
                 log.look_at_disk()?;
-                let brokers = self.node.view().catalog.brokers().len();
-                self.lock().has_peers = brokers > 1;
                 look_at = now + LOOK_AT_DISK_EVERY;
             }
             let quiet_for = now.saturating_duration_since(self.lock().written_at);
@@ -208,7 +151,8 @@ impl LogThread {
                 self.node.tell(Event::Space(log.space()));
             }
 
-            let mut state = self.put_back(held)?;
+            let mut state = self.lock();
+            state.log = Some(log);
             state.is_watched = quiet_for < WATCH_FOR;
             state.quick_writes.note_load(now, || self.first.awake().total());
             if has_more_to_tidy {
@@ -218,42 +162,23 @@ impl LogThread {
         }
     }
 
-    /// Also returns the flushes for one write, and whether they are the last.
-    fn wait_for_the_log(&self, patience: Duration) -> (Box<HeldLog>, Vec<(Address, Flush)>, bool) {
+    /// Also returns the flushes that wait, and whether they are the last.
+    fn wait_for_the_log(&self, patience: Duration) -> (Box<Log>, Vec<(Address, Flush)>, bool) {
         let wait = |state, longest, is_over: fn(&State) -> bool| {
             let waited = self.changed.wait_timeout_while(state, longest, |it| !is_over(it));
             waited.expect("a panic ends the process").0
         };
         let mut state = wait(self.lock(), patience, |it| it.is_wanted);
         state.is_wanted = true;
-        state = wait(state, STAND_IN_AFTER, State::has_log_for_its_thread);
-        while state.is_lent {
+        state = wait(state, STAND_IN_AFTER, |it| it.log.is_some());
+        loop {
+            if let Some(log) = state.log.take() {
+                state.is_wanted = false;
+                return (log, std::mem::take(&mut state.flushes), state.is_closed);
+            }
             drop(state);
             self.first.run_until(self.returned.notified());
             state = self.lock();
-        }
-        let waited = self.changed.wait_while(state, |it| !it.has_log_for_its_thread());
-        let mut state = waited.expect("a panic ends the process");
-        let (held, flushes) = state.take_a_write();
-        state.is_wanted = !state.flushes.is_empty();
-        (held, flushes, state.is_closed && !state.is_wanted)
-    }
-
-    /// The helper's thread.
-    fn help(&self) -> Result<(), LogError> {
-        let mut state = self.lock();
-        loop {
-            let is_idle = |it: &mut State| !it.is_closed && !it.wants_help();
-            state =
-                self.help_is_wanted.wait_while(state, is_idle).expect("a panic ends the process");
-            if state.is_closed {
-                return Ok(());
-            }
-            let (held, flushes) = state.take_a_write();
-            state.is_helped = true;
-            drop(state);
-            state = self.put_back(self.write(held, flushes, Writer::Helper)?)?;
-            state.is_helped = false;
         }
     }
 
@@ -264,121 +189,57 @@ impl LogThread {
             self.wake(state);
             return Ok(());
         }
-        let (held, flushes) = state.take_a_write();
-        state.is_lent = true;
-        state.is_wanted = !state.flushes.is_empty();
+        let mut log = state.log.take().expect("it may be lent");
+        let flushes = std::mem::take(&mut state.flushes);
         drop(state);
-        let mut state = self.put_back(self.write(held, flushes, Writer::ShardThread)?)?;
-        state.is_lent = false;
+        self.write(&mut log, flushes)?;
+        let mut state = self.lock();
+        state.log = Some(log);
         if state.is_wanted {
+            self.changed.notify_one();
             self.returned.notify_one();
         }
         Ok(())
     }
 
-    fn write(
-        &self,
-        mut held: Box<HeldLog>,
-        flushes: Vec<(Address, Flush)>,
-        writer: Writer,
-    ) -> Result<Box<HeldLog>, LogError> {
-        if flushes.is_empty() {
-            return Ok(held);
+    /// What one write has made durable is reported before the next begins. The shards can then send more
+    /// while the disk is still at work.
+    fn write(&self, log: &mut Log, mut flushes: Vec<(Address, Flush)>) -> Result<(), LogError> {
+        while !flushes.is_empty() {
+            let count = count_in_one_write(&flushes);
+            self.write_together(log, flushes.drain(..count))?;
         }
+        Ok(())
+    }
+
+    fn write_together(
+        &self,
+        log: &mut Log,
+        flushes: impl Iterator<Item = (Address, Flush)>,
+    ) -> Result<(), LogError> {
         let (began, mut changes, mut last_ids) = (Instant::now(), Vec::new(), BTreeMap::new());
         for (machine, flush) in flushes {
             last_ids.insert(machine, flush.id);
             changes.extend(flush.changes);
         }
         let sleeps = weir_process::sleeps_of_this_thread();
-        let write = held.log.begin_write(&changes)?;
-        held.unreported.push_back((held.log.begun_writes(), last_ids));
-        if let Some(write) = write {
-            held = self.make(held, &write, writer)?;
-        }
-        self.report(&mut held)?;
+        log.write(&changes)?;
+        let (ended, node) = (Instant::now(), &self.node);
+        // First, or the node could count these writes as neither unwritten nor written. It need not
+        // wake for this, since it shares the space out only when a shard asks.
+        node.inbox().post_quietly(Input::Event(Event::Space(log.space())));
+        last_ids.into_iter().for_each(|(machine, id)| node.post(machine.flushed(id)));
         let has_slept = || sleeps.is_none() || sleeps != weir_process::sleeps_of_this_thread();
-        let (ended, mut state) = (Instant::now(), self.lock());
+        let mut state = self.lock();
         state.written_at = ended;
         state.quick_writes.note_write(began, ended, has_slept);
-        Ok(held)
-    }
-
-    fn make(
-        &self,
-        mut held: Box<HeldLog>,
-        write: &BegunWrite,
-        writer: Writer,
-    ) -> Result<Box<HeldLog>, LogError> {
-        self.report(&mut held)?;
-        let (began, in_flight) =
-            (Instant::now(), held.log.begun_writes() - held.log.durable_writes());
-        let may_let_go = writer != Writer::ShardThread && held.log.may_overlap();
-        // While a write is at the disk the log must be free, if only so that earlier ones are reported.
-        let lets_go = in_flight > 1 || (may_let_go && self.lock().may_overlap(began));
-        let kept = match lets_go {
-            true => {
-                let mut state = self.lock();
-                state.is_away |= writer == Writer::LogThread;
-                self.offer(&mut state, held);
-                None
-            }
-            false => Some(held),
-        };
-        write.make();
-        let (ended, mut state) = (Instant::now(), self.lock());
-        state.overlapping_writes.note_write(began, ended, in_flight > 1);
-        if let Some(held) = kept {
-            return Ok(held);
-        }
-        state.is_away &= writer != Writer::LogThread;
-        state.returning += 1;
-        let waited = self.log_is_back.wait_while(state, |it| it.log.is_none());
-        let mut state = waited.expect("a panic ends the process");
-        state.returning -= 1;
-        Ok(state.log.take().expect("it is back"))
-    }
-
-    /// Tells the machines of the flushes whose writes have been made, with all before them.
-    fn report(&self, HeldLog { log, unreported }: &mut HeldLog) -> Result<(), LogError> {
-        log.finish_made_writes()?;
-        while let Some((_, last_ids)) = unreported.pop_front_if(|it| it.0 <= log.durable_writes()) {
-            // First, or the node could count these writes as neither unwritten nor written. It need not
-            // wake for this, since it shares the space out only when a shard asks.
-            self.node.inbox().post_quietly(Input::Event(Event::Space(log.space())));
-            last_ids.into_iter().for_each(|(machine, id)| self.node.post(machine.flushed(id)));
-        }
         Ok(())
-    }
-
-    fn put_back(&self, mut held: Box<HeldLog>) -> Result<MutexGuard<'_, State>, LogError> {
-        // Tidying may have waited for the writes of others.
-        self.report(&mut held)?;
-        let mut state = self.lock();
-        self.offer(&mut state, held);
-        Ok(state)
-    }
-
-    /// Lets go of the log, and wakes whoever waits for it.
-    fn offer(&self, state: &mut State, held: Box<HeldLog>) {
-        state.log = Some(held);
-        if state.returning > 0 {
-            self.log_is_back.notify_one();
-        }
-        if state.wants_help() {
-            self.help_is_wanted.notify_one();
-        } else if state.is_wanted && !state.is_away {
-            self.changed.notify_one();
-        }
     }
 
     fn wake(&self, mut state: MutexGuard<'_, State>) {
         let is_news = !std::mem::replace(&mut state.is_wanted, true);
-        let wants_help = state.wants_help();
         drop(state);
-        if wants_help {
-            self.help_is_wanted.notify_one();
-        } else if is_news {
+        if is_news {
             self.changed.notify_one();
         }
     }
@@ -390,33 +251,8 @@ impl LogThread {
 
 impl State {
     fn may_lend(&self) -> bool {
-        let is_idle = !self.is_away && !self.is_helped && self.returning == 0;
-        let is_free = self.log.is_some() && !self.is_wanted && is_idle;
+        let is_free = self.log.is_some() && !self.is_wanted;
         is_free && self.is_watched && self.quick_writes.are_allowed(Instant::now())
-    }
-
-    fn may_overlap(&self, now: Instant) -> bool {
-        !self.is_closed && self.has_peers && self.overlapping_writes.are_allowed(now)
-    }
-
-    /// The log is free, and a write that began now would not have to wait for those in flight.
-    fn has_room_in_flight(&self) -> bool {
-        self.log.as_ref().is_some_and(|held| held.log.may_overlap())
-            && self.may_overlap(Instant::now())
-    }
-
-    fn wants_help(&self) -> bool {
-        self.is_away && !self.flushes.is_empty() && self.has_room_in_flight()
-    }
-
-    fn has_log_for_its_thread(&self) -> bool {
-        (self.log.is_some() && !self.is_helped) || self.has_room_in_flight()
-    }
-
-    /// The log must be free. What needs several writes is taken in parts, so that each is reported as it ends.
-    fn take_a_write(&mut self) -> (Box<HeldLog>, Vec<(Address, Flush)>) {
-        let later = self.flushes.split_off(count_in_one_write(&self.flushes));
-        (self.log.take().expect("it is free"), std::mem::replace(&mut self.flushes, later))
     }
 }
 
@@ -450,7 +286,7 @@ mod tests {
 
     use tokio::sync::watch;
     use weir_log::{Entry, EntryKind};
-    use weir_node::{Machine, Node};
+    use weir_node::{FlushId, Machine, Node};
     use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
     use weir_wal::{Disk, DiskFile, Inode, LogConfig, MemoryDisk};
 

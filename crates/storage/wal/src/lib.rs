@@ -48,7 +48,6 @@ mod writer;
 pub use config::{LogConfig, LogMemory};
 pub use disk::{BlockRead, Disk, DiskFile, DiskImage, FileDisk, Inode, MemoryDisk};
 pub use error::LogError;
-pub use format::frame::MOST_IN_FLIGHT;
 pub use log::Log;
 pub use reader::LogReader;
-pub use writer::{BegunWrite, LARGEST_WRITE};
+pub use writer::LARGEST_WRITE;

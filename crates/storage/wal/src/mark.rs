@@ -1,7 +1,7 @@
 //! The mark: the name of the last durable write, kept off the disk (I12).
 //!
 //! Invariant: nothing is acknowledged until the mark names the write that holds it. So a disk whose
-//! newest write is that one, or was begun under that mark, holds all that was acknowledged. No old copy of
+//! newest write is that one, or the one after it, holds all that was acknowledged. No old copy of
 //! the disk does, nor one that went another way from an old copy.
 //!
 //! A mark stays behind when its disk moves to another machine. So one that is older than the disk,
@@ -85,7 +85,7 @@ pub fn give_way(
     Mark::load(disk, broker)?.map_or(Ok(()), |mark| store(disk, broker, version, mark, Some(stop)))
 }
 
-pub fn store(
+fn store(
     disk: &dyn Disk,
     broker: BrokerId,
     version: ClusterVersion,
@@ -119,13 +119,11 @@ impl Mark {
         envelope::intact(disk, envelope::unwrap(&disk.load_mark(broker).map_err(failed)?))
     }
 
-    /// Whether it says anything about a disk whose newest write is this one. That may have left the
-    /// mark at any of `earlier`.
+    /// Whether it says anything about a disk whose newest write is this one.
     pub fn bears_on(
         &self,
         identity: &DiskIdentity,
         newest: WriteName,
-        earlier: &[WriteName],
         manifest: &Manifest,
     ) -> bool {
         // The writes of a disk that was rolled back are numbered anew, but its rejoins are not.
@@ -137,7 +135,7 @@ impl Mark {
         };
         let is_older =
             self.write.number < newest.number || self.complete.iter().any(has_rejoined_since);
-        self.disk == identity.secret && (earlier.contains(&self.write) || !is_older)
+        self.disk == identity.secret && (self.write == manifest.previous || !is_older)
     }
 
     pub fn proves(&self, log: LogId) -> bool {
@@ -154,7 +152,7 @@ impl Mark {
         self.complete.iter().filter(|marked| marked.log == log).any(|marked| {
             match marked.is_handed_on {
                 false => (vote, last) == (marked.vote, marked.last),
-                // A crash can have left the right disk a few writes ahead of the earlier mark.
+                // A crash can have left the right disk one write ahead of the earlier mark.
                 true => vote.term >= marked.vote.term && last >= marked.last,
             }
         })

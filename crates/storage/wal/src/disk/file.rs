@@ -4,7 +4,6 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -156,8 +155,8 @@ impl FileDisk {
     }
 
     fn opened(&self, file: File) -> Arc<dyn DiskFile> {
-        let (inode, in_use) = Default::default();
-        Arc::new(QueuedFile { file, queue: self.reads.clone(), inode, in_use })
+        let (inode, position) = Default::default();
+        Arc::new(QueuedFile { file, queue: self.reads.clone(), inode, position })
     }
 
     /// Waits for the foreseen file, if there is one.
@@ -200,13 +199,6 @@ impl DataDir {
             if unsupported { open(DURABLE) } else { Err(error) }
         })
     }
-}
-
-/// The same file with the same flags, even if it has been deleted. It takes Linux's `/proc`.
-pub(super) fn open_again(file: &File) -> io::Result<File> {
-    let flags = rustix::fs::fcntl_getfl(file)? & (DIRECT | DURABLE);
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    OpenOptions::new().write(true).custom_flags(flags.bits() as i32).open(path)
 }
 
 #[cfg(target_os = "linux")]

@@ -6,9 +6,8 @@
 //! Invariant: however many threads read, together they keep within one [`ReadLimit`]. So they get the
 //! bandwidth that the writes leave, and nobody need know how much that is. A write never waits here.
 
-#![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is the real disk")]
+#![expect(clippy::disallowed_methods, reason = "this is the real disk")]
 
-use std::fs::File;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
@@ -116,34 +115,16 @@ impl ReadQueue {
 }
 
 /// All the files of a disk share its queue.
-pub struct QueuedFile {
-    pub file: File,
+pub struct QueuedFile<F> {
+    pub file: F,
     pub queue: Arc<ReadQueue>,
     /// That of an open file never changes.
     pub inode: OnceLock<super::Inode>,
-    /// Held by whoever writes through `file`, or moves its position.
-    pub in_use: Mutex<()>,
+    /// Held by whoever moves the file's position.
+    pub position: Mutex<()>,
 }
 
-impl QueuedFile {
-    /// Linux tells of a failed write-back only once for each opening of a file. So of two writes that shared one,
-    /// both could fail, and one return as if it were durable.
-    fn write(&self, write: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-        let began = Instant::now();
-        match self.in_use.try_lock().map_err(|_| super::file::open_again(&self.file)) {
-            Ok(_in_use) => write(&self.file),
-            Err(Ok(own)) => write(&own),
-            Err(Err(_)) => {
-                let _in_use = lock(&self.in_use);
-                write(&self.file)
-            }
-        }?;
-        self.queue.note_write(began);
-        Ok(())
-    }
-}
-
-impl DiskFile for QueuedFile {
+impl<F: DiskFile> DiskFile for QueuedFile<F> {
     fn read_behind_writes(&self, reads: Vec<BlockRead>) -> io::Result<()> {
         self.queue.run(reads, |BlockRead { at, buffer }| self.file.read_at(at, buffer))
     }
@@ -160,7 +141,7 @@ impl DiskFile for QueuedFile {
     }
 
     fn is_blank(&self) -> bool {
-        let _in_use = lock(&self.in_use);
+        let _position = lock(&self.position);
         self.file.is_blank()
     }
 
@@ -169,11 +150,14 @@ impl DiskFile for QueuedFile {
     }
 
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write(|file| file.write_at(at, bytes))
+        let began = Instant::now();
+        self.file.write_at(at, bytes).inspect(|()| self.queue.note_write(began))
     }
 
     fn write_pieces_at(&self, at: u64, pieces: &mut [io::IoSlice]) -> io::Result<()> {
-        self.write(|file| file.write_pieces_at(at, pieces))
+        let _position = lock(&self.position);
+        let began = Instant::now();
+        self.file.write_pieces_at(at, pieces).inspect(|()| self.queue.note_write(began))
     }
 
     fn sync(&self) -> io::Result<()> {

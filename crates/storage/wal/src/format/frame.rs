@@ -13,10 +13,7 @@ pub const HEADER: usize = 40;
 pub const ALIGNMENT: usize = 8;
 /// The last bytes of a manifest's frame are a checksum of its whole write.
 pub const CHECKSUM: usize = 4;
-/// Which of these a header begins with is its [`Frame::overlaps`]. All but the first are since cluster version 7.
-const MAGICS: [[u8; 4]; MOST_IN_FLIGHT] = [*b"Weir", *b"Wei1", *b"Wei2", *b"Wei3"];
-/// So a crash can tear this many writes.
-pub const MOST_IN_FLIGHT: usize = 4;
+const MAGIC: [u8; 4] = *b"Weir";
 
 /// A segment's place among the files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +70,6 @@ pub struct Frame {
     /// Where its header is in the segment.
     pub at: usize,
     pub write: WriteNumber,
-    /// How many of the writes just before its own were not known to be durable when that began.
-    pub overlaps: u8,
     pub stream: StreamId,
     /// Where its bytes belong in the stream. For a manifest: where in the segment its write began.
     pub offset: u64,
@@ -103,7 +98,7 @@ impl Framing {
     pub fn header(self, frame: &Frame) -> [u8; HEADER] {
         let mut covered = [0; HEADER - 4 + 18];
         let mut out = &mut covered[..];
-        out.put_slice(&MAGICS[usize::from(frame.overlaps)]);
+        out.put_slice(&MAGIC);
         out.put_u32_le(frame.write.start);
         out.put_u64_le(frame.write.count);
         out.put_u32_le(frame.stream.start);
@@ -119,12 +114,10 @@ impl Framing {
     /// The frame whose header opens `bytes`, which were read from `at`.
     pub fn parse(self, bytes: &[u8], at: usize) -> Option<Frame> {
         let header = bytes.first_chunk::<HEADER>()?;
-        let (magic, mut fields) = header.split_first_chunk()?;
-        let overlaps = MAGICS.iter().position(|it| it == magic)? as u8;
+        let mut fields = header.strip_prefix(&MAGIC)?;
         let frame = Frame {
             at,
             write: WriteNumber { start: fields.get_u32_le(), count: fields.get_u64_le() },
-            overlaps,
             stream: StreamId { start: fields.get_u32_le(), count: fields.get_u32_le() },
             offset: fields.get_u64_le(),
             len: fields.get_u32_le(),

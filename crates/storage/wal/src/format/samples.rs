@@ -130,13 +130,8 @@ fn what_has_tagged_fields_encodes_as_it_did() {
 #[test]
 fn what_is_packed_by_hand_encodes_as_it_did() {
     let framing = Framing { secret: IDENTITY.secret, block: 512, segment: SegmentId(7) };
-    let frame =
-        Frame { at: 64, write: WRITE.number, overlaps: 0, stream: STREAM, offset: 8, len: 9 };
+    let frame = Frame { at: 64, write: WRITE.number, stream: STREAM, offset: 8, len: 9 };
     for stored in check_sample_bytes("log/frame-header", &framing.header(&frame)) {
-        assert_eq!(framing.parse(&stored, frame.at), Some(frame));
-    }
-    let frame = Frame { overlaps: 3, ..frame };
-    for stored in check_sample_bytes("log/overlapping-frame-header", &framing.header(&frame)) {
         assert_eq!(framing.parse(&stored, frame.at), Some(frame));
     }
     let entry = Entry::new(at(5, 1 << 30), EntryKind::Membership, "a".into());

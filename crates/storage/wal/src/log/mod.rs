@@ -24,7 +24,7 @@ use crate::format::frame::StreamId;
 use crate::format::live_range::{LiveRange, SparseIndexEntry};
 use crate::format::manifest::ReplicaMetadata;
 use crate::recovery::{self, Recovery};
-use crate::writer::{BegunWrite, SegmentWriter};
+use crate::writer::SegmentWriter;
 use crate::{Disk, LogConfig, LogError, LogReader, space};
 
 /// How much of the waiting checkpoints rides along with a write, and how much a step of `tidy`
@@ -130,17 +130,6 @@ impl Log {
 
     /// On return the changes are durable and the mark has advanced. An error must end the process.
     pub fn write(&mut self, changes: &[(LogId, Change)]) -> Result<(), LogError> {
-        self.finish_all_writes()?;
-        drop(self.begin_write(changes)?);
-        self.finish_all_writes()
-    }
-
-    /// Like `write`, but leaves the last write, if there is one, to be made by a thread that need not hold the
-    /// log. The changes count once [`Self::durable_writes`] has reached what [`Self::begun_writes`] is now.
-    pub fn begin_write(
-        &mut self,
-        changes: &[(LogId, Change)],
-    ) -> Result<Option<BegunWrite>, LogError> {
         self.unless_failed(|log| {
             let mut rest = changes.iter().peekable();
             while let Some((id, change)) = rest.next() {
@@ -157,40 +146,11 @@ impl Log {
             }
             // A hint is not worth a write of its own. It goes with the next.
             if changes.iter().all(|(_, change)| change.is_hint()) {
-                return Ok(None);
+                return Ok(());
             }
             log.write_checkpoints(CHECKPOINT_PER_WRITE)?;
-            // Until a repair counts, relocation would copy the damaged bytes over it.
-            if changes.iter().any(|(_, change)| matches!(change, Change::Repair(_))) {
-                log.writer.flush()?;
-            }
-            log.writer.begin_write()
+            log.writer.flush()
         })
-    }
-
-    /// Whether the next write could begin without waiting for those in flight.
-    pub fn may_overlap(&self) -> bool {
-        self.writer.may_overlap()
-    }
-
-    /// Advances the mark over the writes that have been made, up to the first that has not.
-    pub fn finish_made_writes(&mut self) -> Result<(), LogError> {
-        self.unless_failed(|log| log.writer.finish_made_writes())
-    }
-
-    /// Likewise over all that have been begun. It makes those that nobody has.
-    pub fn finish_all_writes(&mut self) -> Result<(), LogError> {
-        self.unless_failed(|log| log.writer.finish_all_writes())
-    }
-
-    /// How many, since it was opened.
-    pub fn begun_writes(&self) -> u64 {
-        self.writer.begun_writes()
-    }
-
-    /// How many of those count. Any call that changes the log may raise it.
-    pub fn durable_writes(&self) -> u64 {
-        self.writer.durable_writes()
     }
 
     /// A small step of housekeeping, for when no write is waiting. True if there may be more.

@@ -38,8 +38,7 @@ pub fn damaged(
     if place.is_none() && is_next && is_unreadable(volume, whole.segment, whole.end) {
         place = Some((whole.segment, whole.end));
     }
-    let earlier = vec![manifest.previous];
-    Ok(place.map(|(segment, end)| NewestWrite { name, earlier, manifest, segment, end }))
+    Ok(place.map(|(segment, end)| NewestWrite { name, manifest, segment, end }))
 }
 
 /// Whether the block at this place is a bad sector.

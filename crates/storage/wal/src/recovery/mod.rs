@@ -16,7 +16,7 @@ use weir_log::{Checkpoint, Damage, Provenance, Recovered, Standing};
 use weir_types::format::decode;
 use weir_types::{BrokerId, ClusterVersion, LogId};
 
-use self::scan::{NewestWrite, Write, WrittenSegment};
+use self::scan::{NewestWrite, WrittenSegment};
 use self::survey::Survey;
 use crate::format::entry;
 use crate::format::frame::{SegmentId, StreamId, WriteNumber};
@@ -35,7 +35,7 @@ pub struct Recovery {
     pub replicas: BTreeMap<LogId, Recovered>,
     /// The mark shows that nothing after the newest whole write was durable.
     is_marked: bool,
-    broken: Vec<Write>,
+    broken: Vec<WriteNumber>,
 }
 
 impl Recovery {
@@ -56,7 +56,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let (newest, broken) = scan::newest(disk, &volume, &written)?;
     let last_stop = last_stop::read(disk, &volume.identity)?;
 
-    let starts = broken.iter().map(|it| &it.number).chain(newest.iter().map(|it| &it.name.number));
+    let starts = broken.iter().chain(newest.iter().map(|newest| &newest.name.number));
     // So that the last stop is behind every later write, even if the log has lost a whole start.
     let starts = starts.chain(last_stop.iter().map(|it| &it.write.number));
     let start = starts.map(|number| number.start).max().unwrap_or(0).saturating_add(1);
@@ -79,9 +79,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     refuse_if_too_new(&newest.manifest)?;
 
     let mark = Mark::load(disk, config.broker)?;
-    let bears = |mark: &Mark| {
-        mark.bears_on(&volume.identity, newest.name, &newest.earlier, &newest.manifest)
-    };
+    let bears = |mark: &Mark| mark.bears_on(&volume.identity, newest.name, &newest.manifest);
     let mark = mark.filter(bears);
     let is_marked = mark.as_ref().is_some_and(|mark| is_level_with(mark, &newest));
     if let Some(mark) = mark {
@@ -113,9 +111,9 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     Ok(Recovery { volume, resume, replicas, is_marked, broken })
 }
 
-/// The disk is level with the mark, or ahead of it by the writes in flight: the process merely ended.
+/// The disk is level with the mark, or one write ahead of it: the process merely ended.
 fn is_level_with(mark: &Mark, newest: &NewestWrite) -> bool {
-    mark.write == newest.name || newest.earlier.contains(&mark.write)
+    [newest.name, newest.manifest.previous].contains(&mark.write)
 }
 
 /// Holds the newest write against the mark, and notes in each replica's metadata what that shows
@@ -137,7 +135,7 @@ fn hold_against(
         // One that the mark proves was given up by the last write, and not by a rollback.
         newest.manifest.lacked = mark.lacked_by(&newest.manifest);
         newest.manifest.lacked.retain(|&log, _| !mark.proves(log));
-        // Or one more crash could leave the disk further ahead of the mark.
+        // Or one more crash could leave the disk two writes ahead of the mark.
         mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode(), stop)
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
@@ -198,11 +196,11 @@ fn open_segments(
 fn may_have_lost_writes(
     volume: &Volume,
     newest: &NewestWrite,
-    broken: &[Write],
+    broken: &[WriteNumber],
     full_size: &BTreeSet<SegmentId>,
 ) -> bool {
-    // Only the writes that were in flight can be torn, and each says which was durable before it.
-    let not_torn = |write: &Write| write.follows > Some(newest.name.number);
+    // Only the very next write can be torn, or the first of a later start.
+    let not_torn = |number: &WriteNumber| *number != newest.name.number.next() && number.count > 0;
     let moved_on_to = newest.manifest.spare.filter(|_| newest.end > volume.segment_size() / 2);
     // One bad sector hides no more than a torn write does, but two can hide a write and its successor.
     let next = [(newest.segment, newest.end)].into_iter().chain(moved_on_to.map(|it| (it, 0)));
@@ -238,11 +236,11 @@ fn survey(
             to_keep = to_keep.saturating_sub(live_range.bytes());
         }
     }
-    let (mut doubtful, mut durable_of_start) = (Vec::new(), BTreeMap::new());
+    let (mut doubtful, mut last_of_start) = (Vec::new(), BTreeMap::new());
     for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
         let (bytes, writes) = segment.read(volume)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
-            durable_of_start.insert(write.number.start, write.follows);
+            last_of_start.insert(write.number.start, write.number);
             for frame in &write.frames {
                 let Some(survey) = surveys.get_mut(&frame.stream) else { continue };
                 if write.whole.is_some() {
@@ -255,10 +253,10 @@ fn survey(
         }
     }
     // A frame of a damaged write may well be intact, but any other copy is better. Of two such
-    // frames, the later may be the repair of the earlier, unless it is torn. Only the last writes of
+    // frames, the later may be the repair of the earlier, unless it is torn. Only the last write of
     // a start can be.
     doubtful.sort_by_key(|&(number, has_manifest, ..)| {
-        has_manifest || Some(number) <= durable_of_start[&number.start]
+        has_manifest || number < last_of_start[&number.start]
     });
     for (.., segment, frame) in doubtful.iter().rev() {
         volume.segment_map().place_where_missing(*segment, frame);

@@ -1,7 +1,4 @@
 //! Finds the writes in the segments, and the newest whole one.
-//!
-//! Invariant: a whole write is not the newest if one that was in flight before it may be torn. Nothing in it
-//! was acknowledged. The next start writes where the torn one lay, which hides it for good.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +9,6 @@ use weir_types::crc32c;
 use crate::format::envelope;
 use crate::format::frame::{CHECKSUM, Frame, SegmentId, StreamId, WriteNumber};
 use crate::format::manifest::{Manifest, WriteName};
-use crate::format::mark::Mark;
 use crate::volume::Volume;
 use crate::{Disk, DiskFile, LogError, disk};
 
@@ -30,8 +26,6 @@ pub struct WrittenSegment {
 /// The frames that were found of one write.
 pub struct Write {
     pub number: WriteNumber,
-    /// The newest write of its start that was durable when it began.
-    pub follows: Option<WriteNumber>,
     pub frames: Vec<Frame>,
     /// Where the last of them ends, in the segment.
     pub end: usize,
@@ -44,8 +38,6 @@ pub struct Write {
 /// The newest whole write.
 pub struct NewestWrite {
     pub name: WriteName,
-    /// The last write that was durable when it began, and those that were in flight.
-    pub earlier: Vec<WriteName>,
     pub manifest: Manifest,
     pub segment: SegmentId,
     /// The first block after it.
@@ -83,8 +75,6 @@ impl WrittenSegment {
         for frame in volume.framing(self.id).frames(&bytes, 0) {
             let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
                 number: frame.write,
-                follows: (frame.write.count.checked_sub(u64::from(frame.overlaps) + 1))
-                    .map(|count| WriteNumber { count, ..frame.write }),
                 frames: Vec::new(),
                 end: 0,
                 has_manifest: false,
@@ -132,80 +122,31 @@ fn checked(segment: &[u8], manifest: &Frame) -> Option<u32> {
     (checksum.to_le_bytes() == *stored).then_some(checksum)
 }
 
-/// The newest whole write, and those that came after it, which are torn or damaged, or follow one that is.
+/// The newest whole write, and the numbers of the torn or damaged ones that came after it.
 pub fn newest(
     disk: &dyn Disk,
     volume: &Volume,
     written: &[WrittenSegment],
-) -> Result<(Option<NewestWrite>, Vec<Write>), LogError> {
+) -> Result<(Option<NewestWrite>, Vec<WriteNumber>), LogError> {
     let unreadable = |source| LogError::io("read the log", disk.location(), source);
-    let mut broken = Vec::<Write>::new();
+    let mut broken = Vec::new();
     for segment in written.iter().rev() {
-        let (bytes, mut writes) = segment.read(volume).map_err(unreadable)?;
-        while let Some(write) = writes.pop() {
-            if let Some((name, manifest)) = write.decode(disk, &bytes)? {
-                let mut earlier = vec![manifest.previous];
-                let mut last_not_whole = None;
-                for number in write.overlapped() {
-                    let found = writes.iter().rfind(|it| it.number == number);
-                    match found.map(|it| it.decode(disk, &bytes)).transpose()?.flatten() {
-                        Some((_, its_manifest)) => earlier.push(its_manifest.previous),
-                        None => last_not_whole = Some(number),
-                    }
-                }
-                let may_be_torn =
-                    |number| was_durable(disk, volume, &broken, name, number).map(|it| !it);
-                if !last_not_whole.map_or(Ok(false), may_be_torn)? {
-                    let (segment, end) = (segment.id, write.end.next_multiple_of(volume.block));
-                    broken.retain(|later| later.number > write.number);
-                    return Ok((
-                        Some(NewestWrite { name, earlier, manifest, segment, end }),
-                        broken,
-                    ));
-                }
+        let (bytes, writes) = segment.read(volume).map_err(unreadable)?;
+        for Write { number, whole, .. } in writes.into_iter().rev() {
+            if let Some((frame, checksum)) = whole
+                && let Some((encoded, _)) = bytes[frame.payload()].split_last_chunk::<CHECKSUM>()
+                && let Some(manifest) = envelope::intact(disk, Manifest::decode(encoded))?
+            {
+                let name = WriteName { boot_id: manifest.boot_id, number, checksum };
+                let end = frame.payload().end.next_multiple_of(volume.block);
+                broken.retain(|later| *later > number);
+                return Ok((
+                    Some(NewestWrite { name, manifest, segment: segment.id, end }),
+                    broken,
+                ));
             }
-            broken.push(write);
+            broken.push(number);
         }
     }
     Ok((None, broken))
-}
-
-/// Whether a `later` write or the mark shows it of write `number`, which the process of `sibling` made. It is
-/// then damaged, and not torn.
-fn was_durable(
-    disk: &dyn Disk,
-    volume: &Volume,
-    later: &[Write],
-    sibling: WriteName,
-    number: WriteNumber,
-) -> Result<bool, LogError> {
-    let is_its_own =
-        |mark: &Mark| mark.disk == volume.identity.secret && mark.write.boot_id == sibling.boot_id;
-    let marked = Mark::load(disk, volume.identity.broker)?.filter(is_its_own);
-    let mut durable =
-        later.iter().filter_map(|it| it.follows).chain(marked.map(|it| it.write.number));
-    Ok(durable.any(|it| it.start == number.start && it >= number))
-}
-
-impl Write {
-    /// The writes that were in flight when it began, oldest first.
-    fn overlapped(&self) -> impl Iterator<Item = WriteNumber> {
-        let first = self.follows.map(WriteNumber::next);
-        std::iter::successors(first, |it| Some(it.next())).take_while(|it| *it < self.number)
-    }
-
-    /// `None` unless it is whole.
-    fn decode(
-        &self,
-        disk: &dyn Disk,
-        segment: &[u8],
-    ) -> Result<Option<(WriteName, Manifest)>, LogError> {
-        let Some((frame, checksum)) = self.whole else { return Ok(None) };
-        let Some((encoded, _)) = segment[frame.payload()].split_last_chunk::<CHECKSUM>() else {
-            return Ok(None);
-        };
-        let manifest = envelope::intact(disk, Manifest::decode(encoded))?;
-        Ok(manifest
-            .map(|it| (WriteName { boot_id: it.boot_id, number: self.number, checksum }, it)))
-    }
 }

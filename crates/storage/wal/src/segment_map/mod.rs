@@ -330,14 +330,7 @@ mod tests {
         let (mut segment_map, stream) = (SegmentMap::default(), StreamId { start: 1, count: 1 });
         segment_map.add_stream(stream, 0..u64::MAX);
         segment_map.add_segment(None);
-        let frame = |at, len| Frame {
-            at,
-            write: WriteNumber::default(),
-            overlaps: 0,
-            stream,
-            offset: 0,
-            len,
-        };
+        let frame = |at, len| Frame { at, write: WriteNumber::default(), stream, offset: 0, len };
         segment_map.place(SegmentId(0), &frame(0, 100));
         segment_map.place_where_missing(SegmentId(0), &frame(512, 300));
         let places: Vec<_> =
@@ -360,10 +353,7 @@ mod tests {
             for at in (0..64 << 20).step_by(WRITE) {
                 for stream in streams.clone() {
                     let (at, write) = (at + 200 * stream.count as usize, WriteNumber::default());
-                    segment_map.place(
-                        segment,
-                        &Frame { at, write, overlaps: 0, stream, offset, len: 100 },
-                    );
+                    segment_map.place(segment, &Frame { at, write, stream, offset, len: 100 });
                 }
                 offset += 100;
             }

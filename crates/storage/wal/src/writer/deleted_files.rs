@@ -50,8 +50,6 @@ impl SegmentWriter {
 
     /// All that can be read is back before it waits for the rest, which a stop would destroy.
     fn put_back_deleted_files(&self) -> Result<(), LogError> {
-        // What is still on its way into a deleted file must be in the copy.
-        self.make_all_writes();
         let dir = self.disk.location();
         tracing::warn!(dir, "files of the log have been deleted, and are being put back");
         // A copy may have its full size by then, and a torn last block.

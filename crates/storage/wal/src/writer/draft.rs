@@ -91,7 +91,7 @@ impl WriteDraft {
         self.memory[self.len..at].fill(0);
         // It gets its write's number when the draft is closed.
         let write = WriteNumber::default();
-        self.frames.push(Frame { at, write, overlaps: 0, stream, offset, len: len as u32 });
+        self.frames.push(Frame { at, write, stream, offset, len: len as u32 });
         self.len = at + HEADER;
     }
 
@@ -108,7 +108,7 @@ impl WriteDraft {
         &mut self,
         framing: Framing,
         at: usize,
-        (write, overlaps): (WriteNumber, u8),
+        write: WriteNumber,
         manifest: &[u8],
     ) -> u32 {
         self.push(StreamId::MANIFEST, at as u64, manifest);
@@ -116,7 +116,7 @@ impl WriteDraft {
         for frame in &mut self.frames {
             let place = frame.at..frame.at + HEADER;
             frame.at += at;
-            (frame.write, frame.overlaps) = (write, overlaps);
+            frame.write = write;
             self.memory[place].copy_from_slice(&framing.header(frame));
         }
         let (covered, rest) = self.memory[..self.len].split_at_mut(self.len - CHECKSUM);

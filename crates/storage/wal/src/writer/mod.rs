@@ -1,15 +1,14 @@
 //! Turns bytes of streams into durable writes, one segment after another.
 //!
-//! Invariants: a write begins on a block of its own, and says how many before it are not yet durable.
+//! Invariants: a write begins only when the one before it is durable, and on a block of its own.
 //! The segment map lets go of bytes only when a manifest that does not need them is durable. A
 //! write can end anywhere, so the replicas' metadata must make sense whenever bytes are put.
 
 mod deleted_files;
 mod draft;
-mod in_flight;
 mod segments;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,8 +16,7 @@ use weir_log::{CleanStop, Entry, Provenance};
 use weir_types::{ClusterVersion, LogId};
 
 use self::draft::{FRAME_OVERHEAD, WriteDraft};
-pub use self::in_flight::BegunWrite;
-use self::in_flight::{Published, WriteInFlight};
+use crate::error::is_out_of_space;
 use crate::format::frame::{CHECKSUM, SegmentId, StreamId, WriteNumber};
 use crate::format::live_range::LiveRange;
 use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
@@ -65,11 +63,6 @@ pub struct SegmentWriter {
     /// The last write only repeated the manifest before it.
     pub has_repeated: bool,
     draft: WriteDraft,
-    spare_drafts: Vec<WriteDraft>,
-    /// Oldest first.
-    in_flight: VecDeque<WriteInFlight>,
-    /// Of the last write of this start that is durable.
-    durable_version: ClusterVersion,
     /// The part of each stream to keep, once the draft is durable.
     trims: Vec<(StreamId, Range<u64>)>,
     number: WriteNumber,
@@ -109,7 +102,8 @@ impl SegmentWriter {
         segment_limit: usize,
         Resume { manifest, number, end }: Resume,
     ) -> Result<Self, LogError> {
-        let draft = new_draft(&*disk, &volume)?;
+        let draft = WriteDraft::new(volume.segment_size().min(LARGEST_WRITE))
+            .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
             at: end.map_or(volume.segment_size(), |(_, at)| at),
@@ -125,9 +119,6 @@ impl SegmentWriter {
             changed: true,
             has_repeated: false,
             draft,
-            spare_drafts: Vec::new(),
-            in_flight: VecDeque::new(),
-            durable_version: ClusterVersion::NONE,
             trims: Vec::new(),
             number,
             streams_made: 0,
@@ -207,7 +198,6 @@ impl SegmentWriter {
 
     /// Returns the logs that it proved. This mark and every later one name the proof for them instead.
     pub fn give_up_mark(&mut self, stop: CleanStop) -> Result<Vec<LogId>, LogError> {
-        self.finish_all_writes()?;
         let (broker, version) = (self.volume.identity.broker, self.manifest.cluster_version);
         self.stop = Some(stop);
         mark::give_way(&*self.disk, broker, version, stop)?;
@@ -320,18 +310,8 @@ impl SegmentWriter {
 
     /// Makes all that was put or changed durable, and advances the mark.
     pub fn flush(&mut self) -> Result<(), LogError> {
-        self.finish_all_writes()?;
-        drop(self.begin_write()?);
-        self.finish_all_writes()
-    }
-
-    /// Gives all that was put or changed its place on the disk. `None` if there is nothing.
-    pub fn begin_write(&mut self) -> Result<Option<BegunWrite>, LogError> {
         if self.draft.is_empty() && !self.changed {
-            return Ok(None);
-        }
-        if !self.may_overlap() {
-            self.finish_all_writes()?;
+            return Ok(());
         }
         if self.draft.is_empty() {
             self.measure_if_short_of(1);
@@ -344,46 +324,69 @@ impl SegmentWriter {
         }
         let active = self.active.expect("there is room, so there is a segment");
         let file = self.file(active)?;
+        let broker = self.volume.identity.broker;
         self.describe_segments(active);
         let framing = self.volume.framing(active);
         let manifest = self.encoder.encode(&self.manifest);
         assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
-        let next_draft = self.spare_drafts.pop();
-        let next_draft = next_draft.map_or_else(|| new_draft(&*self.disk, &self.volume), Ok)?;
-        let mut draft = std::mem::replace(&mut self.draft, next_draft);
-        let (at, overlaps) = (self.at, self.in_flight.len() as u8);
-        let checksum = draft.close(framing, at, (self.number, overlaps), &manifest);
-        self.at += draft.len();
-        assert!(self.at <= self.volume.segment_size(), "a write fits its segment");
+        let checksum = self.draft.close(framing, self.at, self.number, &manifest);
+        assert!(
+            self.at + self.draft.len() <= self.volume.segment_size(),
+            "a write fits its segment"
+        );
+        let mut has_waited = false;
+        while let Err(source) = self.draft.write_to(&*file, self.at as u64) {
+            if !is_out_of_space(&source) {
+                return Err(mark::sync_failed(&*self.disk, broker, source));
+            }
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again, or to leave it torn.
+            let dir = self.disk.location();
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(
+                    dir,
+                    "a write waits for space; free some, but delete no file of the log"
+                );
+            }
+            if !self.disk.wait_for_space() {
+                return Err(LogError::DiskFull { dir: dir.to_owned() });
+            }
+        }
+        self.at += self.draft.len();
+        self.make_sure_of(active)?;
 
         let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };
         self.measure(manifest.len());
         let Manifest { lacked, replicas, .. } = &mut self.manifest;
         lacked.retain(|log, _| !replicas.get(log).is_some_and(|it| it.complete));
-        let published = self.unpublished.drain(..).map(|(log, touched)| match replicas.get(&log) {
-            Some(now) if touched == Touched::LiveRanges => {
-                (log, Published::LiveRanges(now.live_ranges.clone()))
-            }
-            Some(now) => (log, Published::Metadata(Box::new(now.clone()))),
-            None => (log, Published::Removal),
-        });
-        let write = BegunWrite::new(draft, file, at as u64);
-        self.in_flight.push_back(WriteInFlight {
-            published: published.collect(),
-            write: write.clone(),
-            segment: active,
-            version: self.manifest.cluster_version,
-            // Recovery orders the segments by their first writes.
-            may_be_overlapped: at > 0 && self.durable_version.overlaps_log_writes(),
-            mark: mark::of_write(&self.volume.identity, name, &self.manifest, manifest, self.stop),
-            trims: std::mem::take(&mut self.trims),
-        });
+        mark::advance(
+            &*self.disk,
+            &self.volume.identity,
+            name,
+            &self.manifest,
+            manifest,
+            self.stop,
+        )?;
         self.manifest.previous = name;
         self.number = self.number.next();
         self.changed = false;
         self.has_repeated = false;
-        Ok(Some(write))
+
+        let mut segment_map = self.volume.segment_map();
+        self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
+        self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
+        segment_map.release_what_is_made_good();
+        for (log, touched) in self.unpublished.drain(..) {
+            match (self.manifest.replicas.get(&log), segment_map.replicas.get_mut(&log)) {
+                (Some(now), Some(before)) if touched == Touched::LiveRanges => {
+                    before.live_ranges.clone_from(&now.live_ranges);
+                }
+                (Some(now), _) => drop(segment_map.replicas.insert(log, now.clone())),
+                (None, _) => drop(segment_map.replicas.remove(&log)),
+            }
+        }
+        Ok(())
     }
 
     pub fn repeat_manifest(&mut self) -> Result<(), LogError> {
@@ -434,9 +437,4 @@ impl SegmentWriter {
     pub fn io_error(&self, action: &'static str, source: std::io::Error) -> LogError {
         LogError::io(action, self.disk.location(), source)
     }
-}
-
-fn new_draft(disk: &dyn Disk, volume: &Volume) -> Result<WriteDraft, LogError> {
-    WriteDraft::new(volume.segment_size().min(LARGEST_WRITE))
-        .map_err(|source| LogError::io("map memory for the log", disk.location(), source))
 }

@@ -88,7 +88,6 @@ impl SegmentWriter {
 
     pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
         assert!(self.draft.is_empty(), "a write lies in one segment");
-        self.finish_all_writes()?;
         self.choose_spare();
         if self.manifest.spare.is_none() && self.wait_to_grow()? {
             self.choose_spare();
@@ -211,8 +210,6 @@ impl SegmentWriter {
     }
 
     pub(super) fn give_up_if_last_and_free(&mut self, last: SegmentId) -> Result<bool, LogError> {
-        // The last durable manifest may still have it in line.
-        self.finish_all_writes()?;
         let is_free = !self.is_in_line(last) && self.volume.segment_map().empty().contains(&last);
         if !is_free || last.place() + 1 != self.segment_count() {
             return Ok(false);

@@ -8,7 +8,6 @@ mod files;
 mod formats;
 mod large_entries;
 mod model;
-mod overlapping;
 mod overwriting;
 mod reading;
 mod replica;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_log::{Damage, Standing, footprint, quota_pool};
-use weir_wal::{BegunWrite, Disk, DiskImage, LogError};
+use weir_wal::{DiskImage, LogError};
 
 use super::*;
 
@@ -34,16 +34,6 @@ fn a_damaged_log_can_be_cut_short_instead_of_repaired() {
 #[test]
 fn writing_over_what_was_dropped_harms_nothing_through_every_fault() {
     for_each_seed(|seed| Run { overwrites: true, ..Run::new(seed) });
-}
-
-#[test]
-fn writes_that_overlap_land_in_any_order_and_count_in_their_own() {
-    for_each_seed(|seed| {
-        let plain = Run::new(seed);
-        let (dies_when_spoiled, discards_damage) = (seed % 3 == 1, seed % 3 == 2);
-        let unrest = if seed % 3 == 0 { plain.unrest } else { 0.1 };
-        Run { overlaps: true, dies_when_spoiled, discards_damage, unrest, ..plain }
-    });
 }
 
 fn for_each_seed(plan: fn(u64) -> Run) {
@@ -141,8 +131,6 @@ struct Run {
     dies_when_spoiled: bool,
     /// Half the time it drops damaged entries and all after them, as when no majority had them.
     discards_damage: bool,
-    /// It has several writes in flight.
-    overlaps: bool,
     overwrites: bool,
     /// Since the log was opened. A step takes a second.
     uptime: Duration,
@@ -164,7 +152,6 @@ impl Run {
             term: 1,
             dies_when_spoiled: false,
             discards_damage: false,
-            overlaps: false,
             overwrites: false,
             uptime: Duration::ZERO,
         }
@@ -172,7 +159,7 @@ impl Run {
 
     fn run(mut self) {
         let mut log = self.start(Fault::Kill);
-        for _ in 0..if self.overlaps { 400 } else { 1200 } {
+        for _ in 0..1200 {
             if self.rng.random_bool(self.unrest) {
                 match self.rng.random_range(0..8) {
                     0 => self.disk.fail_next_sync(),
@@ -191,7 +178,7 @@ impl Run {
         }
     }
 
-    fn changes(&mut self) -> Vec<(LogId, Change)> {
+    fn step(&mut self, log: &mut Log) -> Result<(), LogError> {
         let count = self.rng.random_range(1..5);
         let mut changes = Vec::new();
         for _ in 0..count {
@@ -203,67 +190,7 @@ impl Run {
             }
             changes.push((id, change));
         }
-        changes
-    }
-
-    /// When the process dies, each write that is still in flight may be torn too.
-    fn overlap_writes(&mut self, log: &mut Log) -> Result<(), LogError> {
-        let mut unmade = Vec::new();
-        let outcome = self.write_in_any_order(log, &mut unmade);
-        if self.disk.has_crashed() {
-            for write in unmade.iter().filter(|_| self.rng.random()) {
-                self.disk.restart();
-                self.disk.crash_after(0);
-                write.make();
-                // The log may have made it already, and then this is what the process dies in.
-                drop(self.disk.remove("nothing"));
-            }
-        }
-        outcome
-    }
-
-    fn write_in_any_order(
-        &mut self,
-        log: &mut Log,
-        unmade: &mut Vec<BegunWrite>,
-    ) -> Result<(), LogError> {
-        // How many writes confirm how many of the states that were passed.
-        let mut unconfirmed = Vec::<(u64, usize)>::new();
-        for _ in 0..self.rng.random_range(1..8) {
-            let mut changes = self.changes();
-            changes.push((A, Change::Upgrade(ClusterVersion::SEVENTH)));
-            unmade.extend(log.begin_write(&changes)?);
-            unconfirmed.push((log.begun_writes(), self.passed.len() - 1));
-            while !unmade.is_empty() && self.rng.random_bool(0.45) {
-                unmade.swap_remove(self.rng.random_range(0..unmade.len())).make();
-            }
-            if self.rng.random() {
-                log.finish_made_writes()?;
-            }
-            if self.rng.random_bool(self.tidiness / 2.0) {
-                log.tidy()?;
-            }
-            while unconfirmed.first().is_some_and(|it| it.0 <= log.durable_writes()) {
-                let (_, states) = unconfirmed.remove(0);
-                self.passed.drain(..states);
-                unconfirmed.iter_mut().for_each(|it| it.1 -= states);
-            }
-            if self.rng.random_bool(0.005) {
-                self.image = Some((self.disk.image(), self.passed.clone()));
-            }
-        }
-        while !unmade.is_empty() {
-            unmade.swap_remove(self.rng.random_range(0..unmade.len())).make();
-        }
-        log.finish_made_writes()
-    }
-
-    fn step(&mut self, log: &mut Log) -> Result<(), LogError> {
-        if self.overlaps {
-            self.overlap_writes(log)?
-        } else {
-            log.write(&self.changes())?
-        }
+        log.write(&changes)?;
         self.passed = vec![self.model.clone()];
         while self.rng.random_bool(self.tidiness) && log.tidy()? {}
         self.uptime += Duration::from_secs(1);
