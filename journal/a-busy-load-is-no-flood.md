@@ -57,3 +57,13 @@ These are runs of `weir bench neighbours --duration 3s` on the same crowded core
 
 **The target of 3% is not shown to be met.** With the rule, `peak` took 4% and 10% more cores than alone, which includes the light producer's own work, and its p99 was 40% higher.
 All of these figures, and the whole of `peak`, must be taken again on a quiet machine.
+
+## Commits that are slower than the slack
+
+A standing queue later got 4 ms of slack for its first 3 s. Where commits took longer than that, one hiccup still narrowed the window below the load's rate for good.
+In the window's own model, with `peak`'s weight for a shard and commits of 5 ms, 226 MB still waited 2.7 s after a hiccup of 0.3 s. Now nothing does, with commits of up to 8 ms.
+
+**A load keeps room for 1.25 times the rate at which it last kept up for a second.** That holds for 20 s, in which probes learn the slower commit. It widens no window beyond 1 MiB, so it cannot feed on its own queue.
+The price is that a link which falls below a steady load's rate has that much ahead of a light batch for those 20 s. A load that has never kept up has no such rate. No cluster was timed with this rule.
+
+Letting the least time to commit jump to a slow probe's was rejected, by reasoning. Once every shard is narrowed the machine is idle, and probes are quick again.
