@@ -79,6 +79,8 @@ One build ran with and without overlapping, on a machine of 32 EPYC cores. Each 
 | | off | 15.6 | 3.24 | 7.89 | 1.7 |
 
 A commit needs only the quicker follower, which hides much of one disk's wait. And where one broker leads all that another follows, entries come once in a tick, which is longer than a write.
-So `one-shard` hardly ever overlapped, and `production` makes fewer writes than it has ticks. `peak-on-disk` had shown no gain above, and was not run again.
+So `one-shard` hardly ever overlapped, and `production` makes fewer writes than it has ticks. 
+A [later trial](the-produce-path-on-a-full-machine.md#trials) switched it every half second. In `light` the p99 from the socket fell from 4.7 to 4.5 ms, for 0.4 cores. A quicker pace gave 4.3 ms for 0.3.
+In `one-shard` it was 14.7 and 14.4 ms. `production` and `peak-on-disk` showed no gain either, but their host took eight processors away.
 
 It cost half a core and two thirds more writes in `light`, 1,100 lines, [two bugs](bugs/two-flaws-of-overlapping-writes.md) and a weaker promise about damage. That promise is as it was again.
