@@ -70,10 +70,12 @@ pub async fn check_every_group(world: &Rc<World>) {
         let reply = world.eventually("a group's offsets are fetched", fetch).await;
         let GroupReply::Offsets(offsets) = reply else { unreachable!("it was checked") };
         for (id, committed) in offsets {
-            // A restore may have lost the partition.
-            if world.cluster().catalog().is_some_and(|it| it.shard_of(id).is_some()) {
-                let look = async || look_up(world, id, Lookup::Bounds).await;
-                let end = world.eventually("a partition's end is found", look).await.end;
+            // A restore may have lost the partition, and its topic may be deleted at any moment.
+            let look = async || match world.cluster().catalog().and_then(|it| it.shard_of(id)) {
+                Some(_) => look_up(world, id, Lookup::Bounds).await.map(|it| Some(it.end)),
+                None => Some(None),
+            };
+            if let Some(end) = world.eventually("a partition's end is found", look).await {
                 let offset = committed.expect("it was listed").offset;
                 assert!(offset <= end, "P7: {group} has {offset} for {id}, which ends at {end}");
             }
