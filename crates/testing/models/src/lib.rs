@@ -9,6 +9,7 @@ pub mod compaction;
 pub mod copying;
 pub mod identity;
 pub mod moving;
+pub mod proxying;
 pub mod regrouping;
 pub mod regrowth;
 pub mod rejoining;
