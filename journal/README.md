@@ -150,6 +150,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Short of processors](short-of-processors.md). Acknowledgements are timed from the socket, and what did not cause the wait.
 - [Restarts that stock clients do not notice](restarts-that-clients-do-not-notice.md). A stopping leader stays for franz-go.
 - [Thin links](thin-links.md). Uploads give way to entries, and a host with a full link spreads its leads.
+- [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
 - [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).

@@ -63,8 +63,8 @@ def batch(records, count=1, codec=0, sequence=(-1, -1, -1), first=None):
     return struct.pack(">q", 0) + sized(struct.pack(">ibI", -1, 2, crc32c(checked)) + checked)
 
 
-def frame(api, version, body):
-    return sized(struct.pack(">hhi", api, version, 1) + string("raw") + body)
+def frame(api, version, body, client_id="raw"):
+    return sized(struct.pack(">hhi", api, version, 1) + string(client_id) + body)
 
 
 def produce_frame(topic, partition, records):
@@ -91,14 +91,15 @@ def receive(stream):
 class Connection:
     """One connection to one broker. The kits' `any_request` and `record_requests` add the requests' fields."""
 
-    def __init__(self, address, timeout=60, source=None):
+    def __init__(self, address, timeout=60, source=None, client_id="raw"):
         host, port = address.split(":")
+        self.client_id = client_id
         self.socket = socket.create_connection((host, int(port)), timeout, source and (source, 0))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.stream = self.socket.makefile("rb")
 
     def send_body(self, api, version, body):
-        self.socket.sendall(frame(api, version, body))
+        self.socket.sendall(frame(api, version, body, self.client_id))
 
     def receive_body(self):
         """The next answer, after its correlation id."""

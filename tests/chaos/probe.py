@@ -330,6 +330,7 @@ class Target:
 
     def __init__(self, addresses, settings=None, zones=0):
         self.zones = zones
+        self.puts_clients_in_a_zone = False
         self.addresses = list(addresses)  # Broker i is at addresses[i].
         self.settings = {"bootstrap.servers": ",".join(self.addresses), **(settings or {})}
         self.topic_ids = {}  # As some broker last gave them.

@@ -64,6 +64,7 @@ class Stage(contextlib.AbstractContextManager):
         command = [*network.on(BUCKET), WEIR, "bucket", f"--dir={folder / 'bucket'}", f"--listen={network.bucket}"]
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
         self.target = Target([broker.kafka for broker in self.brokers], login, zones)
+        self.target.puts_clients_in_a_zone = "client_rack" in settings
         slow_disk = folder / "slow_disk.so"
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", slow_disk, ROOT / "scripts/slow_disk.c"], check=True)
         self.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}

@@ -23,6 +23,7 @@ RUNS = {
     "freight": Options(minutes=1, seed=1, rate=2000),
     "transactions": Options(minutes=1, seed=1, faults=PINNED, transactions=True),
     "compaction": Options(minutes=1, seed=1, faults=PINNED, era=2, compaction=True),
+    "zones": Options(minutes=1, seed=1, faults=PINNED, transactions=True, settings=[("client_rack", "rack-1")]),
 }
 
 

@@ -42,6 +42,17 @@ def wait_for_its_lead(broker):
 
 @each_client()
 def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
+    kill_each_broker_under(client, start_cluster(settings=SMALL_LOG))
+
+
+@each_client()
+def test_a_client_that_writes_in_its_own_zone_survives_the_death_of_each_broker(start_cluster, client):
+    cluster = start_cluster("--racks=3", settings=SMALL_LOG | {"client_rack": "rack-1"})
+    cluster.wait_in_sync()
+    kill_each_broker_under(client, cluster)
+
+
+def kill_each_broker_under(client, cluster):
     def ordeal(cluster, topic, wait_for_progress):
         # Killing all three is sure to hit each partition's leader and the group's coordinator.
         for broker in cluster.brokers:
@@ -57,7 +68,7 @@ def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
             # It never returns from `stop()` if it has yet to find a coordinator that has moved.
             wait_for_a_commit_at_the_last_coordinator(cluster, topic)
 
-    carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client)
+    carry_on_through(ordeal, cluster, client)
 
 
 IDEMPOTENT_IF_ASKED = [client for client in CLIENTS if client.has("idempotence") and not client.idempotent]

@@ -3,12 +3,14 @@
 import contextlib
 import math
 import re
+import time
 
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 import raw_kafka
 from cluster import SMALL_LOG, http, wait_until
+from kits import record_requests as wire
 from kits.front import Front
 from stock import LIBRDKAFKA, each_client
 from topic import PARTITIONS, Topic, records_of
@@ -95,6 +97,42 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         assert firsts == sorted(firsts, key=place)
         healthy = [it.key for it in stored if partitions[it.partition].leader != 1]
         assert healthy and len(healthy) == len(set(healthy)), "a leader that stayed has a record twice"
+
+
+def test_librdkafka_streams_past_a_frozen_follower_that_it_takes_for_a_leader(start_cluster):
+    def stream_until_acknowledged():
+        def stream():
+            for partition in range(24):
+                producer.produce("scans", b"a scan", partition=partition, on_delivery=lambda error, it: heard.append((error, it)))
+            producer.poll(0.05)
+            return len({it.partition() for error, it in heard if not error and it.timestamp()[1] > began}) == 24
+
+        heard, began = [], time.time() * 1000
+        wait_until(stream, "acknowledgements before the client's own timeout", seconds=100)
+
+    def named_but_leading_nothing():
+        leaders = {it["leader"] for it in cluster.brokers[0].status()["shards"]}
+        for rack in range(3):
+            with wire.Connection(cluster.brokers[0].kafka, client_id=f"zone=rack-{rack}") as asking:
+                named = [it for it in cluster.brokers if it.kafka in asking.leaders("scans").values()]
+            if len(named) == 2 and (followers := [it for it in named if it.id not in leaders]):
+                return rack, followers[0]
+
+    cluster = start_cluster("--racks=3", brokers=6, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    wire.create_topic(cluster.bootstrap, "scans", 24)
+    rack, frozen = wait_until(named_but_leading_nothing, "the leads to be gathered")
+    # By itself it would wait for longer than the test does.
+    patient = {"socket.timeout.ms": 300_000, "request.timeout.ms": 300_000, "enable.idempotence": False}
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "client.id": f"zone=rack-{rack}"} | patient)
+    try:
+        stream_until_acknowledged()
+        frozen.pause()
+        stream_until_acknowledged()
+    finally:
+        frozen.resume()
+        producer.purge()
+        producer.flush(0)
 
 
 @each_client()

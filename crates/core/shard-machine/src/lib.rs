@@ -8,6 +8,7 @@
 //! | `replica` | the Raft replica and its ledger, and the batches on their way through them |
 //! | `leader` | what only the leader does; its fetches and lookups wait in `reads` |
 //! | `follower` | what a follower does while it has readers; their fetches wait in `reads` too |
+//! | `proxy` | a follower stands in for its leader, for the clients in its zone |
 //! | `groups`, `commits` | a group's request on its way to the coordinator |
 //! | `transactions` | a transaction's request or write on its way to the leader |
 //! | `placement`, `seeds`, `tombstones` | starts, steers and drops the replica as the catalog says |
@@ -27,6 +28,7 @@ mod groups;
 mod inflating;
 mod leader;
 mod placement;
+mod proxy;
 mod reads;
 mod replica;
 mod revival;
@@ -63,6 +65,7 @@ use self::commits::Commits;
 use self::credit::Credit;
 use self::forwarding::Forwarding;
 use self::placement::Placement;
+use self::proxy::Proxying;
 use self::replica::ShardReplica;
 use self::revival::Revivals;
 use self::turn::Turn;
@@ -75,6 +78,7 @@ pub struct ShardMachine {
     placement: Placement,
     commits: Commits,
     forwarding: Forwarding,
+    proxying: Proxying,
     revivals: Revivals,
     /// The one whose proof the node is trying to claim.
     clean_stop: Option<CleanStop>,
@@ -110,6 +114,7 @@ impl ShardMachine {
             placement: Placement::open(&mut around.turn(now), id, recovered),
             commits,
             forwarding: Forwarding::default(),
+            proxying: Proxying::default(),
             revivals: Revivals::default(),
             clean_stop: None,
             housekeeping_at: now,
@@ -169,6 +174,9 @@ impl ShardMachine {
                 (Some(shard), Some(replica))
                     if shard == self.id && !may_be_renamed(partition, replica) =>
                 {
+                    if batch.may_be_proxied() {
+                        replica.note_proxied(routed_by);
+                    }
                     if let Err(slot) = replica.produce(now, partition, batch, slot, framing) {
                         out.answer(slot, Err(Refusal::QueueFull));
                     }
@@ -203,6 +211,7 @@ impl ShardMachine {
                     replica.tell_ends(now, from, request);
                 }
             }
+            Body::Proxy(log, message) => self.receive_proxied(now, from, log, *message),
             Body::AskOffsets(id, asked) => self.take_forwarded(now, from, id, *asked),
             Body::Offsets(id, topics, answer) => self.take_answer(id, topics, answer),
             Body::Transactions(notes) => self.take_notes(now, notes),
@@ -321,6 +330,9 @@ impl Machine for ShardMachine {
                 Some(replica) => replica.read(&mut self.around.turn(now), ticket, query),
                 None => self.around.out.refuse_query(ticket, query),
             },
+            (ShardEvent::LookUpAnywhere(ticket, routed_by, lookups), _) => {
+                self.look_up_anywhere(now, ticket, routed_by, lookups)
+            }
             (ShardEvent::EndWait(ticket), Some(replica)) => replica.end_wait(now, ticket),
             (ShardEvent::Group(ticket, request), _) => self.group(now, ticket, *request),
 
@@ -342,7 +354,10 @@ impl Machine for ShardMachine {
             (ShardEvent::Settled(Purpose::Revival(log), outcome), _) => {
                 self.revivals.settled(log, *outcome);
             }
-            (ShardEvent::PeerClosed(peer), Some(replica)) => replica.raft.peer_closed(now, peer),
+            (ShardEvent::PeerClosed(peer), Some(replica)) => {
+                replica.peer_closed(&mut self.around.turn(now), peer);
+                self.end_stream(now, peer);
+            }
             (ShardEvent::TransferToPreferred, _) => {
                 self.placement.transfer_to_preferred(&self.around.turn(now));
             }
@@ -385,6 +400,7 @@ impl Machine for ShardMachine {
     fn poll(&mut self, now: Moment) -> &mut Outbox {
         if self.is_stopped() {
             self.answer_forwarded();
+            self.answer_proxies(now);
             return &mut self.around.out.outbox;
         }
         let mut is_due = false;
@@ -415,6 +431,7 @@ impl Machine for ShardMachine {
         }
         self.poll_forwarding(now);
         self.answer_forwarded();
+        self.answer_proxies(now);
         let wants_frames = self.placement.replica.as_ref().is_some_and(|it| it.wants_frames(now));
         for (_, answers) in &mut self.around.out.outbox.answers {
             answers.wants_frames = Some((self.id, wants_frames));
@@ -431,6 +448,7 @@ impl Machine for ShardMachine {
             .min(self.housekeeping_at)
             .min(self.commits.next_wake())
             .min(self.forwarding.next_wake())
+            .min(self.proxying.next_wake())
     }
 
     fn paced_until(&self) -> Moment {

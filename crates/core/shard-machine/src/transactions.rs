@@ -44,8 +44,15 @@ impl ShardMachine {
         now: Moment,
         from: Transactor,
         produce: Produce,
-        WriteTimes { held_since, sent_since }: WriteTimes,
+        times: WriteTimes,
     ) {
+        if let Some(replica) = &mut self.placement.replica
+            && produce.batches.first().is_some_and(|it| it.1.may_be_proxied())
+            && replica.stands_in_for(&self.around.turn(now)).is_some()
+        {
+            return replica.proxy_in_transaction(now, from, produce, times);
+        }
+        let WriteTimes { held_since, sent_since } = times;
         let (write, out) = (Write::Records(produce), &mut self.around.out);
         match (held_since, self.placement.replica.as_mut().and_then(|it| it.transactions())) {
             (Some(_), None) => write.refuse(out, Err(Refusal::NotLeader)),

@@ -67,7 +67,7 @@ impl<'a> Admission<'a> {
                 if is_crowded && !self.is_within_share(own + self.promised, rows) {
                     return false;
                 }
-            } else if !is_heavy || !self.shard.would_grow_a_row(to, sequence) {
+            } else if !is_heavy || !self.shard.would_grow_a_row(to, sequence, batch.via()) {
                 return true;
             } else if weight >= self.most.earlier_weight
                 || own > share_of_a_reserve(0, self.most.rows / (SHARE + 1))

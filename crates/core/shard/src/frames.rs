@@ -20,6 +20,12 @@ pub struct Frame {
     bytes: Vec<u8>,
 }
 
+impl Frame {
+    pub(crate) fn of(batches: usize, bytes: &[u8]) -> Box<Self> {
+        Box::new(Self { batches: batches as u64, bytes: bytes.to_vec() })
+    }
+}
+
 /// What a waiting batch needs, for frames to be recognised. The default is in no frame.
 #[derive(Default)]
 pub struct Framing {

@@ -70,6 +70,7 @@ pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};
 pub use producers::ageing::Clock;
 pub use producers::census::Census;
 pub use producers::moving::{Departure, ProducerCount};
+pub use proposal_queue::blocks::{Block, LeftOut, Unpacked};
 pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};

@@ -16,7 +16,7 @@ use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::{
     Batch, Fingerprint, Header, MOST_LINKED_OFFSETS, Offset, PartitionId, Stripped, Timestamp,
-    TopicId, UserKey, codec, varint,
+    TopicId, UserKey, Via, codec, varint,
 };
 
 use crate::Uptime;
@@ -36,6 +36,8 @@ const HAS_UPTIME: u8 = 2;
 const IS_ANOTHER_USERS: u8 = 1;
 /// Since cluster version 7.
 const IS_FIRST_ATTEMPT: u8 = 2;
+/// Likewise. It came by another broker than that of the row before, which follows the user.
+const CAME_ANOTHER_WAY: u8 = 4;
 /// A bit above those of a row's partition index. Since cluster version 7.
 const IS_LINKED: u64 = 1 << u32::BITS;
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
@@ -51,6 +53,7 @@ pub(crate) struct Packer {
     last_time: Timestamp,
     /// `None` if the entry names no users.
     last_user: Option<UserKey>,
+    last_via: Via,
 }
 
 impl Packer {
@@ -63,6 +66,7 @@ impl Packer {
             table: Vec::with_capacity(batch_bytes / 8),
             last_time: Timestamp(0),
             last_user: None,
+            last_via: Via::default(),
         }
     }
 
@@ -101,12 +105,18 @@ impl Packer {
             self.table.extend_from_slice(&fingerprint.0.get().to_le_bytes());
             if let Some(last) = &mut self.last_user {
                 let is_another = std::mem::replace(last, batch.user()) != batch.user();
+                let came_otherwise =
+                    std::mem::replace(&mut self.last_via, batch.via()) != batch.via();
                 self.table.push(
                     (u8::from(is_another) * IS_ANOTHER_USERS)
-                        | (u8::from(batch.is_first_attempt()) * IS_FIRST_ATTEMPT),
+                        | (u8::from(batch.is_first_attempt()) * IS_FIRST_ATTEMPT)
+                        | (u8::from(came_otherwise) * CAME_ANOTHER_WAY),
                 );
                 if is_another {
                     self.table.extend_from_slice(&batch.user().to_bytes());
+                }
+                if came_otherwise {
+                    varint::put(&mut self.table, batch.via().bits());
                 }
             }
         }
@@ -182,6 +192,7 @@ impl<'a> Body<'a> {
             table: self.rows,
             has_fingerprints: self.flags.is_some(),
             last_user: self.uptime.map(|_| UserKey::default()),
+            last_via: Via::default(),
             records_left: self.records_bytes(),
             last_time: Timestamp(0),
         }
@@ -202,6 +213,8 @@ pub struct Row {
     /// `None` unless it is idempotent, and its entry is of cluster version 4 or later.
     pub fingerprint: Option<Fingerprint>,
     pub user: UserKey,
+    /// Like the user, only of an idempotent batch.
+    pub via: Via,
     /// Where it must be appended, if it is a link's.
     pub linked_at: Option<Offset>,
 }
@@ -211,6 +224,7 @@ pub(crate) struct RowReader<'a> {
     table: &'a [u8],
     has_fingerprints: bool,
     last_user: Option<UserKey>,
+    last_via: Via,
     records_left: usize,
     last_time: Timestamp,
 }
@@ -252,6 +266,9 @@ impl RowReader<'_> {
                     let (bytes, rest) = self.table.split_first_chunk()?;
                     (*user, self.table) = (UserKey::from_bytes(*bytes), rest);
                 }
+                if flags & CAME_ANOTHER_WAY != 0 {
+                    self.last_via = Via::from_bits(varint::take(&mut self.table)?);
+                }
             }
         }
         Some(Row {
@@ -259,6 +276,7 @@ impl RowReader<'_> {
             header,
             fingerprint,
             user: self.last_user.unwrap_or_default(),
+            via: self.last_via,
             linked_at,
         })
     }
@@ -350,7 +368,7 @@ impl<'a> LazyRecords<'a> {
 /// An entry's records, not yet inflated.
 pub(crate) struct Compressed<'a> {
     pub plain_size: usize,
-    bytes: &'a [u8],
+    pub bytes: &'a [u8],
 }
 
 impl<'a> Compressed<'a> {

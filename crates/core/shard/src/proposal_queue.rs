@@ -7,6 +7,8 @@
 //! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
 //! and of the log's room (kafka/README.md).
 
+pub(crate) mod blocks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

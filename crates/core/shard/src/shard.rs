@@ -523,9 +523,10 @@ impl Shard {
         &self,
         partition: PartitionId,
         batch: weir_types::Sequence,
+        via: weir_types::Via,
     ) -> bool {
         let partition = self.ledger.partitions.get(&partition);
-        partition.is_some_and(|it| it.producers.would_grow(batch, self.clock()))
+        partition.is_some_and(|it| it.producers.would_grow(batch, via, self.clock()))
     }
 
     pub fn has_rows_to_sweep(&self) -> bool {

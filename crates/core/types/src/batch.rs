@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use twox_hash::XxHash32;
 
 use crate::{
-    ArrivalTime, Flow, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c,
+    ArrivalTime, Flow, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, Via, crc32c,
 };
 
 /// Where each field of the header starts.
@@ -52,6 +52,8 @@ pub struct Batch {
     pub(crate) arrival: Option<ArrivalTime>,
     pub(crate) is_first_attempt: bool,
     pub(crate) is_linked: bool,
+    pub(crate) may_be_proxied: bool,
+    pub(crate) via: Via,
 }
 
 impl Batch {
@@ -121,6 +123,27 @@ impl Batch {
     #[inline]
     pub fn set_first_attempt(&mut self, is_first_attempt: bool) {
         self.is_first_attempt = is_first_attempt;
+    }
+
+    #[inline]
+    pub fn via(&self) -> Via {
+        self.via
+    }
+
+    #[inline]
+    pub fn set_via(&mut self, via: Via) {
+        self.via = via;
+    }
+
+    /// Whether its client is in this broker's zone, so that a follower may pass it on to the leader.
+    #[inline]
+    pub fn may_be_proxied(&self) -> bool {
+        self.may_be_proxied
+    }
+
+    #[inline]
+    pub fn set_may_be_proxied(&mut self, may_be_proxied: bool) {
+        self.may_be_proxied = may_be_proxied;
     }
 
     /// Notes that its producer reuses sequences. The bytes stay as they are.

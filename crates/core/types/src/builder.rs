@@ -91,6 +91,8 @@ impl BatchBuilder {
             arrival: None,
             is_first_attempt: false,
             is_linked: false,
+            may_be_proxied: false,
+            via: crate::Via::default(),
         }
     }
 }

@@ -4,7 +4,7 @@ use crate::UserKey;
 
 /// Batches of one line keep their order. All who use little share [`LIGHT`](Self::LIGHT), which goes first.
 /// Heavy users are hashed to lines, as in stochastic fair queueing, so two of them may share one turn.
-/// It is never stored or sent.
+/// It is never stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Flow(u8);
 
@@ -21,6 +21,14 @@ impl Flow {
     #[must_use]
     pub fn giving_way(self) -> Self {
         if self.is_light() { self } else { Self(self.0 | Self::GIVES_WAY) }
+    }
+
+    pub fn bits(self) -> u8 {
+        self.0
+    }
+
+    pub fn from_bits(bits: u8) -> Self {
+        if bits == Self::GIVES_WAY { Self::LIGHT } else { Self(bits) }
     }
 
     #[inline]

@@ -37,6 +37,7 @@ mod user_key;
 mod validation;
 pub mod varint;
 mod version;
+mod via;
 
 pub use arrival_time::ArrivalTime;
 pub use bad_batch::BadBatch;
@@ -66,6 +67,7 @@ pub use transaction::{
 pub use user_key::UserKey;
 pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE, TooOld};
+pub use via::Via;
 
 /// The target of messages that every read of a failing disk would repeat. Only some are written.
 pub const DAMAGE: &str = "weir::damage";

@@ -10,7 +10,8 @@ use bytes::BytesMut;
 use crate::batch::{at, attribute, put, put_framing};
 use crate::varint::{self, put_signed, take_signed};
 use crate::{
-    ArrivalTime, Batch, BatchView, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp,
+    ArrivalTime, Batch, BatchView, Fingerprint, Flow, LeaderEpoch, Offset, ProducerId, Sequence,
+    Timestamp, UserKey, stamp,
 };
 
 /// The size of a batch's header as Kafka has it.
@@ -183,6 +184,28 @@ impl Stripped<'_> {
     pub fn write(&self, out: &mut BytesMut, base: Offset, epoch: LeaderEpoch) {
         out.extend_from_slice(&self.header.stamped(base, epoch));
         out.extend_from_slice(self.records);
+    }
+
+    /// For a batch that another broker has validated. It takes the next bytes of `memory`, which must be empty.
+    #[inline]
+    pub fn to_batch(
+        &self,
+        memory: &mut BytesMut,
+        fingerprint: Option<Fingerprint>,
+        linked_at: Option<Offset>,
+    ) -> Batch {
+        self.write(memory, linked_at.unwrap_or_default(), LeaderEpoch(0));
+        Batch {
+            bytes: memory.split().freeze(),
+            fingerprint,
+            user: UserKey::default(),
+            flow: Flow::LIGHT,
+            arrival: self.header.arrival,
+            is_first_attempt: self.header.is_first_attempt,
+            is_linked: linked_at.is_some(),
+            may_be_proxied: false,
+            via: crate::Via::default(),
+        }
     }
 }
 

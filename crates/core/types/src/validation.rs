@@ -168,6 +168,8 @@ impl Batch {
             arrival,
             is_first_attempt: false,
             is_linked,
+            may_be_proxied: false,
+            via: crate::Via::default(),
         })
     }
 }

@@ -129,6 +129,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a follower may stand in for its leader, for the clients in its zone.
+    pub fn has_proxies(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a batch's row in the log says that it is the first attempt on its connection.
     pub fn marks_first_attempts(self) -> bool {
         self >= Self::SEVENTH

@@ -236,12 +236,13 @@ impl<'a> Broker<'a> {
         let usual = start(self.settings.tls.clone(), "tls")?;
         let port = |(settings, socket): (KafkaListener, _)| {
             let section = settings.section();
-            let KafkaListener { name, tls, methods, .. } = settings;
+            let KafkaListener { name, tls, methods, rack, .. } = settings;
             let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
             let tls = tls.map(|it| it.for_logins_by(methods));
             let transactions = self.settings.producers.transactions;
             let listener = Listener {
                 name: name.map(Arc::from),
+                rack: rack.map(Arc::from),
                 has_tls: tls.is_some(),
                 has_transactions: transactions != Some(false),
                 has_transactions_by_default: transactions.is_none(),

@@ -31,7 +31,8 @@ pub(crate) struct NodeHandle {
     pub congestion: Congestion,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
-    pub silent_leader_replaced: watch::Sender<()>,
+    /// The second is for clients whose zone is known, and so counts stand-ins too.
+    pub silent_leader_replaced: [watch::Sender<()>; 2],
     /// Whether the port of `[kafka]` listens.
     pub listens: watch::Sender<bool>,
     mailboxes: Arc<Mailboxes>,

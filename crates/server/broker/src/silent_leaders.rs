@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch::Receiver;
 use tokio::time::{Instant, sleep};
+use weir_node::View;
 use weir_types::{BrokerId, ShardId, timing};
 
 use crate::node_handle::NodeHandle;
@@ -26,24 +27,43 @@ pub(crate) async fn next_replacement(mut replaced: Receiver<()>) {
 
 pub(crate) async fn watch(node: NodeHandle) {
     let mut views = node.views.clone();
-    let mut led_at = BTreeMap::<BrokerId, BTreeMap<ShardId, Instant>>::new();
+    let (mut leaders, mut stand_ins) = (Named::default(), Named::default());
     while views.changed().await.is_ok() {
         let (view, now) = (node.view(), Instant::now());
         for &shard in view.catalog.shards().keys() {
-            if let Some(leader) = view.leader(shard) {
-                led_at.entry(leader.broker).or_default().insert(shard, now);
+            let Some(leader) = view.leader(shard) else { continue };
+            leaders.note(leader.broker, shard, now);
+            let in_sync = view.in_sync(shard).iter().filter(|&&it| view.is_up(it));
+            in_sync.for_each(|&it| stand_ins.note(it, shard, now));
+        }
+        for (named, replaced) in
+            [&mut leaders, &mut stand_ins].into_iter().zip(&node.silent_leader_replaced)
+        {
+            if named.take_replaced(&view, now) {
+                replaced.send_replace(());
             }
         }
-        led_at.retain(|broker, shards| {
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// When Metadata could last name each broker as the leader of each shard.
+#[derive(Default)]
+struct Named(BTreeMap<BrokerId, BTreeMap<ShardId, Instant>>);
+
+impl Named {
+    fn note(&mut self, broker: BrokerId, shard: ShardId, now: Instant) {
+        self.0.entry(broker).or_default().insert(shard, now);
+    }
+
+    fn take_replaced(&mut self, view: &View, now: Instant) -> bool {
+        self.0.retain(|broker, shards| {
             shards.retain(|_, at| now - *at < REMEMBERED_FOR);
             !shards.is_empty() && !view.lingering.contains(broker)
         });
-        let replaced = led_at.extract_if(.., |&broker, shards| {
+        let replaced = self.0.extract_if(.., |&broker, shards| {
             !view.is_up(broker) && shards.keys().all(|&it| view.leader(it).is_some())
         });
-        if replaced.count() > 0 {
-            node.silent_leader_replaced.send_replace(());
-        }
-        sleep(LOOK_EVERY).await;
+        replaced.count() > 0
     }
 }

@@ -88,7 +88,8 @@ pub trait Backend: 'static {
     }
 
     /// Ends when a leader has next gone silent, and the view names its successors.
-    fn silent_leader_is_replaced(&self) -> impl Future<Output = ()> + 'static {
+    /// A client that is in a zone takes any replica there for a leader.
+    fn silent_leader_is_replaced(&self, _in_a_zone: bool) -> impl Future<Output = ()> + 'static {
         std::future::pending()
     }
 

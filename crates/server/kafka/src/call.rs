@@ -195,7 +195,11 @@ impl<'a, B: Backend> Call<'a, B> {
         if lookups.is_empty() {
             return Vec::new();
         }
-        match self.wire.backend.ask(Request::Lookup(lookups)).await {
+        let request = match self.client.is_in_this_zone(self.wire) {
+            true => Request::LookupAnywhere(lookups),
+            false => Request::Lookup(lookups),
+        };
+        match self.wire.backend.ask(request).await {
             Reply::Found(found) => found,
             other => mismatched(other),
         }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{Offset, PartitionId, ShardId, UserKey, prefetch_whole};
+use weir_types::{Offset, PartitionId, ShardId, UserKey, Via, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::answered::Answered;
@@ -30,7 +30,8 @@ use crate::quirks::unheard_coordinators::VainLookups;
 use crate::unsent::Unsent;
 use crate::version_6::forgotten_ids::Readmission;
 use crate::version_6::kept_positions::KeptPositions;
-use crate::{ConnectionId, Listener};
+use crate::zones::Whereabouts;
+use crate::{Backend, ConnectionId, Listener, Wire};
 
 /// A connection that changes its client id more often than this stays with its last account.
 const MOST_ACCOUNTS: u8 = 4;
@@ -225,6 +226,26 @@ impl Client {
     #[inline]
     pub fn last_account(&self) -> Option<Ref<'_, Arc<Account>>> {
         Ref::filter_map(self.account.borrow(), Option::as_ref).ok()
+    }
+
+    /// `then` must not wait.
+    #[inline]
+    pub fn whereabouts<T>(&self, then: impl FnOnce(Whereabouts) -> T) -> T {
+        let account = self.account.borrow();
+        then(Whereabouts::new(&self.listener, account.as_ref().and_then(|it| it.zone.as_deref())))
+    }
+
+    /// Whether it may have been told that this broker leads a shard which it follows.
+    #[inline]
+    pub fn is_in_this_zone(&self, wire: &Wire<impl Backend>) -> bool {
+        self.whereabouts(|it| it.is_known() && it.is_beside(&wire.backend.view(), wire.config.me))
+    }
+
+    #[inline]
+    pub fn via(&self, wire: &Wire<impl Backend>) -> Via {
+        let may_move = self.whereabouts(|it| it.is_known())
+            && wire.backend.view().catalog.cluster_version().has_proxies();
+        if may_move { Via::broker(wire.config.me) } else { Via::default() }
     }
 
     /// Whose share of the cold reader it takes.

@@ -7,11 +7,13 @@ use weir_node::View;
 use weir_types::{BrokerId, LeaderEpoch, ShardId};
 
 use crate::call::distinct;
+use crate::client::Client;
 use crate::codec::Writer;
 use crate::codes::Code;
 use crate::listener::{Endpoint, Listener};
 use crate::names::{epoch, locate};
 use crate::quirks::stranded::may_serve_the_catalog;
+use crate::zones::Whereabouts;
 use crate::{Backend, Wire};
 
 /// The tagged field of a response to Produce or Fetch that holds the hinted brokers' addresses.
@@ -25,6 +27,20 @@ pub fn leader(view: &View, shard: ShardId) -> Option<BrokerId> {
 /// For a client that has asked who leads. One cut link between brokers must not hide a leader from it.
 pub fn leader_to_name(view: &View, shard: ShardId) -> Option<BrokerId> {
     leader(view, shard).or_else(|| Some(view.leader_by_hearsay(shard)?.broker))
+}
+
+/// The follower to name to a client in its zone, in place of the leader of a partition of this topic.
+pub fn stand_in(
+    client: Whereabouts,
+    view: &View,
+    topic: &Topic,
+    shard: ShardId,
+) -> Option<BrokerId> {
+    let follower = view.read_replica(shard, client.zone?)?;
+    let factor = topic.settings.replication_factor;
+    let is_listed = factor.is_none() || listed_replicas(view, shard, factor).contains(&follower);
+    (is_listed && client.is_beside(view, follower) && client.listener.reaches(view, follower))
+        .then_some(follower)
 }
 
 /// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
@@ -67,13 +83,13 @@ pub struct Hint {
 
 /// The brokers that one response's hints have named. It ends with their addresses.
 pub struct Hints<'a> {
-    listener: &'a Listener,
+    client: &'a Client,
     named: BTreeMap<BrokerId, Endpoint>,
 }
 
 impl<'a> Hints<'a> {
-    pub fn new(listener: &'a Listener) -> Self {
-        Self { listener, named: BTreeMap::new() }
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, named: BTreeMap::new() }
     }
 
     /// The hint for a client that met `code` here, if another try elsewhere could help.
@@ -86,12 +102,14 @@ impl<'a> Hints<'a> {
         index: i32,
     ) -> Option<Hint> {
         let (partition, shard) = locate(topic, index)?;
-        let hint = Hint { broker: leader(view, shard)?, epoch: view.epoch(partition)? };
+        let stand_in = self.client.whereabouts(|it| stand_in(it, view, topic?, shard));
+        let hint =
+            Hint { broker: stand_in.or(leader(view, shard))?, epoch: view.epoch(partition)? };
         let is_led_elsewhere = code == Code::NotLeaderOrFollower && hint.broker != me;
         if !is_led_elsewhere && code != Code::FencedLeaderEpoch {
             return None;
         }
-        self.named.insert(hint.broker, self.listener.endpoint(view, hint.broker)?);
+        self.named.insert(hint.broker, self.client.listener.endpoint(view, hint.broker)?);
         Some(hint)
     }
 

@@ -71,6 +71,7 @@ mod undelete;
 mod unsent;
 mod unsupported;
 mod version_6;
+mod zones;
 
 use std::net::SocketAddr;
 use std::rc::Rc;

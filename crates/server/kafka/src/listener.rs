@@ -11,6 +11,8 @@ use weir_types::BrokerId;
 pub struct Listener {
     /// `None` for the one that every broker has.
     pub name: Option<Arc<str>>,
+    /// Where its clients are, if the operator has said.
+    pub rack: Option<Arc<str>>,
     pub has_tls: bool,
     /// The broker offers transactions. A client hears that before it logs in.
     pub has_transactions: bool,
@@ -41,6 +43,7 @@ impl Default for Listener {
     fn default() -> Self {
         Self {
             name: None,
+            rack: None,
             has_tls: false,
             has_transactions: false,
             has_transactions_by_default: false,

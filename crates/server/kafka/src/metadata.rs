@@ -87,6 +87,9 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         view: &view,
         listener: &call.client.listener,
         another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
+        stand_in: &|topic, shard| {
+            call.client.whereabouts(|it| leaders::stand_in(it, &view, topic, shard))
+        },
         shards: BTreeMap::new(),
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
@@ -210,6 +213,7 @@ struct Answer<'a> {
     view: &'a View,
     listener: &'a Listener,
     another_to_try: &'a dyn Fn(ShardId) -> Option<BrokerId>,
+    stand_in: &'a dyn Fn(&Topic, ShardId) -> Option<BrokerId>,
     /// By shard and replication factor.
     shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
@@ -255,8 +259,11 @@ impl Answer<'_> {
         for (index, (&id, placement_epoch)) in
             topic.shards.iter().zip(&topic.placement_epochs).enumerate()
         {
-            let leader =
-                || leaders::leader_to_name(self.view, id).or_else(|| (self.another_to_try)(id));
+            let leader = || {
+                (self.stand_in)(topic, id)
+                    .or_else(|| leaders::leader_to_name(self.view, id))
+                    .or_else(|| (self.another_to_try)(id))
+            };
             let encode =
                 || encode_shard(self.view, self.listener, id, leader(), replicas, self.version);
             let shard = self.shards.entry((id, replicas)).or_insert_with(encode);

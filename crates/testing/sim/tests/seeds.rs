@@ -264,3 +264,28 @@ fn a_replay_in_another_process_is_the_same_run() {
         assert!(trace.ends_with(ending.as_bytes()), "seed {seed} ran differently");
     }
 }
+
+fn check_zones(seeds: u64, flags: &str, plan: fn(u64) -> Plan) -> Counts {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let plan = move |seed| plan(seed).twisted(Twist::Zones);
+    run_many(0..seeds, available_parallelism().map_or(1, usize::from), plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let failures = failures.join("\n");
+    assert!(failures.is_empty(), "`weir-sim replay {flags} SEED` shows each:\n{failures}");
+    assert!(counts.acknowledged_by_followers > seeds * 50, "little was passed on: {counts:?}");
+    counts
+}
+
+#[test]
+fn every_promise_holds_for_clients_that_write_in_their_own_zones() {
+    check_zones(SEEDS / 10, "--kafka --wild zones", |seed| Plan::of(seed).with_kafka_clients());
+}
+
+#[test]
+fn a_transaction_that_writes_in_its_own_zone_is_read_wholly_or_not_at_all() {
+    let plan = |seed| Plan::reshaping(seed).twisted(Twist::Transactions);
+    let counts = check_zones(SEEDS / 20, "--reshaping --wild transactions,zones", plan);
+    assert!(counts.transactions.committed > SEEDS / 10, "little was tried: {counts:?}");
+}

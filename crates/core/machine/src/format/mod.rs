@@ -3,6 +3,7 @@
 mod heartbeat;
 mod offsets;
 mod probe;
+mod proxy;
 #[cfg(test)]
 mod samples;
 
@@ -86,6 +87,7 @@ impl PeerMessage {
             Some(Kind::Transactions(notes)) => Body::Transactions(live(notes)?),
             Some(Kind::OffsetsRequest(it)) => offsets::request_from_proto(it)?,
             Some(Kind::OffsetsResponse(it)) => offsets::answer_from_proto(it)?,
+            Some(Kind::Proxy(it)) => proxy::from_proto(it)?,
             Some(Kind::QuotaUse(it)) => quota_use(it)?,
             Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
             Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
@@ -150,6 +152,7 @@ fn head_of(body: &Body) -> Kind {
         Body::Offsets(id, topics, answer) => {
             Kind::OffsetsResponse(offsets::answer_to_proto(id, *topics, answer))
         }
+        Body::Proxy(log, message) => Kind::Proxy(proxy::to_proto(*log, message)),
         Body::QuotaUse(used) => {
             let (key, amount) = used.iter().map(|(key, amount)| (key.to_proto(), amount)).unzip();
             Kind::QuotaUse(proto::QuotaUse { key, amount })

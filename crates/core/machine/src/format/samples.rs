@@ -256,3 +256,47 @@ fn an_opinion_of_the_time_keeps_its_encoding() {
     let reading = ClockReading { wall, without_jump: reached, opinion: Some(opinion) };
     check_sample("node/clock-opinion", &reading);
 }
+
+#[test]
+fn what_a_stand_in_and_its_leader_say_keeps_its_encoding() {
+    use crate::interface::proxy::*;
+    use crate::{Appended, Found, Lookup, Refusal, WriteTimes};
+    let nonce = Nonce { boot_id: BootId(9), number: 6 };
+    let stream = StreamId { term: Term(5), serial: 2 };
+    let clock = Moment::START + std::time::Duration::from_millis(70);
+    let times = WriteTimes { held_since: Some(clock), sent_since: Some(Moment::START) };
+    let block = SentBlock {
+        stream,
+        first: 40,
+        routed_by: CatalogVersion(90),
+        flow: Flow::heavy(UserKey::from_bits(3), true).giving_way(),
+        transaction: Some((Transactor { id: "billing".into(), ..Transactor::default() }, times)),
+        withdrawn: vec![31, 33],
+        data: Bytes::from("batches"),
+    };
+    let results = vec![
+        (41, Ok(Appended { base: Offset(700), start: Offset(20), earlier_by: -3 })),
+        (42, Err(Refusal::Overtaking)),
+        (12, Err(Refusal::Transaction(TransactionRefusal::Fenced))),
+    ];
+    let excerpts = vec![Excerpt { after: 2, block: 40, start: 1, length: 5 }];
+    let append = AbridgedAppend { stream, excerpts, rest: Bytes::from("rest"), checksum: 77 };
+    let searches = [Since::Dated, Since::Aging].map(|since| Lookup::Time(since(Timestamp(8))));
+    let lookups = [Lookup::Bounds, Lookup::Newest].into_iter().chain(searches);
+    let lookups = lookups.map(|it| (PARTITION, it)).collect();
+    let [start, archived_end, sealed_end, open_from, end] = [1, 2, 3, 4, 5].map(Offset);
+    let (open_from, epoch, batches) = (Some(open_from), LeaderEpoch(5), vec![Bytes::from("batch")]);
+    let found = Found { start, sealed_end, archived_end, end, open_from, epoch, batches };
+    for (name, message) in [
+        ("open", ProxyMessage::Open(Term(5), nonce)),
+        ("opened", ProxyMessage::Opened(nonce, stream, clock)),
+        ("closed", ProxyMessage::Closed(stream)),
+        ("block", ProxyMessage::Block(block)),
+        ("results", ProxyMessage::Results(Results { stream, after: 30, clock, results })),
+        ("append", ProxyMessage::Append(append)),
+        ("lookups", ProxyMessage::LookUp(nonce, CatalogVersion(90), lookups)),
+        ("found", ProxyMessage::Found(nonce, vec![Ok(found), Err(Refusal::CatchingUp)])),
+    ] {
+        check_frame(&format!("proxy-{name}"), Body::Proxy(LOG, Box::new(message)));
+    }
+}

@@ -98,6 +98,7 @@ impl Envelope {
     pub fn message(from: BrokerId, message: PeerMessage) -> Self {
         let shard = match &message.body {
             Body::Replica(LogId::Shard(shard, _), ..)
+            | Body::Proxy(LogId::Shard(shard, _), _)
             | Body::AskEnds(LogId::Shard(shard, _), _) => *shard,
             Body::Ends(response) => response.id.asker,
             Body::AskOffsets(id, _) | Body::Offsets(id, ..) => id.shard,

@@ -15,6 +15,7 @@ use weir_types::{
     PartitionId, ShardId, Term, Timestamp,
 };
 
+use crate::interface::proxy::ProxyMessage;
 use crate::{BrokerReport, Leader, LogReport};
 
 #[derive(Clone, Debug)]
@@ -36,6 +37,8 @@ pub enum Body {
     Offsets(RequestId, CatalogVersion, OffsetsAnswer),
     /// Since cluster version 5.
     Transactions(Notes),
+    /// Since cluster version 7.
+    Proxy(LogId, Box<ProxyMessage>),
     Heartbeat(Box<BrokerHeartbeat>),
     Propose(Forwarded),
     Probe(Probe),
@@ -64,6 +67,7 @@ impl PeerMessage {
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),
+            Body::Proxy(_, message) => message.lane(),
             Body::Heartbeat(_) | Body::QuotaUse(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) | Body::Transactions(_) => Lane::Data,
             Body::AskOffsets(..) | Body::Offsets(..) => Lane::Data,

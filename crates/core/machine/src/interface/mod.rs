@@ -19,6 +19,7 @@ pub mod machine;
 pub mod message;
 pub mod outbox;
 pub mod proofs;
+pub mod proxy;
 pub mod query;
 mod read_replicas;
 pub mod request;

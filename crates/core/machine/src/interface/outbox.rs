@@ -84,6 +84,8 @@ pub struct RouterId(pub u16);
 impl RouterId {
     /// No thread's. A shard gives its tickets to the requests of other brokers, and takes the answers itself.
     pub const PEERS: Self = Self((1 << 12) - 1);
+    /// Likewise, for what its followers pass on.
+    pub const PROXIES: Self = Self((1 << 12) - 2);
 
     pub fn ticket(self, key: usize, part: usize) -> Ticket {
         assert!(self.0 < 1 << 12 && key < 1 << 32 && part < 1 << 20, "a ticket's fields fit");

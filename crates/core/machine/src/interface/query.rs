@@ -9,7 +9,7 @@ use crate::{Fetch, Found, Lookup, Refusal, Subscription};
 
 /// A shard's reads give up the thread once they have looked at this many partitions, or done as much other work.
 pub const WORK_IN_A_TURN: usize = 2048;
-const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
+pub const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
 assert_ascending!(LONGEST_LOOKUP_WAIT, clients::REQUEST_TIMEOUT);
 
 /// One shard's part of a client's request.

@@ -28,6 +28,8 @@ pub enum Request {
     ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>, WriteTimes),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
+    /// The same, for a client in this broker's zone. A follower asks its leader.
+    LookupAnywhere(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupCall),
     Transaction(ShardId, TransactionRequest),
     Catalog(Command),
@@ -68,6 +70,8 @@ pub struct Fetch {
     pub is_at_its_limit: bool,
     /// Its client is in this broker's rack, so a follower may answer it.
     pub may_follow: bool,
+    /// Its client may have been told that this broker leads, and then has no other to ask.
+    pub takes_it_for_the_leader: bool,
     /// It is at `read_committed`, and gets nothing from the last stable offset on.
     pub committed_only: bool,
 }

@@ -17,7 +17,7 @@ use crate::interface::outbox::ReplySlot;
 use crate::interface::query::Query;
 use crate::interface::shard_status::ShardStatus;
 use crate::quotas::{Grant, SpaceRequest};
-use crate::{Done, FlushId, PeerMessage, Refusal, WriteTimes};
+use crate::{Done, FlushId, Lookup, PeerMessage, Refusal, WriteTimes};
 
 pub enum ShardEvent {
     /// The requests that came before a tick of this pace have all been passed on. It need never come.
@@ -29,6 +29,8 @@ pub enum ShardEvent {
     /// ticket of its first part.
     Withdraw(BTreeSet<Ticket>),
     Read(Ticket, Query),
+    /// With the catalog that routed it.
+    LookUpAnywhere(Ticket, CatalogVersion, Vec<(PartitionId, Lookup)>),
     /// The fetch is to be answered now, with whatever there is.
     EndWait(Ticket),
     Group(Ticket, Box<GroupCall>),

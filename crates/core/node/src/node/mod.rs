@@ -359,6 +359,7 @@ impl Node {
             | Body::AskOffsets(..)
             | Body::Offsets(..)
             | Body::Transactions(_)
+            | Body::Proxy(..)
             | Body::Unread => {}
         }
     }

@@ -115,7 +115,14 @@ impl<T> Router<T> {
                 }
             }
             Request::Fetch(fetch) => self.route_fetch(now, key, catalog, fetch),
-            Request::Lookup(lookups) => self.route_lookups(key, catalog, lookups),
+            Request::Lookup(lookups) => self.route_lookups(key, catalog, lookups, |ticket, it| {
+                ShardEvent::Read(ticket, Query::lookup(it.into_iter()))
+            }),
+            Request::LookupAnywhere(lookups) => {
+                self.route_lookups(key, catalog, lookups, |ticket, it| {
+                    ShardEvent::LookUpAnywhere(ticket, catalog.version(), it)
+                })
+            }
             Request::Group(shard, request) if catalog.shards().contains_key(&shard) => {
                 self.mail.push(ShardEvent::Group(ticket, Box::new(request)).to(shard));
             }
@@ -333,11 +340,12 @@ impl<T> Router<T> {
         key: usize,
         catalog: &Catalog,
         lookups: Vec<(PartitionId, Lookup)>,
+        event: impl Fn(Ticket, Vec<(PartitionId, Lookup)>) -> ShardEvent,
     ) {
         let parts = split(catalog, lookups.iter().map(|&(partition, _)| partition));
         for (number, part) in parts.iter().enumerate() {
-            let query = Query::lookup(part.places.iter().map(|&place| lookups[place]));
-            self.mail.push(ShardEvent::Read(self.id.ticket(key, number), query).to(part.shard));
+            let asked = part.places.iter().map(|&place| lookups[place]).collect();
+            self.mail.push(event(self.id.ticket(key, number), asked).to(part.shard));
         }
         let open = &mut self.open[key];
         open.reply = Some(Reply::Found(vec![Err(Refusal::UnknownPartition); lookups.len()]));

@@ -228,6 +228,7 @@ mod tests {
                 expects_records: true,
                 is_at_its_limit: false,
                 may_follow: false,
+                takes_it_for_the_leader: false,
                 committed_only: false,
             };
             let mut reads = Reads::default();

@@ -182,6 +182,7 @@ impl Source<'_> {
             let behind = behind.filter(|(it, bounds)| bounds.is_ok_and(|at| it.offset < at.end));
             self.tail.records().warm_up_reads(&Group::from_iter(behind.map(|it| it.0.partition)));
             for (wanted, &bounds) in group.iter().zip(&bounds) {
+                let bounds = bounds.map_err(|why| self.as_told(fetch, why));
                 let bounds = bounds.inspect_err(|&why| self.out.metrics.refused(why));
                 let result = bounds.map(|bounds| self.read(fetch, wanted, bounds, taken));
                 taken += result.as_ref().map_or(0, Fetched::tail_bytes);
@@ -246,12 +247,14 @@ impl Source<'_> {
         // After a restore, a consumer may be past the end because it read records that are now
         // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
         let end = if self.shard.is_writable() { bounds.end } else { Offset(u64::MAX) };
-        match self.tail {
-            _ if (bounds.start..=end).contains(&wanted.offset) => Ok(bounds),
-            ReplicaTail::Leader(..) => Err(Refusal::OutOfRange),
-            // It would be true here too, but clients doubt a follower that says so, each in its own way.
-            ReplicaTail::Follower(_) => Err(Refusal::NotLeader),
-        }
+        (bounds.start..=end).contains(&wanted.offset).then_some(bounds).ok_or(Refusal::OutOfRange)
+    }
+
+    /// "Out of range" is true at a follower too, but clients doubt one that says so, each in its own way.
+    fn as_told(&self, fetch: &Fetch, why: Refusal) -> Refusal {
+        let is_doubted =
+            matches!(self.tail, ReplicaTail::Follower(_)) && !fetch.takes_it_for_the_leader;
+        if why == Refusal::OutOfRange && is_doubted { Refusal::NotLeader } else { why }
     }
 
     #[inline]

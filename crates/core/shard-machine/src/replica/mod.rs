@@ -12,6 +12,7 @@ mod in_flight;
 pub(crate) mod lost_checkpoint;
 mod pace;
 mod proposing;
+mod proxying;
 mod restoring;
 mod transactions;
 
@@ -21,7 +22,7 @@ use weir_group::GroupCall;
 use weir_log::{Damage, ReadError};
 use weir_machine::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner, Uploaded};
 use weir_machine::interface::message::EndsRequest;
-use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::interface::outbox::{ReplySlot, RouterId};
 use weir_machine::interface::query::Query;
 use weir_machine::{Holding, LogReport, NodeConfig, Refusal, Reply};
 use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
@@ -32,6 +33,7 @@ use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::{CheckpointDownload, OwnDigest};
 use self::pace::Pace;
+use self::proxying::StandingIn;
 use self::restoring::Restoring;
 use crate::follower::ShardFollower;
 use crate::leader::sealing::{has_diverged, lost_entry};
@@ -67,6 +69,7 @@ pub(crate) struct ShardReplica {
     draining: Draining,
     proposal_queue: ProposalQueue<ReplySlot>,
     in_flight: InFlight,
+    standing_in: StandingIn,
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history, and the round
     /// that shows whether it still led once it had seen that.
@@ -110,6 +113,7 @@ impl ShardReplica {
             draining: Draining::NotNeeded,
             proposal_queue: ProposalQueue::default(),
             in_flight: InFlight::default(),
+            standing_in: StandingIn::default(),
             stepped_down_at: Moment::START,
             outdated_in: None,
             has_diverged: false,
@@ -242,6 +246,7 @@ impl ShardReplica {
         let takes_short_turns = self.leader.is_some() && self.in_flight.window.is_in_use();
         self.raft.limit_applying(takes_short_turns.then_some(APPLIED_IN_A_SHORT_TURN));
         self.apply_committed(turn);
+        self.pass_batches_on(turn);
         if self.is_restoring() {
             return self.refuse_the_overdue(turn);
         }
@@ -295,6 +300,7 @@ impl ShardReplica {
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
         let may_sweep = self.shard.has_rows_to_sweep() && !self.is_restoring();
         let sweep = if may_sweep { self.sweep_at } else { Moment::NEVER };
+        let sweep = sweep.min(self.standing_in.proxy.next_wake());
         self.raft.next_wake().min(sweep).min(leader).min(follower).min(self.next_entry_wake(now))
     }
 
@@ -356,6 +362,7 @@ impl ShardReplica {
         self.step_down(turn);
         self.stop_following(turn);
         self.in_flight.lose_track(turn);
+        self.stop_standing_in(turn);
         self.proposal_queue.ask_for_rows_again(turn.now, Moment::NEVER);
         turn.out.refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         turn.out.disown_writes(self.log());
@@ -406,6 +413,9 @@ impl ShardReplica {
     fn step_down(&mut self, turn: &mut Turn) {
         let Some(leader) = self.leader.take() else { return };
         leader.abdicate(turn);
+        // Their followers may send later batches to the next leader, before this one leads again (P3).
+        let is_proxied = |slot: &ReplySlot| RouterId::of(slot.0) == RouterId::PROXIES;
+        turn.out.refuse(self.proposal_queue.withdraw(turn.now, is_proxied), Refusal::NotLeader);
         self.stepped_down_at = turn.now;
         self.has_news = true;
     }

@@ -22,7 +22,7 @@ use crate::turn::Turn;
 /// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 /// Shorter, because this broker may be the one that is cut off, and the client should look around.
-const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
+pub(super) const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
 assert_ascending!(
     clients::FEWEST_RETRIES_LAST,
     WAIT_FOR_A_LEADER,
@@ -65,6 +65,7 @@ impl ShardReplica {
     pub fn withdraw(&mut self, turn: &mut Turn, requests: &BTreeSet<Ticket>) {
         let is_abandoned = |slot: &ReplySlot| requests.contains(&slot.request());
         turn.out.refuse(self.proposal_queue.withdraw(turn.now, is_abandoned), Refusal::QueueFull);
+        self.standing_in.proxy.withdraw(turn, requests);
         for write in self.leader.iter_mut().flat_map(|it| it.transactions.withdraw(is_abandoned)) {
             write.refuse(turn.out, Err(Refusal::QueueFull));
         }
@@ -73,6 +74,12 @@ impl ShardReplica {
     /// Whether the routers should compress its records, as `weir_shard::Framer` does.
     pub fn wants_frames(&self, now: Moment) -> bool {
         now < self.wants_frames_until && self.shard.is_at_version_7()
+    }
+
+    pub(super) fn note_packed(&mut self, now: Moment, plain_bytes: u64, packed_bytes: usize) {
+        if plain_bytes >= FRAMED_FROM && (packed_bytes as u64) < plain_bytes {
+            self.wants_frames_until = now + FRAMED_FOR;
+        }
     }
 
     /// See [`ShardEvent::Tick`](weir_machine::ShardEvent::Tick).
@@ -149,9 +156,7 @@ impl ShardReplica {
             let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
             self.next_entry_at = if is_shared { paced } else { turn.now };
 
-            if bytes >= FRAMED_FROM && (data.len() as u64) < bytes {
-                self.wants_frames_until = turn.now + FRAMED_FOR;
-            }
+            self.note_packed(turn.now, bytes, data.len());
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {
                 Ok(position) => {
@@ -261,6 +266,7 @@ impl ShardReplica {
         let has_successor = turn.view.leader_of(self.log()).is_some_and(|leader| {
             leader.broker != turn.config.me && leader.term >= self.raft.term()
         });
+        let is_proxied = self.standing_in.has_queued() && self.may_stand_in(turn);
         let may_append = turn.view.own.fitness.may(Duty::Append);
         let (patience, refusal) = match &self.leader {
             Some(_) if may_append == Err(Hindrance::BucketMistaken) => {
@@ -274,7 +280,10 @@ impl ShardReplica {
             Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
-            None if has_successor => (Duration::ZERO, Refusal::NotLeader),
+            None if is_proxied && self.standing_in.proxy.is_open() => {
+                (WAIT_FOR_ROOM, Refusal::QueueFull)
+            }
+            None if has_successor && !is_proxied => (Duration::ZERO, Refusal::NotLeader),
             None => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
         };
         turn.out.refuse(self.proposal_queue.expire(turn.now, patience), refusal);

@@ -154,10 +154,17 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         let content = Content::new(count, fingerprint, batch.append_time());
+        let via = if self.is_at_version_7 { row.via } else { weir_types::Via::default() };
         let continues =
-            |it| partition.producers.continue_steadily((it, content), guess.row, base, clock);
+            |it| partition.producers.continue_steadily((it, content, via), guess.row, base, clock);
         if !batch.sequence().is_none_or(continues) {
-            match partition.admit(batch, (fingerprint, user), clock, census, self.is_at_version_7) {
+            match partition.admit(
+                batch,
+                (fingerprint, user, via),
+                clock,
+                census,
+                self.is_at_version_7,
+            ) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });

@@ -58,7 +58,7 @@ impl Partition {
     pub fn admit(
         &mut self,
         batch: &Header,
-        (fingerprint, user): (Option<Fingerprint>, UserKey),
+        (fingerprint, user, via): (Option<Fingerprint>, UserKey, weir_types::Via),
         clock: Clock,
         census: &mut Census,
         is_at_version_7: bool,
@@ -66,7 +66,7 @@ impl Partition {
         let (sequence, base) = (batch.sequence().expect("it is idempotent"), self.open.end);
         let content = Content::new(batch.record_count, fingerprint, batch.append_time());
         let (in_transaction, is_first_attempt) = (batch.is_transactional(), batch.is_first_attempt);
-        let terms = Terms { is_at_version_7, in_transaction, is_first_attempt };
+        let terms = Terms { is_at_version_7, in_transaction, is_first_attempt, via };
         self.producers.admit((sequence, content, user), base, clock, census, terms)
     }
 }

@@ -94,7 +94,7 @@ impl Ledger {
         user: UserKey,
     ) -> AppendOutcome {
         self.append_row(
-            &Row { partition, header, fingerprint, user, linked_at: None },
+            &Row { partition, header, fingerprint, user, via: Default::default(), linked_at: None },
             Guess::default(),
         )
     }

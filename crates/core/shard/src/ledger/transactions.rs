@@ -43,7 +43,11 @@ impl Ledger {
                 let part =
                     self.transactions.parts.get(&Participant::Partition(id), instance.producer);
                 let is_the_first = part.is_some_and(|it| it.first.is_none());
-                partition.producers.is_doubted_in_vain(sequence, is_the_first, self.clock)
+                partition.producers.is_doubted_in_vain(
+                    (sequence, row.via),
+                    is_the_first,
+                    self.clock,
+                )
             });
         let outcome = self.append_records(row, guess);
         if let AppendOutcome::Appended(at, _) = outcome {

@@ -7,7 +7,7 @@ use weir_proto::shard as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format};
 use weir_types::varint::{put, put_signed, take, take_signed};
-use weir_types::{Fingerprint, Offset, ProducerId, UserKey};
+use weir_types::{Fingerprint, Offset, ProducerId, UserKey, Via};
 
 use crate::gaps::attempts::Gap;
 use crate::producers::census::Census;
@@ -28,6 +28,8 @@ const HAS_EPOCH: u64 = 16;
 const HAS_TIMES: u64 = 32;
 /// Since cluster version 7.
 const HAS_STORED_AHEAD: u64 = 64;
+/// Likewise. Its [`Via`] lies above the flags.
+const VIA_AT: u32 = 7;
 
 const USUAL_ROW_BYTES: usize = 48;
 /// More than [`RowWriter::put_words`] can write for a usual row, with a word to spare.
@@ -146,7 +148,9 @@ impl RowWriter {
         out.put(row.id().0 - last.id);
         out.put_byte(KNOWN);
         out.put_signed(row.changed().0.wrapping_sub(last.changed).cast_signed().into());
-        out.put_byte(batches.len() as u64 | flag(known.epoch != 0, HAS_EPOCH));
+        out.put(
+            batches.len() as u64 | flag(known.epoch != 0, HAS_EPOCH) | known.via.bits() << VIA_AT,
+        );
         if known.epoch != 0 {
             out.put_signed(known.epoch.into());
         }
@@ -173,6 +177,7 @@ impl RowWriter {
         put(
             out,
             count as u64
+                | producer.via.bits() << VIA_AT
                 | flag(is_dated, IS_DATED)
                 | flag(epoch != 0, HAS_EPOCH)
                 | flag(has_times, HAS_TIMES)
@@ -286,7 +291,7 @@ fn take_row(last: &mut Last, bytes: &mut &[u8]) -> Option<Row> {
 }
 
 fn take_producer(last: &mut Last, bytes: &mut &[u8]) -> Option<Producer> {
-    let flags = take(bytes).filter(|&flags| flags < 2 * HAS_STORED_AHEAD)?;
+    let flags = take(bytes).filter(|&flags| flags >> VIA_AT < 1 << Via::BITS)?;
     let count = Some((flags % IS_DATED) as usize).filter(|it| (1..=REMEMBERED).contains(it))?;
     let epoch = if flags & HAS_EPOCH != 0 { signed(bytes)? } else { 0 };
     let (age, overlaps_for) =
@@ -307,7 +312,18 @@ fn take_producer(last: &mut Last, bytes: &mut &[u8]) -> Option<Producer> {
         }
     }
     let (last_seen, base) = (Uptime(last.changed.wrapping_sub(age)), Offset(last.base));
-    Some(Producer { epoch, overlaps_for, last_seen, next, stored_ahead, batches, base, steps_back })
+    let via = Via::from_bits(flags >> VIA_AT);
+    Some(Producer {
+        epoch,
+        overlaps_for,
+        last_seen,
+        next,
+        stored_ahead,
+        via,
+        batches,
+        base,
+        steps_back,
+    })
 }
 
 #[inline(always)]
@@ -354,6 +370,7 @@ mod tests {
                     last_seen: changed,
                     next: up_to(31) as i32,
                     stored_ahead: (up_to(16) >> 15) as u32,
+                    via: Via::from_bits(up_to(10)),
                     batches,
                     base: Offset(up_to(64)),
                     steps_back: std::array::from_fn(|_| up_to(23) as u32),

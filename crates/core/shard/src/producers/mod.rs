@@ -35,7 +35,7 @@ pub(crate) mod table;
 #[cfg(test)]
 mod tests;
 
-use weir_types::{Offset, ProducerId, Sequence, UserKey};
+use weir_types::{Offset, ProducerId, Sequence, UserKey, Via};
 
 use self::ageing::Clock;
 use self::census::Census;
@@ -91,16 +91,21 @@ impl Producers {
     #[inline(always)]
     pub fn continue_steadily(
         &mut self,
-        (batch, content): (Sequence, Content),
+        (batch, content, via): (Sequence, Content, Via),
         guess: RowGuess,
         base: Offset,
         clock: Clock,
     ) -> bool {
+        // Whether such a batch is in doubt depends on more of its row.
+        if via.is_known() && content.fingerprint.is_some_and(|it| it.reuse().is_some()) {
+            return false;
+        }
         let at = self.circumstances(base, clock.now);
         let steady = Steady {
             base: self.known_from.max(at.leader_began.unwrap_or_default()),
             changed: clock.horizon,
             earlier: clock.earliest_retry(),
+            via,
         };
         let (id, batch) = (batch.producer, (batch, at.remembered(content)));
         let remember = |words: &mut _| row::continue_in_place(words, steady, batch, base, at.now);
@@ -117,7 +122,7 @@ impl Producers {
         terms: Terms,
     ) -> SequenceCheck {
         if let Some(place) = self.table.find(batch.producer)
-            && self.continue_steadily((batch, content), place, base, clock)
+            && self.continue_steadily((batch, content, terms.via), place, base, clock)
         {
             return SequenceCheck::New;
         }
@@ -128,7 +133,7 @@ impl Producers {
             || Row { user, ..old_id.and_then(|it| self.row(it, clock)).unwrap_or_default() };
         let mut row = self.row(batch.producer, clock).unwrap_or_else(first);
         let gap = row.gap;
-        let check = row.judge(batch, content, at);
+        let check = row.judge(batch, content, row.with_changes_of_broker(batch, at));
         if check == SequenceCheck::New || row.gap != gap {
             // A client whose other batches are held is slow to come back. If a short window let its first
             // attempt age out before its second, it would never get in.
@@ -193,10 +198,12 @@ impl Producers {
     }
 
     /// Whether this batch, or one that must go before it, would make its row keep one more leader's batches.
-    pub fn would_grow(&self, batch: Sequence, clock: Clock) -> bool {
+    pub fn would_grow(&self, batch: Sequence, via: Via, clock: Clock) -> bool {
         let began = self.leader_began.unwrap_or_default().0;
         self.row(batch.producer, clock).and_then(|it| it.known).is_some_and(|it| {
-            it.base < began && it.epoch == batch.epoch && it.next_past(batch).is_none()
+            (it.base < began || it.via != via)
+                && it.epoch == batch.epoch
+                && it.next_past(batch).is_none()
         })
     }
 

@@ -1,6 +1,6 @@
 //! One producer's last five batches in one partition.
 
-use weir_types::{Fingerprint, Offset, Reuse, Sequence, Timestamp};
+use weir_types::{Fingerprint, Offset, Reuse, Sequence, Timestamp, Via};
 
 use super::Uptime;
 use crate::gaps::{precedes, wrapped};
@@ -61,6 +61,8 @@ pub(crate) struct Producer {
     pub next: i32,
     /// It has reused numbers, and so many from `next` on were stored before that. Since cluster version 7.
     pub stored_ahead: u32,
+    /// Where it sent its newest batch.
+    pub via: Via,
     /// Its last batches, newest first. Unused places have no records.
     pub batches: [Content; REMEMBERED],
     /// Where the newest went.
@@ -95,6 +97,7 @@ impl Producer {
             last_seen: now,
             next: batch.first,
             stored_ahead: 0,
+            via: Via::default(),
             batches,
             base,
             steps_back,

@@ -11,13 +11,13 @@
 //! acknowledged at most once. In a transaction no number is used twice, so the producer's own batch collides with
 //! one that it gave up before an abort, and that transaction must abort too.
 
-use weir_types::{Fingerprint, ProducerId, Reuse, Sequence};
+use weir_types::{Fingerprint, Offset, ProducerId, Reuse, Sequence, Via};
 
 use super::ageing::Clock;
 use super::census::Census;
 use super::producer::{Content, Producer};
 use super::row::Row;
-use super::rules::Circumstances;
+use super::rules::{Circumstances, Terms};
 use super::{Producers, SequenceCheck};
 use crate::Refusal;
 use crate::gaps::precedes;
@@ -25,12 +25,19 @@ use crate::gaps::precedes;
 impl Producers {
     /// Whether a transaction's batch would be in doubt, though none before it can be waiting at another leader.
     /// `is_the_first` if its transaction has stored nothing in this partition so far.
-    pub fn is_doubted_in_vain(&self, batch: Sequence, is_the_first: bool, clock: Clock) -> bool {
-        let Some((began, _)) = self.leader_began.filter(|it| it.1.is_recent(clock.now)) else {
-            return false;
-        };
-        let known = self.row(batch.producer, clock).and_then(|it| it.known);
-        let Some(known) = known.filter(|it| it.epoch == batch.epoch) else {
+    pub fn is_doubted_in_vain(
+        &self,
+        (batch, via): (Sequence, Via),
+        is_the_first: bool,
+        clock: Clock,
+    ) -> bool {
+        let terms = Terms { via, ..Terms::default() };
+        // Every stored batch lies before that end.
+        let at = Circumstances { terms, ..self.circumstances(Offset(u64::MAX), clock.now) };
+        let row = self.row(batch.producer, clock).unwrap_or_default();
+        let at = row.with_changes_of_broker(batch, at);
+        let Some(began) = at.leader_began.filter(|_| at.is_leader_new) else { return false };
+        let Some(known) = row.known.filter(|it| it.epoch == batch.epoch) else {
             return batch.first == 0;
         };
         let last = known.batches[0].fingerprint;
@@ -72,6 +79,7 @@ impl Row {
             return SequenceCheck::Refused(refusal);
         }
         let new = Producer::new(batch, at.remembered(content), at.end, at.now);
+        let new = Producer { via: at.terms.via, ..new };
         self.gap = None;
         self.known = Some(match &self.known {
             Some(known) => new.in_place_of(known),

@@ -13,7 +13,7 @@
 use std::num::NonZeroU32;
 
 use smallvec::SmallVec;
-use weir_types::{Fingerprint, Offset, ProducerId, Sequence, UserKey};
+use weir_types::{Fingerprint, Offset, ProducerId, Sequence, UserKey, Via};
 
 use super::Uptime;
 use super::ageing::Clock;
@@ -43,6 +43,7 @@ const WIDE: u64 = 1 << 51;
 const HAS_TIMES: u64 = 1 << 52;
 /// So does one with `stored_ahead`.
 const HAS_STORED_AHEAD: u64 = 1 << 53;
+const VIA_AT: u32 = u64::BITS - Via::BITS;
 /// A batch of one word has its fingerprint, so many bits for its count, and the rest for its step.
 const COUNT_BITS: u32 = 10;
 
@@ -160,6 +161,7 @@ impl Words<'_> {
         is_usual.then(|| Usual {
             epoch: split(producer).1 as i16,
             next: producer as i32,
+            via: Via::from_bits(producer >> VIA_AT),
             base: Offset(base),
             batches: &batches[..batch_count(producer)],
         })
@@ -188,6 +190,7 @@ impl Words<'_> {
 pub(crate) struct Usual<'a> {
     pub epoch: i16,
     pub next: i32,
+    pub via: Via,
     pub base: Offset,
     batches: &'a [u64],
 }
@@ -211,6 +214,8 @@ pub(super) struct Steady {
     pub changed: Uptime,
     /// It holds no batches of an earlier leader from before this.
     pub earlier: Uptime,
+    /// Its last batch came this way.
+    pub via: Via,
 }
 
 /// Remembers a batch that continues two others or more, as nearly all do. Returns false, and changes nothing,
@@ -224,7 +229,8 @@ pub(super) fn continue_in_place(
     now: Uptime,
 ) -> bool {
     let [_, head, last_base, producer, rest @ ..] = words else { return false };
-    let expected = join(batch.first.cast_unsigned(), batch.epoch.cast_unsigned().into());
+    let expected = join(batch.first.cast_unsigned(), batch.epoch.cast_unsigned().into())
+        | steady.via.bits() << VIA_AT;
     // Unpacking also tidies what is kept of earlier leaders. Version 6 does that below five batches,
     // and every replica must do it at the same batch (I1).
     let fewest = if *head & HAS_EARLIER == 0 { 2 } else { REMEMBERED };
@@ -276,6 +282,7 @@ fn put_producer(producer: &Producer, changed: Uptime, out: &mut Buffer) {
     out.push(
         join(next.cast_unsigned(), epoch.cast_unsigned().into())
             | (batches().count() as u64) << BATCH_COUNT_AT
+            | producer.via.bits() << VIA_AT
             | flag(is_wide, WIDE)
             | flag(has_times, HAS_TIMES)
             | flag(stored_ahead > 0, HAS_STORED_AHEAD),
@@ -316,6 +323,7 @@ fn take_producer(words: &mut &[u64], changed: Uptime) -> Producer {
         last_seen: Uptime(last_seen),
         next: head as i32,
         stored_ahead,
+        via: Via::from_bits(head >> VIA_AT),
         batches,
         base,
         steps_back,
@@ -372,7 +380,8 @@ mod tests {
             for number in 1..9 {
                 let (content, base) = (content(), Offset(u64::from(number * number * records)));
                 row.known.as_mut().unwrap().remember(content, base, now);
-                let steady = Steady { base: Offset(0), changed: now, earlier: now };
+                let steady =
+                    Steady { base: Offset(0), changed: now, earlier: now, via: Via::default() };
                 let is_in_place =
                     continue_in_place(&mut words, steady, (batch(number), content), base, now);
                 assert_eq!(is_in_place, number >= in_place_from);

@@ -6,7 +6,7 @@
 //! which is not known keeps sending, or because its producer sends one at a time. A producer that
 //! reuses sequences has its own rule, in `reuse`.
 
-use weir_types::{Offset, Pipelining, Sequence};
+use weir_types::{Offset, Pipelining, Sequence, Via};
 
 use super::producer::{Content, FirstCopy, Producer};
 use super::row::Row;
@@ -28,6 +28,7 @@ pub(crate) struct Terms {
     pub in_transaction: bool,
     /// Its connection has not refused it before.
     pub is_first_attempt: bool,
+    pub via: Via,
 }
 
 /// What the rules need to know of the partition.
@@ -53,6 +54,28 @@ impl Circumstances {
 }
 
 impl Row {
+    /// A client whose zone is known goes from a leader to its stand-in and back, within one leader epoch. It then does
+    /// all that it would at a change of leader. So for its row, that is one.
+    pub(super) fn with_changes_of_broker(
+        &self,
+        batch: Sequence,
+        at: Circumstances,
+    ) -> Circumstances {
+        let via = at.terms.via;
+        let Some(known) = &self.known else {
+            let is_leader_new = at.is_leader_new || (via.is_known() && batch.first != 0);
+            return Circumstances { is_leader_new, ..at };
+        };
+        let left = self.earlier.iter().filter(|it| it.via != via).max_by_key(|it| it.base);
+        let (began, is_recent) = match left {
+            _ if known.via != via => (at.end, true),
+            Some(left) => (left.base + 1, left.last_seen.is_recent(at.now)),
+            None => return at,
+        };
+        let leader_began = at.leader_began.max(Some(began));
+        Circumstances { leader_began, is_leader_new: at.is_leader_new || is_recent, ..at }
+    }
+
     pub(super) fn judge(
         &mut self,
         batch: Sequence,
@@ -82,7 +105,8 @@ impl Row {
             return SequenceCheck::Refused(refusal);
         }
         self.gap = None;
-        let producer = Producer::new(batch, content, at.end, at.now);
+        let producer =
+            Producer { via: at.terms.via, ..Producer::new(batch, content, at.end, at.now) };
         // A restore lost this batch but kept a later one, whose retry would continue it and be stored twice.
         if self.known.is_none() && self.earlier.iter().any(|it| it.lacks(batch)) {
             self.keep_for_retries(producer);
@@ -107,6 +131,7 @@ impl Row {
         let Some(producer) = self.known.as_mut().filter(continues) else { return false };
         let under_old_leader = (Some(producer.base) < at.leader_began).then(|| producer.clone());
         producer.remember(content, at.end, at.now);
+        producer.via = at.terms.via;
         if let Some(mut kept) = under_old_leader {
             kept.leave_to(&self.earlier);
             self.keep_for_retries(kept);
@@ -168,8 +193,9 @@ impl Row {
         // Told that it is out of order, librdkafka starts a new epoch for all its partitions, and so
         // writes again whatever had committed without its knowing. So it is asked to retry for as long
         // as the missing batch may be on its way back from an old leader. One that has sent this leader
-        // five batches has none left there.
-        let (may_overtake, last_write) = (known.fifth_last() < at.leader_began, Some(known.base));
+        // five batches has none left there, unless it can go to a stand-in and back unseen.
+        let may_overtake = known.fifth_last() < at.leader_began || at.terms.via.is_known();
+        let last_write = Some(known.base);
         let waits = may_overtake && self.attempt(batch, last_write, at) < ATTEMPTS_AT_A_NEW_LEADER;
         Some(if waits { Refusal::Overtaking } else { Refusal::OutOfOrder })
     }

@@ -39,7 +39,7 @@ impl Partition {
         let sent = (batch, content, UserKey::default());
         let terms = Terms { is_at_version_7: !self.is_assigned, ..self.terms };
         let check = match self.producers.continue_steadily(
-            (batch, content),
+            (batch, content, terms.via),
             Default::default(),
             self.end,
             self.clock,

@@ -58,6 +58,7 @@ fn unpack_row(before: &mut Before, bytes: &mut &[u8]) -> Option<Producer> {
         last_seen,
         next,
         stored_ahead: 0,
+        via: weir_types::Via::default(),
         batches,
         base,
         steps_back,

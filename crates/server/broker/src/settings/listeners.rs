@@ -44,12 +44,15 @@ pub struct NamedListener {
     pub logins: bool,
     /// How its clients log in, in place of `auth.methods`.
     pub methods: Vec<Method>,
+    /// The rack that its clients are in. They write to the replicas there, and read from them.
+    /// Give every broker the same.
+    pub rack: Option<String>,
 }
 
 impl Default for NamedListener {
     fn default() -> Self {
-        let (listen, advertise, certificate, key, methods) = Default::default();
-        Self { listen, advertise, tls: true, certificate, key, logins: true, methods }
+        let (listen, advertise, certificate, key, methods, rack) = Default::default();
+        Self { listen, advertise, tls: true, certificate, key, logins: true, methods, rack }
     }
 }
 
@@ -60,6 +63,7 @@ pub(crate) struct KafkaListener {
     pub address: SocketAddr,
     pub tls: Tls,
     pub methods: Methods,
+    pub rack: Option<String>,
 }
 
 impl KafkaListener {
@@ -90,7 +94,8 @@ impl Settings {
         let (address, tls) = (self.kafka_address(), self.tls.clone());
         let usual = methods(&self.auth.methods).unwrap_or(Methods::PASSWORD);
         let named = self.listeners.iter().filter_map(|(name, listener)| {
-            let NamedListener { listen, tls, certificate, key, logins, .. } = listener.clone();
+            let NamedListener { listen, tls, certificate, key, logins, rack, .. } =
+                listener.clone();
             let tls = match (tls, &certificate) {
                 (false, _) => Tls::default(),
                 (true, None) => self.tls.clone(),
@@ -100,6 +105,7 @@ impl Settings {
                 name: Some(name.clone()),
                 address: listen?,
                 tls,
+                rack,
                 methods: methods(&listener.methods).unwrap_or(if logins {
                     usual
                 } else {
@@ -107,7 +113,7 @@ impl Settings {
                 }),
             })
         });
-        [KafkaListener { name: None, address, tls, methods: usual }]
+        [KafkaListener { name: None, address, tls, methods: usual, rack: self.client_rack.clone() }]
             .into_iter()
             .chain(named)
             .collect()

@@ -42,6 +42,9 @@ pub struct Settings {
     pub memory: Option<ByteSize>,
     /// Replicas of a shard are spread over racks.
     pub rack: Option<String>,
+    /// The rack that the clients of `kafka.listen` are in, if all are in one. They write to the
+    /// replicas there, and read from them. Give every broker the same.
+    pub client_rack: Option<String>,
     /// The peer address of any other broker, or of several.
     pub join: Vec<HostPort>,
     /// Listen beyond loopback with no authentication: anybody who can connect can do anything.

@@ -33,6 +33,8 @@ pub struct Account {
     pub name: Name,
     /// Of [`Name::sharer`].
     pub key: UserKey,
+    /// The one that its client id names.
+    pub zone: Option<Box<str>>,
     standing: [AtomicU8; 2],
     /// A bit for each kind that it has.
     quota_kinds: AtomicU8,
@@ -76,7 +78,8 @@ impl Account {
     pub(super) fn new(name: Name) -> Self {
         let (standing, quota_kinds, quotas, is_used, stripes) = Default::default();
         let key = UserKey::of(name.sharer().as_bytes());
-        Self { name, key, standing, quota_kinds, quotas, is_used, stripes }
+        let zone = crate::zones::named_in(&name.client_id).map(Box::from);
+        Self { name, key, zone, standing, quota_kinds, quotas, is_used, stripes }
     }
 
     #[inline]

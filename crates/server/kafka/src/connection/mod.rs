@@ -517,7 +517,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             self.wire.meters.tally().answered(api, self.turn_began - *came_at);
             let profile = self.client.profile.get();
-            self.silent_leaders.note_answered(&self.wire.backend, api, profile, self.turn_began);
+            self.silent_leaders.note_answered(
+                &self.wire.backend,
+                api,
+                profile,
+                || self.client.whereabouts(|it| it.is_known()),
+                self.turn_began,
+            );
             if matches!(api, Api::Metadata | Api::FindCoordinator) {
                 self.stranded.was_told_who_leads(should_leave(self.wire, profile));
                 if self.stranded.has_asked_in_vain() {

@@ -56,6 +56,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());
     let reader_rack = ReaderRack::of(&view, me, rack.as_deref());
+    let is_in_this_zone = call.client.is_in_this_zone(call.wire);
     let profile = call.client.profile.get();
     let stays_at_the_leader =
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
@@ -69,7 +70,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         deadline,
         held_until: fills_until.max(deadline + if_unready.hold()),
         fills_until,
-        may_follow: reader_rack == ReaderRack::Same && view.may_serve_as_follower(me),
+        may_follow: (reader_rack == ReaderRack::Same || is_in_this_zone)
+            && view.may_serve_as_follower(me),
+        takes_it_for_the_leader: is_in_this_zone,
         committed_only: request.committed_only,
         pace: FetchPace::default(),
     };
@@ -153,7 +156,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if withholds_aborted {
         parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(committed::withhold_aborted);
     }
-    call.wire.config.bytes_by_rack.add(reader_rack, taken);
+    call.wire
+        .config
+        .bytes_by_rack
+        .add(if is_in_this_zone { ReaderRack::Same } else { reader_rack }, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());
     call.client.account().count(call.wire.thread, usage);
     call.client.account().charge(QuotaKind::ConsumerByteRate, || taken as f64);
@@ -196,6 +202,7 @@ struct Limits {
     /// The deadline of one that has enough, but has room for more that exist.
     fills_until: Instant,
     may_follow: bool,
+    takes_it_for_the_leader: bool,
     committed_only: bool,
     pace: FetchPace,
 }
@@ -221,6 +228,7 @@ impl Limits {
             max_bytes: self.max_bytes,
             max_wait,
             may_follow: self.may_follow,
+            takes_it_for_the_leader: self.takes_it_for_the_leader,
             pace: self.pace,
             ..Fetch::default()
         }

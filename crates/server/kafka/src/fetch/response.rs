@@ -33,7 +33,7 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
     let mut out = Vec::with_capacity(room_for(parts));
     // Records that are not copied, each with the place in `out` where it belongs.
     let mut large = Vec::new();
-    let mut hints = Hints::new(&call.client.listener);
+    let mut hints = Hints::new(call.client);
 
     let mut writer = begin(&call.frame, &mut out, call.throttle_millis(), 0, session);
     writer.count(by_topic(parts).count());

@@ -418,7 +418,10 @@ impl Checking {
         held_since: Option<Instant>,
     ) -> Producing<B> {
         let Self { mut request, mut valid, marks_first_attempts, .. } = self;
+        let (via, is_in_this_zone) = (client.via(wire), client.is_in_this_zone(wire));
         for (_, batch) in &mut valid {
+            batch.set_via(via);
+            batch.set_may_be_proxied(is_in_this_zone);
             batch.set_flow(flow);
             batch.set_first_attempt(marks_first_attempts);
         }

@@ -34,7 +34,7 @@ impl Produce {
         let start = out.len();
         let version = self.frame.version;
         let mut results = results.iter().copied();
-        let mut hints = Hints::new(&client.listener);
+        let mut hints = Hints::new(client);
         let mut writer = self.frame.begin_response(out);
         let (mut bad_records, mut place) = (&self.bad_records[..], 0);
         let topics = || self.lists.parts.chunk_by(|a, b| a.topic == b.topic);

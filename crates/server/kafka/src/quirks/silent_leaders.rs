@@ -38,13 +38,15 @@ impl SilentLeaders {
         backend: &impl Backend,
         api: Api,
         profile: ClientProfile,
+        is_in_a_zone: impl FnOnce() -> bool,
         now: Instant,
     ) {
         if !profile.can_be_led_from_a_silent_leader(api) {
             return;
         }
         self.last = Some((api, now));
-        self.replaced.get_or_insert_with(|| backend.silent_leader_is_replaced().boxed_local());
+        self.replaced
+            .get_or_insert_with(|| backend.silent_leader_is_replaced(is_in_a_zone()).boxed_local());
     }
 
     /// Returns whether to hang up on a consumer.

@@ -201,7 +201,9 @@ impl Fake {
                 let read = |at| tail(&Vec::from_iter((at < FOUND.end).then(|| batch(1))));
                 Reply::Fetched(fetch.partitions.iter().map(|it| read(it.offset)).collect())
             }
-            Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
+            Request::Lookup(lookups) | Request::LookupAnywhere(lookups) => {
+                Reply::Found(vec![Ok(FOUND); lookups.len()])
+            }
             Request::Group(_, call) => Reply::Group(Ok(agree_on_group(call.request))),
             Request::Catalog(command) | Request::Change(command, _) => {
                 let outcome = self.apply(command);

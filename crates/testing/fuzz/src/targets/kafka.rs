@@ -80,7 +80,9 @@ impl Backend for Broker {
                 Reply::Produced(vec![Err(why); batches.len()])
             }
             Request::Fetch(fetch) => Reply::Fetched(vec![Err(why); fetch.partitions.len()]),
-            Request::Lookup(lookups) => Reply::Found(vec![Err(why); lookups.len()]),
+            Request::Lookup(lookups) | Request::LookupAnywhere(lookups) => {
+                Reply::Found(vec![Err(why); lookups.len()])
+            }
             Request::Group(..) => Reply::Group(Err(why)),
             Request::Catalog(_) | Request::Change(..) => Reply::Catalog(Err(why)),
             Request::Transaction(..) => Reply::Transaction(Err(why)),

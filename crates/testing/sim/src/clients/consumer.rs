@@ -12,7 +12,7 @@ use weir_node::{
 };
 use weir_types::{Offset, PartitionId, Since, Timestamp};
 
-use super::{leader_of, next_turn, patiently, replica_of, some_partitions};
+use super::{leader_of, named_leader_of, next_turn, patiently, replica_of, some_partitions};
 use crate::oracle::{Era, Expected, Stay};
 use crate::plan::groups;
 use crate::world::{Process, World};
@@ -65,12 +65,13 @@ pub async fn search(world: Rc<World>) {
 }
 
 pub async fn look_up(world: &Rc<World>, partition: PartitionId, lookup: Lookup) -> Option<Found> {
-    let broker = leader_of(world, &world.cluster(), partition)?;
+    let broker = named_leader_of(world, &world.cluster(), partition)?;
     let expected = world.oracle.borrow_mut().records.expect(partition);
     let watch_groups = watch_groups(world, &broker, expected);
     world.note(format_args!("{} is asked for {lookup:?} of {expected:?}", broker.id));
+    let request = if world.plan.has_zones { Request::LookupAnywhere } else { Request::Lookup };
     let (world, reply) =
-        (world.clone(), broker.node_client.ask(Request::Lookup(vec![(partition, lookup)])));
+        (world.clone(), broker.node_client.ask(request(vec![(partition, lookup)])));
     patiently(async move {
         let reply = reply.await?;
         let Reply::Found(found) = reply else { panic!("a lookup got {reply:?}") };
@@ -206,6 +207,7 @@ impl Reader {
             keeps_up: dice.pick(&[false, true]),
             expects_records: dice.pick(&[false, true]),
             may_follow: self.may_follow,
+            takes_it_for_the_leader: self.may_follow && self.world.plan.has_zones,
             subscriptions: Vec::new(),
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));

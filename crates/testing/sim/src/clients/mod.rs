@@ -43,6 +43,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         spawn_local(stock_producer::run(world.clone(), Link::Quick));
         spawn_local(consumer::run(world.clone()));
     }
+    if world.plan.has_zones {
+        spawn_local(producer::in_order(world.clone()));
+    }
     if world.plan.undeletes {
         spawn_local(undelete::run(world.clone()));
     }
@@ -113,6 +116,21 @@ fn leader(
 
 fn leader_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Option<Rc<Process>> {
     leader(world, cluster, |catalog| catalog.shard_of(partition))
+}
+
+/// For a client that may be in any zone.
+fn named_leader_of(
+    world: &World,
+    cluster: &Cluster,
+    partition: PartitionId,
+) -> Option<Rc<Process>> {
+    let is_in_a_zone = world.plan.has_zones && world.dice.chance(0.9);
+    (if is_in_a_zone { replica_of } else { leader_of })(world, cluster, partition)
+}
+
+/// Where a new client is, if the plan has zones.
+fn some_zone(world: &World) -> Option<String> {
+    world.plan.has_zones.then(|| format!("rack-{}", world.dice.within(0..=world.plan.brokers - 1)))
 }
 
 /// Any broker that some view takes for one of the partition's replicas, in sync or not.

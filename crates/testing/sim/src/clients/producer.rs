@@ -11,7 +11,7 @@ use weir_types::{
     CatalogVersion, Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId, UserKey,
 };
 
-use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
+use super::{any_broker, named_leader_of, next_turn, patiently, replica_of, some_partitions};
 use crate::oracle::{BatchId, Era, Padding};
 use crate::world::{Cluster, Process, World};
 
@@ -29,6 +29,24 @@ pub async fn plain(world: Rc<World>) {
     }
 }
 
+/// Keeps to one replica, as a connection does, and waits for no answer. It sends nothing twice, so whatever
+/// is stored must be in order (P3).
+pub async fn in_order(world: Rc<World>) {
+    while next_turn(&world).await {
+        let (cluster, era) = (world.cluster(), world.oracle.borrow().era());
+        let Some(partitions) = some_partitions(&world, &cluster, 1) else { continue };
+        let Some(broker) = replica_of(&world, &cluster, partitions[0]) else { continue };
+        let (mut last, is_serving) =
+            (None, || cluster.serving().any(|it| Rc::ptr_eq(&it, &broker)));
+        while !world.is_closing.get() && is_serving() && world.dice.chance(0.99) {
+            let batch = compose(&world, partitions[0], None, 1);
+            world.oracle.borrow_mut().records.comes_after(batch, last.replace(batch));
+            tokio::task::spawn_local(request(&world, &broker, vec![batch], Some(era)));
+            world.rest(0..=world.plan.client_rest_ms.min(100)).await;
+        }
+    }
+}
+
 pub async fn stray(world: Rc<World>, survivors: Rc<Cluster>) {
     while next_turn(&world).await {
         write_some(&world, &survivors, None).await;
@@ -42,7 +60,7 @@ pub async fn idempotent(world: Rc<World>) {
 }
 
 pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
-    let Some(leader) = leader_of(world, &world.cluster(), partition) else { return false };
+    let Some(leader) = named_leader_of(world, &world.cluster(), partition) else { return false };
     let (batch, era) = (compose(world, partition, None, 1), world.oracle.borrow().era());
     send(world, &leader, vec![batch], Some(era)).await.is_some_and(|results| results[0].is_ok())
 }
@@ -84,7 +102,7 @@ async fn write_where_known(
 /// One request, whose partitions may be on several shards.
 async fn write_some(world: &Rc<World>, cluster: &Cluster, era: Option<Era>) -> Option<Results> {
     let partitions = some_partitions(world, cluster, world.plan.partitions as usize)?;
-    let leader = leader_of(world, cluster, partitions[0])?;
+    let leader = named_leader_of(world, cluster, partitions[0])?;
     let batches = partitions.iter().map(|&to| compose(world, to, None, world.dice.within(1..=3)));
     send(world, &leader, batches.collect(), era).await
 }
@@ -108,7 +126,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
             unacknowledged.push_back((compose(world, partition, Some(sequence), count), now()));
             next += count as i32;
         }
-        let Some(leader) = leader_of(world, &cluster, partition) else { continue };
+        let Some(leader) = named_leader_of(world, &cluster, partition) else { continue };
         oldest_seen =
             oldest_seen.into_iter().chain([leader.node_client.view().catalog.version()]).min();
         let mut requests = Vec::new();
@@ -223,7 +241,11 @@ pub(super) fn request(
     world.note(format_args!("{} is sent {ids:?}", to.id));
     let attempt = |&id| {
         let records = &mut world.oracle.borrow_mut().records;
-        let (partition, batch) = records.attempt(id);
+        let (partition, mut batch) = records.attempt(id);
+        if world.plan.has_zones && to.node_client.view().catalog.cluster_version().has_proxies() {
+            batch.set_may_be_proxied(true);
+            batch.set_via(weir_types::Via::broker(to.id));
+        }
         let Some(sequence) = batch.view().sequence() else { return (partition, batch) };
         records.producers.sent(partition, sequence);
         // Each producer is a user of its own, and all invented ids are one more user's.
@@ -236,6 +258,7 @@ pub(super) fn request(
     };
     let batches: Vec<_> = ids.iter().map(attempt).collect();
     let sent = Vec::from_iter(batches.iter().map(|(to, batch)| (*to, batch.view().sequence())));
+    let (view, broker) = (to.node_client.view(), to.id);
     let (world, reply) = (world.clone(), to.node_client.ask(Request::Produce(batches)));
     async move {
         let reply = reply.await;
@@ -251,6 +274,9 @@ pub(super) fn request(
             world.answers.borrow_mut().note(to, result.map(drop));
             world.witness(result.map(|appended| appended.base));
             counts.acknowledged += u64::from(result.is_ok());
+            let leader = view.catalog.shard_of(to).and_then(|shard| view.leader(shard));
+            let is_a_follower = leader.is_some_and(|it| it.broker != broker);
+            counts.acknowledged_by_followers += u64::from(result.is_ok() && is_a_follower);
             counts.refused_as_full += u64::from(result == Err(Refusal::LogFull));
             match result {
                 Ok(appended) => records.acknowledged(id, appended.base, era),

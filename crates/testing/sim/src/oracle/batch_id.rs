@@ -1,7 +1,7 @@
 //! How the oracle knows a batch again.
 
 /// Each record's value ends in the id of its batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchId(pub(super) usize);
 
 impl BatchId {

@@ -40,6 +40,8 @@ pub struct Counts {
     pub illnesses_endured: u64,
     pub limps_outlasted: u64,
     pub acknowledged: u64,
+    /// Those of them that a broker acknowledged which knew of another leader.
+    pub acknowledged_by_followers: u64,
     pub refused_as_full: u64,
     /// Batches that were acknowledged only after five later ones of the same producer.
     pub late_retries: u64,
@@ -151,6 +153,7 @@ impl AddAssign for Counts {
         self.full_producer_tables += more.full_producer_tables;
         self.forgotten_producers += more.forgotten_producers;
         self.seeds_from_deltas += more.seeds_from_deltas;
+        self.acknowledged_by_followers += more.acknowledged_by_followers;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
         self.quiet_at_followers += more.quiet_at_followers;

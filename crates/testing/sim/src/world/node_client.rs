@@ -210,7 +210,7 @@ fn kind(request: &Request) -> &'static str {
     match request {
         Request::Produce(_) | Request::ProduceInTransaction(..) => "a produce",
         Request::Fetch(_) => "a fetch",
-        Request::Lookup(_) => "a lookup",
+        Request::Lookup(_) | Request::LookupAnywhere(_) => "a lookup",
         Request::Group(..) => "a group's request",
         Request::Catalog(_) | Request::Change(..) => "a command to the catalog",
         Request::Transaction(..) => "a request about a transaction",

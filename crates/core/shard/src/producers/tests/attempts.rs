@@ -57,3 +57,27 @@ fn an_unknown_producers_attempts_add_up_only_on_one_connection_from_version_7() 
     partition.terms.is_first_attempt = true;
     assert_eq!(partition.hears([6, 6]), [UNKNOWN, New]);
 }
+
+fn go_to(partition: &mut Partition, broker: u16) {
+    partition.terms.via = weir_types::Via::broker(weir_types::BrokerId(broker));
+}
+
+#[test]
+fn a_retry_is_known_however_far_its_producer_has_gone_on_at_another_broker_under_the_same_leader() {
+    let mut partition = Partition::default();
+    for (broker, firsts) in [(1, 0..8), (2, 8..20), (1, 20..30)] {
+        go_to(&mut partition, broker);
+        partition.write(firsts);
+    }
+    let retries = [3, 7, 15, 19];
+    assert_eq!(partition.hears(retries), retries.map(|it| duplicate(Offset(it as u64))));
+}
+
+#[test]
+fn a_batch_waits_for_one_that_may_be_at_another_broker_under_the_same_leader() {
+    let mut partition = Partition::default();
+    go_to(&mut partition, 1);
+    assert_eq!(partition.hears([5, 5, 5]), [UNKNOWN, UNKNOWN, New]);
+    partition.write(6..20);
+    assert_eq!(partition.hears([21, 21, 21]), [OVERTAKING, OVERTAKING, OUT_OF_ORDER]);
+}

@@ -125,7 +125,8 @@ fn a_transactions_batch_is_in_doubt_only_if_one_before_it_may_be_at_another_lead
     partition.terms.in_transaction = true;
     let is_retry_known = |it: &mut Partition, first, is_the_first| {
         let batch = Sequence { producer: ProducerId(it.id), epoch: it.epoch, first };
-        let is_in_vain = it.producers.is_doubted_in_vain(batch, is_the_first, it.clock);
+        let is_in_vain =
+            it.producers.is_doubted_in_vain((batch, it.terms.via), is_the_first, it.clock);
         assert_eq!(it.says(first, "a"), New);
         if is_in_vain {
             it.producers.lift_doubt(batch.producer, it.clock, &mut it.census);

@@ -19,6 +19,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 pub struct Connection {
     world: Rc<World>,
     broker: BrokerId,
+    client_id: String,
     socket: DuplexStream,
     last_correlation: i32,
     /// The correlation id and version of each request that awaits its response.
@@ -26,9 +27,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn open(world: &Rc<World>, to: &Rc<Process>) -> Self {
+    pub fn open(world: &Rc<World>, to: &Rc<Process>, zone: Option<&str>) -> Self {
+        let client_id = zone.map(|it| format!("zone={it}")).unwrap_or_default();
         let (socket, in_flight) = (connect(world, to), VecDeque::new());
-        Self { world: world.clone(), broker: to.id, socket, last_correlation: 0, in_flight }
+        Self {
+            world: world.clone(),
+            broker: to.id,
+            client_id,
+            socket,
+            last_correlation: 0,
+            in_flight,
+        }
     }
 
     pub async fn ask<R>(&mut self, version: i16, request: &R) -> Option<R::Response>
@@ -47,6 +56,7 @@ impl Connection {
         let header = RequestHeader::default()
             .with_request_api_key(R::KEY)
             .with_request_api_version(version)
+            .with_client_id(Some(self.client_id.clone().into()))
             .with_correlation_id(self.last_correlation);
         let mut frame = Vec::new();
         header.encode(&mut frame, R::header_version(version)).expect("a header fits its version");

@@ -36,6 +36,7 @@ struct Client {
     world: Rc<World>,
     cluster: Rc<Cluster>,
     era: Era,
+    zone: Option<String>,
 }
 
 /// A connection to the broker that Metadata names as a partition's leader.
@@ -49,7 +50,12 @@ struct Leader {
 
 impl Client {
     fn new(world: &Rc<World>) -> Self {
-        Self { world: world.clone(), cluster: world.cluster(), era: world.oracle.borrow().era() }
+        Self {
+            world: world.clone(),
+            cluster: world.cluster(),
+            era: world.oracle.borrow().era(),
+            zone: super::some_zone(world),
+        }
     }
 
     fn is_current(&self) -> bool {
@@ -57,12 +63,16 @@ impl Client {
     }
 
     fn connect_to_any(&self) -> Option<Connection> {
-        Some(Connection::open(&self.world, &super::any_broker(&self.world, &self.cluster)?))
+        Some(Connection::open(
+            &self.world,
+            &super::any_broker(&self.world, &self.cluster)?,
+            self.zone.as_deref(),
+        ))
     }
 
     fn connect_to(&self, id: i32) -> Option<Connection> {
         let broker = self.cluster.serving().find(|it| i32::from(it.id.0) == id)?;
-        Some(Connection::open(&self.world, &broker))
+        Some(Connection::open(&self.world, &broker, self.zone.as_deref()))
     }
 
     /// An application knows its topics' names without asking.
