@@ -48,6 +48,7 @@ The link lowers an offset only if it saw the fall or the group is reading at the
 | ACLs and quotas outlived their end at the source. | A link follows what it sees change, and the promotion refuses over any other allowance. |
 | A tombstone that the source drops while no link runs is missed. | None. A gap does not say what it held, and nothing stored says when a link last ran. |
 
+A link could stop at a gap of compaction that is older than `delete.retention.ms`, but it would then stop whenever it is restarted during a first copy. That needs the time of linking, for which the setting has no room.
 Always lowering a group to the source's offset would need no flag, but a group that reads the copy on Weir and is down for a moment would then repeat records.
 Making Weir's ACLs equal to the source's would take away those that the operator gave. So both ask the operator.
 A team may shut its producers out of the source with ACLs, and a link copies that. So a link that has no linked topic left stops copying rights.
@@ -60,9 +61,11 @@ A team may shut its producers out of the source with ACLs, and a link copies tha
 | a trim, a revival | Cutting a batch went by the count of records, and now goes by offset. |
 | a restore | The partition has a hole, so the link stops. A promotion that was not archived is undone, and can be forced. |
 | compaction | It reads such batches already. A gap's marker names no producer, so it ends no transaction. |
+| regrouping, a purge | 36 transactional topics were copied and regrouped, and one was purged. Ten were then compared after a restart, and `weir verify` passed. |
 | undeletion | The setting goes with the topic. |
 | a quota | The link is a producer like any other, and is heavy by the usual rule. |
-| a slow bucket | At a steady 2 s, 300 partitions were copied, surveyed and promoted. The promotion is in force before it is archived, and a note says so. |
+| a slow bucket | At a steady 2 s, 300 partitions were copied, surveyed and promoted. The promotion is in force before it is archived, and a note says so. It takes 9 s, since the bucket is given 8 s, and it opens 64 topics at a time. |
+| many topics | A debug build copied 1,500 topics of one record and 1,000 groups in 5 s, and promoted them in 5.2 s, of which 2 s are the source's standstill. |
 | an upgrade | The setting and the operation ClusterAction need cluster version 7. |
 
 ## Wrong guesses

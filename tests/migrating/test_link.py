@@ -13,6 +13,7 @@ from kits.linking import WIDEST_GAP, Link, contents
 from kits.older_clusters import finish, roll
 from kits.previous_release import PREVIOUS, needs_previous
 from kits.restores import lose_every_disk_and_restore
+from survivors import follow_the_advice, replace_disks
 
 QUICK = SMALL_LOG | {"seal.interval": "300ms", "tuning.chore_interval": "200ms", "backup.window": "0s"}
 
@@ -267,6 +268,23 @@ def test_gaps_survive_failover_moves_compaction_and_a_restore_after_which_the_li
     pair.at_target("resume")
     assert contents(pair.target.bootstrap, "scans")[0][0] == scans[25:]
     assert "in a restore or a revival" in pair.link.why_stopped("scans")
+
+
+def test_a_revival_keeps_unsealed_gaps_and_stops_the_link(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(shards=1, settings=SMALL_LOG | {"seal.interval": "1h"}))
+    pair.there.create("scans")
+    for _ in range(3):
+        pair.there.write_and_abort("scans")
+        pair.write(10)
+    wait_until(lambda: len(pair.there.read("scans")[0]) == 30, "the last marker")
+    pair.copy()
+    pair.target.wait_in_sync()
+    survivor = pair.target.leader()
+    replace_disks(*(it for it in pair.target.brokers if it is not survivor))
+    follow_the_advice(survivor)
+    assert contents(pair.target.bootstrap, "scans")[0][0] == contents(pair.source.bootstrap, "scans")[0][0]
+    assert "in a restore or a revival" in pair.link.why_stopped("scans")
+    assert refusal_of_a_write(pair.here).code() == KafkaError.POLICY_VIOLATION
 
 
 def test_a_promotion_without_the_source_needs_its_flag_and_uses_none_of_the_sources_offsets(pair):
