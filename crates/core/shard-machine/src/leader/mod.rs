@@ -112,7 +112,7 @@ impl ShardLeader {
             incarnation,
             assignment_proposer: AssignmentProposer::new(shard),
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard)
-                .succeeding(id, turn.view.shard(id)),
+                .succeeding(turn.view.shard(id)),
             end_reporter: EndReporter::default(),
             is_seal_overdue: false,
             is_archive_overdue: false,

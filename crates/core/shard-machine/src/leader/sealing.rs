@@ -46,10 +46,9 @@ impl Sealing {
         Self { sealer, owner, inherited, failure: None, look_at: None, missing: None }
     }
 
-    pub fn succeeding(mut self, id: ShardId, last: Option<&LogReport>) -> Self {
+    pub fn succeeding(self, last: Option<&LogReport>) -> Self {
         let inherited =
             last.and_then(|it| Some((it.sealed?, Duration::from_millis(it.unsealed_ms))));
-        self.sealer.stagger(id);
         Self { inherited: inherited.or(self.inherited), ..self }
     }
 

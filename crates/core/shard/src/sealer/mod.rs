@@ -7,9 +7,6 @@
 //! An upload has a [`Pace`], since a burst would delay acknowledgements. That of a backlog is several
 //! times the shard's rate, and there is none once producers are waiting for room, or a move for its cut.
 //!
-//! To pack a large range takes a processor for a second or so. Shards whose load began together would be cut
-//! by age together for ever, so each leader cuts its first large range early, by a share that is its shard's own.
-//!
 //! A replica that is behind need not be sent what is sealed, and one that restarts need not read it.
 //! So for their sake the log is *kept short*: each range is cut as soon as the last is sealed, and goes
 //! up at a backlog's pace. Those bytes had to go to the bucket anyway, so that costs no link anything.
@@ -30,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_index::{Filling, FinishedRun, Pace, RetentionClass, Seal};
-use weir_types::{LogIndex, Moment, Position, ShardId, TopicId};
+use weir_types::{LogIndex, Moment, Position, TopicId};
 
 use crate::{Range, Shard, ShardCommand, Tail};
 
@@ -49,8 +46,6 @@ const SLOWEST_UPLOAD: f64 = 16e6;
 const HASTE: u32 = 3;
 /// Of a log that is kept short, this many ranges make a usual one.
 const SHORT_RANGES: u64 = 8;
-/// A smaller range is packed too quickly to be worth staggering.
-const LEAST_STAGGERED: u64 = 16 << 20;
 /// Each cut brings a checkpoint and a change of the catalog, so those that clients ask for are paced.
 const CLIENTS_CUT_EVERY: Duration = Duration::from_millis(250);
 const CLIENTS_CHECKPOINT_BYTES_A_SECOND: f64 = 4e6;
@@ -70,12 +65,6 @@ impl SealRules {
     /// Whether a few seconds of keeping a log short would rid it of most of these unsealed bytes.
     pub fn is_worth_shortening(self, unsealed: u64) -> bool {
         (2 * self.size / SHORT_RANGES..3 * self.size).contains(&unsealed)
-    }
-
-    /// Between an eighth of the interval and all of it. Steps of the golden ratio spread any run of ids evenly.
-    fn staggered_interval(self, shard: ShardId) -> Duration {
-        let share = (f64::from(shard.0) * 0.618_034).fract();
-        self.interval - self.interval.mul_f64(share * 7.0 / 8.0)
     }
 
     /// The upload of a range that took `age` to fill ends before the next cut, unless traffic
@@ -103,8 +92,6 @@ pub struct Sealer {
     cut_proposed: Option<Moment>,
     /// Likewise for each closed range that this sealer cut.
     cut_at: BTreeMap<LogIndex, Moment>,
-    /// The age at which its first large range is old.
-    staggered: Option<Duration>,
     /// The open range is not to wait until it is large or old.
     is_urgent: bool,
     /// A client waits for the open range's seal.
@@ -179,7 +166,6 @@ impl Sealer {
             unsealed_since,
             cut_proposed: None,
             cut_at: BTreeMap::new(),
-            staggered: None,
             is_urgent: false,
             is_wanted: false,
             next_cut_for_a_client: now,
@@ -195,11 +181,6 @@ impl Sealer {
             keeps_log_short: false,
             awaited_checkpoint: None,
         }
-    }
-
-    /// Call once, for a leader.
-    pub fn stagger(&mut self, shard: ShardId) {
-        self.staggered = Some(self.rules.staggered_interval(shard));
     }
 
     /// A cut, if one is due. The caller must propose it.
@@ -218,9 +199,7 @@ impl Sealer {
         // memory a range is as large as before it was compressed.
         let footprint = shard.open_footprint(an_assignment_waits);
         let large = footprint >= quota / 16 || footprint + shard.open_saving() >= self.rules.size;
-        let staggered =
-            self.staggered.filter(|_| footprint + shard.open_saving() >= LEAST_STAGGERED);
-        let old = age.is_some_and(|age| age >= staggered.unwrap_or(self.rules.interval));
+        let old = age.is_some_and(|age| age >= self.rules.interval);
         let ends_short =
             self.keeps_log_short && footprint + shard.open_saving() >= self.short_range(shard);
         let wanted = self.is_wanted && now >= self.next_cut_for_a_client;
@@ -233,7 +212,6 @@ impl Sealer {
             return None;
         }
         self.cut_proposed = Some(now);
-        self.staggered.take_if(|_| staggered.is_some());
         Some(ShardCommand::Cut { age: age.unwrap_or_default(), first_at: None })
     }
 
