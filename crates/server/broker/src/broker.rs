@@ -16,7 +16,7 @@ use weir_archive::{
 use weir_bucket::{S3Bucket, Uplink};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{
-    Accounts, BytesByRack, Crowd, Fairness, Listener, Meters, Security, StaleMetadata, WireConfig,
+    Accounts, BytesByRack, Fairness, Listener, Meters, Security, StaleMetadata, WireConfig,
 };
 use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
@@ -141,7 +141,6 @@ struct Broker<'a> {
     connections: ConnectionCounts,
     expiries: Expiries,
     ticks: Arc<EntryTicks>,
-    crowd: Arc<Crowd>,
     /// `None` on an open cluster.
     security: Option<Arc<Security>>,
 }
@@ -163,7 +162,6 @@ impl<'a> Broker<'a> {
         Ok(Self {
             expiries: Expiries::default(),
             ticks: Arc::new(EntryTicks::new(config.entry_pace)),
-            crowd: Arc::new(Crowd::new(settings.tuning.fetch_pace)),
             security,
             settings,
             config,
@@ -198,7 +196,6 @@ impl<'a> Broker<'a> {
                 meters: self.meters.clone(),
                 stale_metadata: self.stale_metadata.clone(),
                 accounts: self.accounts.clone(),
-                crowd: self.crowd.clone(),
                 ..wire_config(settings)
             },
             nap: settings.tuning.client_nap,
@@ -323,8 +320,6 @@ impl<'a> Broker<'a> {
         let driver = Driver::new(Box::new(node), self.node.inbox().clone(), outlets.clone(), log);
         outlets.threads.spawn_on_the_first(driver.run());
         self.pools.background.spawn(outlets.threads.clone().balance());
-        let busy_shards = crate::busy_shards::report(outlets.threads.clone(), self.crowd.clone());
-        self.pools.background.spawn(busy_shards);
         self.pools.background.spawn(self.node.clone().route_rare_requests());
         Ok(outlets)
     }
@@ -498,6 +493,7 @@ fn wire_config(settings: &Settings) -> WireConfig {
         auto_create_topics: settings.topics.auto_create,
         reuse_offsets: settings.topics.reuse_offsets,
         default_partitions: settings.topics.partitions,
+        crowd: Arc::new(weir_kafka::Crowd::new(settings.tuning.fetch_pace)),
         ..WireConfig::default()
     }
 }

@@ -29,7 +29,6 @@ mod admin;
 mod admin_port;
 mod awake_time;
 mod broker;
-mod busy_shards;
 mod client_threads;
 mod clock;
 mod cold_alarm;

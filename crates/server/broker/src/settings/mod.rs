@@ -283,7 +283,7 @@ pub struct Tuning {
     #[serde(with = "duration")]
     pub entry_pace: Duration,
     /// How often each of a few dozen busy consumers is answered. Fewer are answered sooner, and one
-    /// or two at once. Busy shards stretch it up to twice, and hundreds of consumers up to four times.
+    /// or two at once. Hundreds stretch it, up to four times.
     #[serde(with = "duration")]
     pub fetch_pace: Duration,
     /// A broker that takes no longer than this over a round trip and a write never counts as limping,

@@ -1,17 +1,13 @@
 //! Chooses each fetch's pace, by how many busy consumers the broker has and whose they are.
 //!
-//! A fetch costs about the same however many records it carries, so a thousand consumers that keep up would take all of
+//! A fetch costs about the same whatever it carries, so a thousand consumers that keep up would take all of
 //! a broker's processors. A few cost little, and are answered at once. By Little's law, fetches come at the
 //! rate of those that wait divided by their pace. So a pace in proportion to their number bounds that rate.
-//!
-//! A shard's thread looks at each fetch between two acknowledgements. So while those threads are busy, the pace goes on
-//! growing with the fetches' partitions, to twice the configured one.
 //!
 //! Each user has an equal share of the rate, so a user with few consumers is not paced for another's many.
 //!
 //! Invariant: a pace is at most [`LONGEST`] times the configured one.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -34,38 +30,26 @@ const PARTITIONS_FOR_A_CONSUMER: usize = 32;
 pub struct Crowd {
     tick: Duration,
     waiting: Mutex<Waiting>,
-    has_busy_shards: AtomicBool,
 }
 
 /// The fetches of busy consumers that have yet to be answered.
 #[derive(Debug, Default)]
 struct Waiting {
-    all: Fetches,
+    all: usize,
     /// Only of the users who have any.
-    by_user: KeyedMap<u32, Fetches>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Fetches {
-    count: usize,
-    partitions: usize,
+    by_user: KeyedMap<u32, usize>,
 }
 
 /// A fetch counts until this is dropped.
 pub struct InCrowd<'a> {
     crowd: &'a Crowd,
     user: UserKey,
-    partitions: usize,
 }
 
 impl Crowd {
     /// `pace` is that of a few dozen consumers.
     pub fn new(pace: Duration) -> Self {
-        Self { tick: pace / TICKS as u32, waiting: Mutex::default(), has_busy_shards: false.into() }
-    }
-
-    pub fn set_busy_shards(&self, are_busy: bool) {
-        self.has_busy_shards.store(are_busy, Relaxed);
+        Self { tick: pace / TICKS as u32, waiting: Mutex::default() }
     }
 
     /// A consumer is busy if it had to wait no longer than this for its last records.
@@ -81,24 +65,21 @@ impl Crowd {
         is_busy: bool,
     ) -> (FetchPace, Option<InCrowd<'_>>) {
         let mut waiting = self.lock();
-        let Waiting { all, by_user } = &mut *waiting;
-        if is_busy {
-            for it in [&mut *all, by_user.entry(user.bits()).or_default()] {
-                (it.count, it.partitions) = (it.count + 1, it.partitions + partitions);
-            }
-        }
-        let own = by_user.get(&user.bits()).copied().unwrap_or_default();
+        let own = if is_busy {
+            waiting.all += 1;
+            *waiting.by_user.entry(user.bits()).and_modify(|own| *own += 1).or_insert(1)
+        } else {
+            waiting.by_user.get(&user.bits()).copied().unwrap_or(0)
+        };
         // As many as there would be if every user had as many as this one.
-        let consumers = all.count.min(own.count * by_user.len());
-        let looked_at = all.partitions.min(own.partitions * by_user.len()).max(partitions);
+        let consumers = waiting.all.min(own * waiting.by_user.len());
         drop(waiting);
 
-        let load = consumers + looked_at / PARTITIONS_FOR_A_CONSUMER;
-        let most = if self.has_busy_shards.load(Relaxed) { 2 * TICKS } else { TICKS };
-        let ticks = rounded(load, CONSUMERS_FOR_A_TICK).min(most);
+        let load = consumers + partitions / PARTITIONS_FOR_A_CONSUMER;
+        let ticks = rounded(load, CONSUMERS_FOR_A_TICK).min(TICKS);
         let stretched = rounded(consumers, CONSUMERS_FOR_A_FURTHER_TICK).min(TICKS * LONGEST);
         let pace = FetchPace { tick: self.tick, ticks: ticks.max(stretched) as u32 };
-        (pace, is_busy.then(|| InCrowd { crowd: self, user, partitions }))
+        (pace, is_busy.then(|| InCrowd { crowd: self, user }))
     }
 
     fn lock(&self) -> MutexGuard<'_, Waiting> {
@@ -109,13 +90,11 @@ impl Crowd {
 impl Drop for InCrowd<'_> {
     fn drop(&mut self) {
         let (mut waiting, user) = (self.crowd.lock(), self.user.bits());
-        let Waiting { all, by_user } = &mut *waiting;
-        let own = by_user.get_mut(&user).expect("it was counted");
-        for it in [all, &mut *own] {
-            (it.count, it.partitions) = (it.count - 1, it.partitions - self.partitions);
-        }
-        if own.count == 0 {
-            by_user.remove(&user);
+        waiting.all -= 1;
+        let own = waiting.by_user.get_mut(&user).expect("it was counted");
+        *own -= 1;
+        if *own == 0 {
+            waiting.by_user.remove(&user);
         }
     }
 }
@@ -163,24 +142,5 @@ mod tests {
     fn a_lone_consumer_of_many_partitions_is_paced_but_never_beyond_the_configured_pace() {
         let paces = [10, 100, 1000, 60_000].map(|it| pace_ms(&Crowd::new(PACE), 0, it));
         assert_eq!(paces, [0, 2, 8, 8]);
-    }
-
-    #[test]
-    fn busy_shards_slow_a_crowd_by_half_at_most_and_a_few_consumers_not_at_all() {
-        let crowd = Crowd::new(PACE);
-        crowd.set_busy_shards(true);
-        for (consumers, millis) in [(3, 0), (30, 8), (48, 12), (200, 16), (5000, 32)] {
-            let _others = waiting(&crowd, (1..consumers).map(|_| 0));
-            assert_eq!(pace_ms(&crowd, 0, 1), millis);
-        }
-    }
-
-    #[test]
-    fn wide_fetches_are_paced_for_their_partitions_and_pace_no_other_user() {
-        let crowd = Crowd::new(PACE);
-        let wide = Vec::from_iter((0..9).map(|_| crowd.join(UserKey::from_bits(1), 100, true)));
-        assert_eq!((pace_ms(&crowd, 1, 100), pace_ms(&crowd, 0, 1)), (8, 0));
-        drop(wide);
-        assert_eq!(pace_ms(&crowd, 1, 100), 2);
     }
 }
