@@ -110,8 +110,12 @@ impl Group {
         if lower != LowerCommits::Taken && old.is_some_and(|old| new.offset < old.offset) {
             return Err(GroupRefusal::Backward);
         }
+        // Consumers commit all their partitions each time, however few have moved.
+        let is_a_change = old != Some(new);
         self.reweigh(old.map_or(0, Committed::weight), new.weight(), most)?;
-        self.offsets.insert_cow(partition, new.clone());
+        if is_a_change {
+            self.offsets.insert_cow(partition, new.clone());
+        }
         Ok(())
     }
 
