@@ -119,7 +119,11 @@ impl ShardEvent {
     /// A batch waits for the next entry, and so does a read, which that entry's commit confirms.
     /// A group's change shares that entry's write.
     pub fn waits_for_the_pace(&self) -> bool {
-        matches!(self, Self::Produce(_) | Self::Read(..) | Self::Group(..))
+        match self {
+            // Heartbeats confirm that one, and each moment of its round trip lowers its rate.
+            Self::Read(_, query) => !query.is_at_its_limit(),
+            other => matches!(other, Self::Produce(_) | Self::Group(..)),
+        }
     }
 
     pub fn to(self, shard: ShardId) -> Envelope {
