@@ -157,6 +157,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
 - [Pacing fetches by their number, and making each cheaper](pacing-fetches-by-their-number.md). No pace for a lone consumer; why the shard still serves fetches.
 - [Subscriptions for quiet partitions](subscriptions-for-quiet-partitions.md). Why `peak` collapsed beside them, which was the window's doing.
+- [Subscriptions that stand, and three trials that gained nothing](standing-subscriptions.md). What tail fetches cost with tens of thousands of partitions.
 - [A reader at its limit, and what a tail fetch costs](a-reader-at-its-limit.md). Why readers fell seconds behind at 1 GB/s.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
 - [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.

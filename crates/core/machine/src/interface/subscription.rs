@@ -22,6 +22,7 @@ pub struct Subscription {
     pub epoch: u64,
     /// These are applied first.
     pub removed: Vec<PartitionId>,
+    /// One that is there already has been moved by its consumer.
     pub added: Vec<QuietPartition>,
 }
 

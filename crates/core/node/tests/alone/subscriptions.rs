@@ -81,6 +81,10 @@ impl Reader {
                 let wanted = self.naming([place].into_iter()).partitions[0];
                 let subscription =
                     self.subscriptions.entry(shard).or_insert(Subscription::new(shard));
+                if dice.random_bool(0.7) {
+                    // It is moved where it is.
+                    subscription.removed.retain(|&it| it != ALL[place]);
+                }
                 subscription.added.push(QuietPartition { wanted, start, place });
                 self.quiet.insert(place, (shard, Ok((bounds, 0))));
             }
@@ -157,6 +161,28 @@ async fn a_subscriber_hears_what_a_full_fetch_does_through_transactions_trims_mo
         assert!(reader.quiet.keys().all(|&place| ALL[place].topic != OTHERS));
     }
     assert!(news > 50, "{news}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscriber_that_waits_for_more_bytes_is_answered_as_soon_as_one_partition_has_them() {
+    let mut broker = two_shards().await;
+    let shard = broker.view.as_ref().unwrap().catalog.shard_of(SCANS).unwrap();
+    let wanted = FetchPartition { partition: SCANS, offset: Offset(0), max_bytes: 1 << 20 };
+    let added = vec![QuietPartition { wanted, start: Offset(0), place: 0 }];
+    broker.unheard_reply();
+    broker.tell(Request::Fetch(Fetch {
+        subscriptions: vec![Subscription { added, ..Subscription::new(shard) }],
+        min_bytes: 2500,
+        max_bytes: 1 << 20,
+        max_wait: Duration::from_secs(20),
+        ..Fetch::default()
+    }));
+    for has_enough in [false, false, true] {
+        let batch = BatchBuilder::default().record(Timestamp(1), &[7; 1000]).build();
+        broker.turns_to_answer(Request::Produce(vec![(SCANS, batch)])).await;
+        turns(&mut broker, 20).await;
+        assert_eq!(broker.unheard_reply().is_some(), has_enough);
+    }
 }
 
 /// A shard refuses the partitions that have left it. Returns how many those are.

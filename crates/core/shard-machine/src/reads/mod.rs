@@ -11,7 +11,8 @@ mod watchers;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use weir_machine::QuietPartition;
 use weir_machine::interface::fetch_pace::{end_of_wait, next_multiple};
 use weir_machine::interface::query::Query;
 use weir_machine::output::Output;
@@ -49,6 +50,8 @@ struct Read {
     is_watching: bool,
     /// The key of its subscription.
     subscription: Option<usize>,
+    /// Those in that which have had news, though too little. Further batches do not touch them again.
+    watched_news: FxHashSet<PartitionId>,
 }
 
 impl Reads {
@@ -64,9 +67,16 @@ impl Reads {
         // A look before its fetch tick would only find too little.
         let held_until = if query.keeps_up() { query.paced_until() } else { now };
         let rests_until = held_until.clamp(now, now + query.max_wait());
-        let (is_confirmed, due, is_watching) = (false, Moment::NEVER, false);
-        let read =
-            Read { query, arrived: now, rests_until, is_confirmed, due, is_watching, subscription };
+        let read = Read {
+            query,
+            arrived: now,
+            rests_until,
+            is_confirmed: false,
+            due: Moment::NEVER,
+            is_watching: false,
+            subscription,
+            watched_news: FxHashSet::default(),
+        };
         assert!(self.reads.insert(ticket, read).is_none(), "a ticket is in use once at a time");
         rests_until
     }
@@ -135,12 +145,10 @@ impl Reads {
             let deadline = arrived + max_wait;
 
             let is_paced = now < paced_until;
-            let answer = match read.subscription {
+            let news = read.subscription.map(|key| self.subscriptions.news(key, source));
+            let answer = match &news {
                 None => source.answer(&mut read.query, now - arrived, is_paced),
-                Some(key) => {
-                    let news = self.subscriptions.news(key, source);
-                    source.answer_with(&news, &mut read.query, now - arrived, is_paced)
-                }
+                Some(news) => source.answer_with(news, &mut read.query, now - arrived, is_paced),
             };
             match answer {
                 Ok(reply) => {
@@ -157,7 +165,7 @@ impl Reads {
                     if wait == Wait::MoreRecords {
                         read.rests_until = next_multiple(now, LOOK_FOR_MORE, Duration::ZERO);
                     }
-                    self.watch(ticket);
+                    self.watch(ticket, &news.unwrap_or_default());
                     self.look_by(ticket, end_of_wait(arrived, max_wait));
                 }
             }
@@ -169,9 +177,10 @@ impl Reads {
         read.look_by(ticket, due, &mut self.due);
     }
 
-    fn watch(&mut self, ticket: Ticket) {
+    fn watch(&mut self, ticket: Ticket, news: &[QuietPartition]) {
         let read = self.reads.get_mut(&ticket).expect("it still waits");
-        for partition in read.query.partitions() {
+        read.watched_news.extend(news.iter().map(|it| it.wanted.partition));
+        for partition in read.query.partitions().chain(read.watched_news.iter().copied()) {
             if !(read.is_watching && self.watchers.contains(partition, ticket)) {
                 self.watchers.add(partition, ticket);
             }
@@ -187,7 +196,7 @@ impl Reads {
         if let Some(key) = read.subscription {
             self.subscriptions.set_waiting(key, ticket, false);
         }
-        for partition in read.query.partitions() {
+        for partition in read.query.partitions().chain(read.watched_news) {
             self.watchers.remove(partition, ticket);
         }
     }

@@ -116,9 +116,15 @@ impl Source<'_> {
     }
 
     /// Whether a read would tell its consumer anything.
-    pub(super) fn has_news(&self, QuietPartition { wanted, start, .. }: &QuietPartition) -> bool {
-        !self.bounds_around(wanted).is_ok_and(|it| (it.start, it.end) == (*start, wanted.offset))
-            || self.shard.open_from(wanted.partition).is_some()
+    pub(super) fn has_news(&self, quiet: &QuietPartition) -> bool {
+        self.ledger_has_news(quiet) || self.bounds_around(&quiet.wanted).is_err()
+    }
+
+    /// Likewise, if the read is sure not to be refused.
+    pub(super) fn ledger_has_news(&self, quiet: &QuietPartition) -> bool {
+        let (id, known) = (quiet.wanted.partition, (quiet.start, quiet.wanted.offset));
+        self.shard.bounds(id).is_none_or(|it| (it.start, it.end) != known)
+            || self.shard.open_from(id).is_some()
     }
 
     fn fetch_or_wait(

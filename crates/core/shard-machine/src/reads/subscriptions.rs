@@ -4,7 +4,7 @@
 //! After either of the others, each subscription's next fetch looks at all of its partitions.
 //!
 //! Invariant: each partition of a subscription is either in its `touched` or among the `subscribers`. One with news
-//! stays touched until the session takes it back, so a reply that nobody reads loses nothing.
+//! stays touched until the session moves it or takes it back, so a reply that nobody reads loses nothing.
 
 use std::any::Any;
 use std::sync::{Arc, Weak};
@@ -15,6 +15,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use weir_catalog::ReadStamp;
 use weir_machine::{QuietPartition, Subscription};
+use weir_shard::LOOKED_UP_TOGETHER;
 use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
 
 use super::query::Source;
@@ -40,20 +41,25 @@ struct Standing {
     token: Weak<()>,
     _charge: Option<Arc<dyn Any + Send + Sync>>,
     epoch: u64,
-    /// Each with whether it is in `touched`.
-    partitions: FxHashMap<PartitionId, (QuietPartition, bool)>,
+    partitions: FxHashMap<PartitionId, Left>,
     touched: Vec<PartitionId>,
     checked_by: Option<Basis>,
     /// The fetches that wait for its records.
     waiting: SmallVec<[Ticket; 2]>,
 }
 
+/// A partition that a session has left here.
+struct Left {
+    quiet: QuietPartition,
+    /// It is in `touched`.
+    is_touched: bool,
+    /// By the present basis it may be read here, so only the ledger can have news of it.
+    is_placed: bool,
+}
+
 /// A table that has just grown is seven sixteenths full. Each partition is in two, and may be in `touched`.
 const _: () = assert!(
-    (size_of::<(PartitionId, QuietPartition, bool)>()
-        + size_of::<(PartitionId, SmallVec<[usize; 2]>)>()
-        + 2)
-        * 16
+    (size_of::<(PartitionId, Left)>() + size_of::<(PartitionId, SmallVec<[usize; 2]>)>() + 2) * 16
         / 7
         + 2 * size_of::<PartitionId>()
         <= Subscription::PARTITION_BYTES
@@ -74,11 +80,22 @@ impl Subscriptions {
                 partitions.remove(&id).expect("a session takes back only what it has left");
                 self.subscribers.remove(id, key);
             }
-            touched.retain(|id| partitions.contains_key(id));
+            if !removed.is_empty() {
+                touched.retain(|id| partitions.contains_key(id));
+            }
             for &quiet in added {
-                let had = partitions.insert(quiet.wanted.partition, (quiet, true));
-                assert!(had.is_none(), "a session has each partition once");
-                touched.push(quiet.wanted.partition);
+                let id = quiet.wanted.partition;
+                let new = Left { quiet, is_touched: false, is_placed: false };
+                let left = partitions.entry(id).and_modify(|it| {
+                    if !it.is_touched {
+                        self.subscribers.remove(id, key);
+                    }
+                });
+                let left = left.or_insert(new);
+                left.quiet = quiet;
+                if !std::mem::replace(&mut left.is_touched, true) {
+                    touched.push(id);
+                }
             }
         }
         (*epoch <= *applied).then_some(key)
@@ -90,7 +107,7 @@ impl Subscriptions {
         let Some(keys) = self.subscribers.take(id) else { return };
         for key in keys {
             let standing = &mut self.all[key];
-            standing.partitions.get_mut(&id).expect("it subscribes").1 = true;
+            standing.partitions.get_mut(&id).expect("it subscribes").is_touched = true;
             standing.touched.push(id);
             standing.waiting.iter().copied().for_each(&mut wake);
         }
@@ -103,27 +120,34 @@ impl Subscriptions {
         if checked_by.as_ref() != Some(&basis) {
             *checked_by = Some(basis);
             source.spend(partitions.len());
-            for (&id, (quiet, is_touched)) in partitions.iter_mut() {
-                if !*is_touched && source.has_news(quiet) {
-                    *is_touched = true;
+            for (&id, left) in partitions.iter_mut() {
+                left.is_placed = !left.is_touched && !source.has_news(&left.quiet);
+                if !left.is_touched && !left.is_placed {
+                    left.is_touched = true;
                     touched.push(id);
                     self.subscribers.remove(id, key);
                 }
             }
         }
         source.spend(touched.len());
-        let mut news = Vec::new();
+        for group in touched.chunks(LOOKED_UP_TOGETHER) {
+            source.shard.warm_up_bounds(group.iter().copied());
+        }
+        let mut news = Vec::with_capacity(touched.len());
         touched.retain(|&id| {
-            let (quiet, is_touched) = partitions.get_mut(&id).expect("only its own are touched");
-            *is_touched = source.has_news(quiet);
-            match *is_touched {
-                true => news.push(*quiet),
-                false => self.subscribers.add(id, key),
+            let Left { quiet, is_touched, is_placed } =
+                partitions.get_mut(&id).expect("only its own are touched");
+            *is_touched = source.ledger_has_news(quiet) || (!*is_placed && source.has_news(quiet));
+            if *is_touched {
+                news.push(*quiet);
+            } else {
+                *is_placed = true;
+                self.subscribers.add(id, key);
             }
             *is_touched
         });
         debug_assert!(
-            partitions.values().all(|(quiet, is_touched)| *is_touched == source.has_news(quiet)),
+            partitions.values().all(|it| it.is_touched == source.has_news(&it.quiet)),
             "a look at every partition would find the same"
         );
         news

@@ -269,6 +269,7 @@ impl<B: Backend> Gathering<'_, B> {
         let Limits { committed_only, min_bytes, .. } = self.limits;
         let ends = answers.iter().flatten().map(|it| it.readable_end(committed_only));
         let with_news = &places[positions.quiet.active().len()..];
+        with_news.iter().for_each(|&place| prefetch_whole(&positions.all[place]));
         let without_news = positions.quiet.sum_of_offsets().map(|all| {
             let offsets = with_news.iter().map(|&place| positions.all[place].wanted.offset as u64);
             Offset(offsets.fold(all.0, u64::wrapping_sub))

@@ -31,6 +31,8 @@ pub struct Position {
     pub redirect: Option<Box<(BrokerId, Found)>>,
     /// How many fetches in a row have had no news of it.
     pub quiet_fetches: u8,
+    /// While it is quiet: how many fetches in a row have moved it, and the number of the last.
+    pub moves: (u8, u8),
     /// Which of its session's subscriptions has it, if it is quiet.
     pub subscription: Option<u16>,
 }
@@ -47,6 +49,7 @@ impl Position {
             told: None,
             redirect: None,
             quiet_fetches: 0,
+            moves: (0, 0),
             subscription: None,
         }
     }

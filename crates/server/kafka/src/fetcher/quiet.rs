@@ -1,19 +1,22 @@
 //! Which of a session's positions its fetches name, and which it has left with their shards as quiet.
 //!
-//! Invariant: each position is either `active` or in one subscription. It leaves that as soon as its client moves it
-//! or is told anything of it, or once it would be located differently. Whichever way it leaves, it is then located anew,
-//! since it has missed the catalog's lesser changes, such as the archiving of a hole.
+//! Invariant: each position is either `active` or in one subscription. It stays there while its client gets records
+//! and moves to their end, which is the partition's. It leaves as soon as the client hears or does anything else, or once it
+//! would be located differently. It is then located anew, since it has missed the catalog's lesser changes, such as the
+//! archiving of a hole.
 
 use std::sync::Arc;
 
 use weir_node::{QuietPartition, Subscription, View, WORK_IN_A_TURN};
 use weir_types::{Offset, PartitionId};
 
-use super::Position;
 use super::room::{Charge, Room};
+use super::{Position, Wanted};
 
 /// To leave a partition with its shard and take it back costs about as much as so many looks at it.
 const QUIET_AFTER_FETCHES: u8 = 6;
+/// To name a partition costs less than to move it in a subscription, if most fetches have news of it.
+const BUSY_AFTER_FETCHES: u8 = 6;
 
 #[derive(Default)]
 pub struct Quiet {
@@ -21,6 +24,10 @@ pub struct Quiet {
     active: Vec<usize>,
     /// Each with how many partitions it has. A shard looks at one in a single step, so it may have several.
     subscriptions: Vec<(Subscription, usize)>,
+    /// The places of those in them that have moved since the shards last heard.
+    moved: Vec<usize>,
+    /// Counts the fetches, wrapping.
+    fetch: u8,
     /// Of the positions that are in those, wrapping.
     sum_of_offsets: u64,
     /// Where the subscriptions are counted, and against whom. `None` without a session.
@@ -51,6 +58,28 @@ impl Quiet {
     /// `None` if all are active.
     pub fn sum_of_offsets(&self) -> Option<Offset> {
         self.subscriptions.iter().any(|it| it.1 > 0).then_some(Offset(self.sum_of_offsets))
+    }
+
+    /// The client has named the position.
+    #[inline]
+    pub fn move_to(&mut self, place: usize, position: &mut Position, wanted: Wanted) {
+        let (was, (in_a_row, last)) = (position.wanted, position.moves);
+        let in_a_row = if last.wrapping_add(1) == self.fetch { in_a_row + 1 } else { 1 };
+        let is_at_the_end = |[_, ends @ ..]: [Offset; 3]| ends == [Offset(wanted.offset as u64); 2];
+        if position.subscription.is_some()
+            && position.told.is_some_and(is_at_the_end)
+            && wanted.offset > was.offset
+            && wanted.epoch == was.epoch
+            && in_a_row < BUSY_AFTER_FETCHES
+        {
+            position.moves = (in_a_row, self.fetch);
+            self.sum_of_offsets =
+                self.sum_of_offsets.wrapping_add(wanted.offset.abs_diff(was.offset));
+            self.moved.push(place);
+        } else {
+            self.activate(place, position);
+        }
+        position.move_to(wanted);
     }
 
     /// Call before the position changes.
@@ -93,8 +122,16 @@ impl Quiet {
         }
     }
 
-    /// Before a fetch: leaves those with their shards that have long had no news.
+    /// Before a fetch: leaves those with their shards that have long had no news, and tells them which have moved.
     pub fn subscribe(&mut self, view: &View, all: &mut [Position]) {
+        self.fetch = self.fetch.wrapping_add(1);
+        for place in self.moved.drain(..) {
+            // It may have been taken back since.
+            if let Some(number) = all[place].subscription {
+                let quiet = at_its_end(place, &all[place]).expect("it has been moved there");
+                self.subscriptions[usize::from(number)].0.added.push(quiet);
+            }
+        }
         self.active.sort_unstable();
         let is_quiet = |position: &Position| position.quiet_fetches >= QUIET_AFTER_FETCHES;
         if !self.active.iter().any(|&place| is_quiet(&all[place])) {
@@ -122,11 +159,7 @@ impl Quiet {
     }
 
     fn leave(&mut self, view: &View, place: usize, position: &mut Position) -> Option<()> {
-        let (wanted, [start, stable, end]) = (position.to_ask()?, position.told?);
-        // The last stable offset can move without a batch, but only while a transaction is open.
-        if !position.is_settled || [stable, end] != [wanted.offset; 2] {
-            return None;
-        }
+        let quiet @ QuietPartition { wanted, .. } = at_its_end(place, position)?;
         let shard = view.catalog.shard_of(wanted.partition)?;
         let has_room = |it: &(Subscription, usize)| it.0.shard == shard && it.1 < WORK_IN_A_TURN;
         let number = self.subscriptions.iter().position(has_room).unwrap_or_else(|| {
@@ -136,7 +169,7 @@ impl Quiet {
         });
         position.subscription = Some(number.try_into().ok()?);
         let (subscription, count) = &mut self.subscriptions[number];
-        subscription.added.push(QuietPartition { wanted, start, place });
+        subscription.added.push(quiet);
         *count += 1;
         self.sum_of_offsets = self.sum_of_offsets.wrapping_add(wanted.offset.0);
         Some(())
@@ -150,6 +183,13 @@ impl Quiet {
     pub fn answered(&mut self) {
         self.subscriptions.iter_mut().filter(|it| is_sent(it)).for_each(|it| it.0.advance());
     }
+}
+
+fn at_its_end(place: usize, position: &Position) -> Option<QuietPartition> {
+    let (wanted, [start, stable, end]) = (position.to_ask()?, position.told?);
+    // The last stable offset can move without a batch, but only while a transaction is open.
+    let may_stay = position.is_settled && [stable, end] == [wanted.offset; 2];
+    may_stay.then_some(QuietPartition { wanted, start, place })
 }
 
 fn is_sent((subscription, count): &(Subscription, usize)) -> bool {

@@ -14,7 +14,7 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 use weir_catalog::ReadStamp;
 use weir_node::View;
-use weir_types::{CatalogVersion, prefetch_start};
+use weir_types::{CatalogVersion, prefetch_whole};
 
 use super::room::{Charge, Room};
 use super::{FetchRequest, Part, Position, Positions, Quiet, Served};
@@ -23,8 +23,11 @@ use crate::codes::Code;
 use crate::names::digest;
 
 /// What a session takes for a partition, besides its topic's name.
-const PARTITION_BYTES: usize = 128;
-const _: () = assert!(size_of::<Position>() <= PARTITION_BYTES);
+const PARTITION_BYTES: usize = 136;
+const _: () = assert!(size_of::<Position>() + size_of::<Numbers>() <= PARTITION_BYTES);
+
+/// The first two parts of a position's key.
+type Numbers = (u32, i32);
 
 /// Grants one thread's sessions.
 pub struct Sessions {
@@ -40,6 +43,8 @@ pub struct Session {
     has_topic_ids: bool,
     /// Sorted by key.
     followed: Vec<Position>,
+    /// Of each of those. A search among the positions themselves would miss the processor's cache at every step.
+    numbers: Vec<Numbers>,
     quiet: Quiet,
     located_by: Option<Basis>,
     /// The active positions go by this too.
@@ -95,6 +100,7 @@ impl Sessions {
             next_epoch: 0,
             has_topic_ids,
             followed: Vec::new(),
+            numbers: Vec::new(),
             quiet: Quiet::within(self.room_at_shards.clone(), user.clone()),
             located_by: None,
             located_at: CatalogVersion(0),
@@ -116,17 +122,23 @@ impl Session {
     /// `None` if the session would no longer fit.
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
-        prefetch_start(&self.followed, 64 * PARTITION_BYTES);
-        let mut added = Vec::new();
-        for of_topic in request.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+        let by_topic = || request.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0));
+        let mut likely = Vec::with_capacity(request.wanted.len());
+        for of_topic in by_topic() {
+            let digest = digest(of_topic[0].0);
+            for (_, wanted) in of_topic {
+                let numbers = (digest, wanted.index);
+                let from = self.first_with(numbers);
+                self.followed.get(from).into_iter().for_each(prefetch_whole);
+                likely.push((from, numbers));
+            }
+        }
+        let (mut added, mut likely) = (Vec::new(), likely.into_iter());
+        for of_topic in by_topic() {
             let (topic, mut key) = (of_topic[0].0, None);
-            let digest = digest(topic);
-            for &(_, wanted) in of_topic {
-                match self.find(digest, wanted.index, topic) {
-                    Some(place) => {
-                        self.quiet.activate(place, &mut self.followed[place]);
-                        self.followed[place].move_to(wanted);
-                    }
+            for (&(_, wanted), (from, numbers)) in of_topic.iter().zip(&mut likely) {
+                match self.find(from, numbers, topic) {
+                    Some(place) => self.quiet.move_to(place, &mut self.followed[place], wanted),
                     None => {
                         let key = key.get_or_insert_with(|| request.key(topic));
                         added.push(Position::new(key.clone(), wanted));
@@ -145,6 +157,7 @@ impl Session {
         self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
         self.followed.dedup_by(|a, b| a.key() == b.key());
         self.followed.shrink_to_fit();
+        self.numbers = self.followed.iter().map(|it| (it.digest, it.wanted.index)).collect();
         self.quiet.reset(&mut self.followed);
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
@@ -152,9 +165,20 @@ impl Session {
     }
 
     #[inline]
-    fn find(&self, digest: u32, index: i32, topic: &[u8]) -> Option<usize> {
+    fn first_with(&self, numbers: Numbers) -> usize {
+        self.numbers.partition_point(|it| *it < numbers)
+    }
+
+    /// Nearly always it is `from`, the first position with those numbers.
+    #[inline]
+    fn find(&self, from: usize, numbers: Numbers, topic: &[u8]) -> Option<usize> {
+        if self.numbers.get(from) == Some(&numbers) && self.followed[from].topic.as_bytes() == topic
+        {
+            return Some(from);
+        }
+        // A client can choose any number of names that share a digest.
         let order = |it: &Position| {
-            let by_numbers = (it.digest, it.wanted.index).cmp(&(digest, index));
+            let by_numbers = (it.digest, it.wanted.index).cmp(&numbers);
             by_numbers.then_with(|| it.topic.as_bytes().cmp(topic))
         };
         self.followed.binary_search_by(order).ok()
@@ -184,7 +208,10 @@ impl Session {
     pub fn omit_unchanged(&mut self, parts: &mut Vec<Part>, own: bool) {
         let place_of = |this: &Self, Part { place, topic, wanted, .. }: &Part| match own {
             true => Some(*place),
-            false => this.find(topic.digest(), wanted.index, topic.as_bytes()),
+            false => {
+                let numbers = (topic.digest(), wanted.index);
+                this.find(this.first_with(numbers), numbers, topic.as_bytes())
+            }
         };
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.
@@ -204,7 +231,13 @@ impl Session {
                 || told != bounds
                 || !part.records().is_empty()
                 || part.preferred.is_some();
-            if is_news {
+            // Its shard goes on reporting these records until the client has moved past them.
+            let reaches_the_end =
+                |it: &Served| it.cold_bytes == 0 && it.end_of_records() == Some(it.end);
+            let may_stay_quiet = position.subscription.is_some()
+                && !part.needs_action()
+                && part.outcome.as_ref().is_ok_and(reaches_the_end);
+            if !may_stay_quiet && (is_news || part.outcome.as_ref().is_ok_and(Served::is_behind)) {
                 self.quiet.activate(place, position);
             }
             is_news

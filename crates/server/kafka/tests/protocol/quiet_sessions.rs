@@ -74,10 +74,10 @@ impl Shards {
                 return Reply::Fetched(results);
             }
             asked.removed.iter().for_each(|id| assert!(all.remove(id).is_some()));
-            asked
-                .added
-                .iter()
-                .for_each(|it| assert!(all.insert(it.wanted.partition, *it).is_none()));
+            for it in &asked.added {
+                let was = all.insert(it.wanted.partition, *it);
+                assert!(was.is_none_or(|was| was.wanted.offset < it.wanted.offset));
+            }
             quiet.extend(all.values().copied());
             self.subscriptions.push((asked.token.clone(), asked.epoch, all));
         }
@@ -172,6 +172,37 @@ async fn a_session_with_quiet_partitions_tells_its_client_what_full_fetches_do()
         }
     }
     assert!(spared > 4000, "{spared}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quiet_partition_stays_with_its_shard_until_it_is_busy_or_its_reader_is_behind() {
+    for (records_a_fetch, unnamed_fetches) in [(1, 6), (2, 1)] {
+        let fake = Fake::new();
+        let (mut shards, mut client) = (Shards::behind(&fake), Client::of(&fake));
+        shards.epoch = -1;
+        let id = shards.quiet_session(&mut client).await.session_id;
+        for nth in 0..8 {
+            shards.bounds[2].1 += records_a_fetch;
+            let (at, end) = (90 + nth, shards.bounds[2].1 as i64);
+            let moved = Vec::from_iter((nth > 0).then_some((2, at)));
+            let response = shards.call(&mut client, &in_session(id, 10 + nth as i32, &moved)).await;
+            assert_eq!(said(&response), [(2, 0, end, batch_at(at as u64, 1))]);
+            assert_eq!(shards.last.partitions.is_empty(), nth < unnamed_fetches);
+            assert_eq!(shards.last.keeps_up, nth == 0 || records_a_fetch == 1);
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_that_does_not_move_past_a_quiet_partitions_records_gets_them_again() {
+    let fake = Fake::new();
+    let (mut shards, mut client) = (Shards::behind(&fake), Client::of(&fake));
+    let id = shards.quiet_session(&mut client).await.session_id;
+    shards.bounds[2].1 += 1;
+    for (epoch, named) in [(10, &[][..]), (11, &[]), (12, &[(2, 90)]), (13, &[])] {
+        let response = shards.call(&mut client, &in_session(id, epoch, named)).await;
+        assert_eq!(said(&response), [(2, 0, 91, batch_at(90, 1))]);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -48,7 +48,8 @@ async fn follow_until_it_lapses(world: &Rc<World>) -> Option<()> {
         for (place, result) in places.into_iter().zip(results) {
             let fetched = result.ok()?;
             (quiet[place].start, quiet[place].wanted.offset) = (fetched.start, fetched.end);
-            subscription.removed.push(ids[place]);
+            // Otherwise it is moved where it is.
+            subscription.removed.extend(place.is_multiple_of(3).then_some(ids[place]));
             subscription.added.push(quiet[place]);
         }
         for (expected, known) in expected.into_iter().zip(&quiet) {
