@@ -132,7 +132,11 @@ impl FromStr for Latency {
 
 /// Holds the faults in force, which are always valid, and enforces their caps.
 #[derive(Default)]
-pub(crate) struct Injector(Mutex<InForce>);
+pub(crate) struct Injector {
+    in_force: Mutex<InForce>,
+    /// PUTs take turns at the cap, as connections do at a link. If they raced for it, some would lose for seconds.
+    put_line: tokio::sync::Mutex<()>,
+}
 
 #[derive(Default)]
 struct InForce {
@@ -166,7 +170,11 @@ impl Injector {
 
     /// Waits until `bytes` more fit under `put_mb_per_s`.
     pub async fn pace_put(&self, bytes: usize) {
+        if self.in_force().faults.put_mb_per_s.is_none() {
+            return;
+        }
         for paced in (0..bytes).step_by(PACED_BYTES) {
+            let _turn = self.put_line.lock().await;
             while let Some(pause) = self.charge_put(PACED_BYTES.min(bytes - paced)) {
                 sleep(pause).await;
             }
@@ -186,7 +194,7 @@ impl Injector {
     }
 
     fn in_force(&self) -> MutexGuard<'_, InForce> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.in_force.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
