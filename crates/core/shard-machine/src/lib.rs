@@ -177,8 +177,9 @@ impl ShardMachine {
                     if batch.may_be_proxied() {
                         replica.note_proxied(routed_by);
                     }
-                    if let Err(slot) = replica.produce(now, partition, batch, slot, framing) {
-                        out.answer(slot, Err(Refusal::QueueFull));
+                    if let Err((slot, why)) = replica.produce(now, partition, batch, slot, framing)
+                    {
+                        out.answer(slot, Err(why));
                     }
                 }
                 (Some(_), _) => out.answer(slot, Err(Refusal::NotLeader)),

@@ -46,6 +46,7 @@ mod sealer;
 mod shard;
 mod stand_in;
 mod tail;
+mod thinning;
 mod too_old;
 mod transactions;
 mod uptime;

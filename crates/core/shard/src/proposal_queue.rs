@@ -5,7 +5,8 @@
 //! while some wait for a row in the producers' table.
 //!
 //! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
-//! and of the log's room (kafka/README.md).
+//! and of the log's room (kafka/README.md). While sealing sets the pace, the light and the heavy each have
+//! half of it if they want it. The light are then often those who were lucky, and could starve the others.
 
 pub(crate) mod blocks;
 
@@ -25,6 +26,7 @@ use crate::frames::{Framing, WholeFrames};
 use crate::gaps::refused::Refused;
 use crate::packing::{EntryRecords, Packer};
 use crate::sealer::rate::SealingRate;
+use crate::thinning::{Pair, Thinning};
 use crate::{Admission, Room, Shard};
 use weir_types::prefetch;
 
@@ -52,8 +54,8 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 /// that rate while the next share is left, which is over two ranges.
 const RATE_COUNTS_FROM: f64 = 0.5;
 const ROOM_AT_THE_RATE_OF_SEALING: f64 = 0.14;
-/// Beside heavy users, light ones may go so many times as fast.
-const LEAD_OF_THE_LIGHT: f64 = 4.0;
+/// At that rate, a queue that would take longer is thinned.
+const THIN_FROM: Duration = Duration::from_millis(250);
 
 /// The last of the log's room is kept from those who give way, so that the light are refused last. Little is
 /// kept for light users who are not writing, or it would lie idle through an outage.
@@ -93,8 +95,9 @@ pub struct ProposalQueue<T> {
     light: Pacing,
     heavy: Pacing,
     light_writes_until: Moment,
-    /// Tell it how full the log is in every turn, also while nothing waits.
-    pub sealing_rate: SealingRate,
+    sealing_rate: SealingRate,
+    /// While sealing sets the pace.
+    thinning: Option<Thinning>,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
     full: Option<(Moment, f64)>,
     /// Since [`Self::refuse_pipelined`] last looked.
@@ -138,7 +141,7 @@ struct Waiting<T> {
 struct Held<T> {
     batches: Vec<Waiting<T>>,
     bytes: usize,
-    pairs: BTreeSet<(PartitionId, ProducerId)>,
+    pairs: BTreeSet<Pair>,
     /// When they go back to the queue.
     until: Moment,
 }
@@ -201,7 +204,7 @@ impl<T> Waiting<T> {
         self.pair().is_some_and(|(_, id)| id.pipelining() == Pipelining::Several)
     }
 
-    fn pair(&self) -> Option<(PartitionId, ProducerId)> {
+    fn pair(&self) -> Option<Pair> {
         Some((self.partition, self.batch.view().sequence()?.producer))
     }
 }
@@ -255,6 +258,7 @@ impl<T> Default for ProposalQueue<T> {
             heavy: Pacing::FREE,
             light_writes_until: Moment::START,
             sealing_rate: SealingRate::default(),
+            thinning: None,
             full: None,
             has_new_batches: false,
             refused,
@@ -264,6 +268,35 @@ impl<T> Default for ProposalQueue<T> {
 }
 
 impl<T> ProposalQueue<T> {
+    /// Call it in every turn, also while nothing waits.
+    pub fn note_fullness(&mut self, now: Moment, fullness: f64, quota: u64) {
+        self.sealing_rate.note(now, fullness, quota);
+        self.thinning = self.stretch(fullness, quota).map(|stretch| {
+            let waiting = || Thinning::of(self.queue.iter().filter_map(Waiting::pair));
+            let mut thinning = self.thinning.take().unwrap_or_else(waiting);
+            let share_of_room = THIN_FROM.div_duration_f64(SLOW_OVER) / stretch;
+            let room = Room::Records.bytes_left(fullness, quota);
+            thinning.from_bytes = (room as f64 * share_of_room) as usize;
+            thinning
+        });
+    }
+
+    /// Whether the batch is refused at once, because sealing sets the pace and its producer has one waiting
+    /// for that partition, or has yet to send again one that was refused.
+    #[inline]
+    pub fn turns_away(&mut self, now: Moment, to: PartitionId, batch: &Batch) -> bool {
+        let Some(thinning) = &self.thinning else { return false };
+        let Some(producer) = batch.view().sequence().map(|it| it.producer) else { return false };
+        if batch.fingerprint().is_none_or(|it| it.pipelining(producer) != Pipelining::Several) {
+            return false;
+        }
+        if thinning.refuses((to, producer), self.bytes) {
+            self.refused.add(now, to, batch);
+            return true;
+        }
+        self.refused.holds_back(now, to, batch, now)
+    }
+
     /// Gives the reply slot back if the queue is full.
     #[inline]
     pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, slot: T) -> Result<(), T> {
@@ -323,6 +356,9 @@ impl<T> ProposalQueue<T> {
 
     #[inline]
     fn count_in(&mut self, waiting: &Waiting<T>) {
+        if let Some(thinning) = &mut self.thinning {
+            waiting.pair().inspect(|&pair| thinning.count_in(pair));
+        }
         self.has_new_batches = true;
         self.bytes += waiting.size();
         self.frames_memory += waiting.framing.memory();
@@ -331,6 +367,9 @@ impl<T> ProposalQueue<T> {
 
     #[inline]
     fn count_out(&mut self, waiting: &Waiting<T>) {
+        if let Some(thinning) = &mut self.thinning {
+            waiting.pair().inspect(|&pair| thinning.count_out(pair));
+        }
         self.bytes -= waiting.size();
         self.frames_memory -= waiting.framing.memory();
         self.giving_way -= if waiting.flow().gives_way() { waiting.size() } else { 0 };
@@ -384,11 +423,15 @@ impl<T> ProposalQueue<T> {
             && (1..=weight()).contains(&self.window)
     }
 
-    /// Of the batch whose turn it is.
-    pub fn slowed_until(&self) -> Moment {
-        match self.queue.next().is_some_and(|it| it.flow().is_light()) {
-            true => self.light.slowed_until,
-            false => self.heavy.slowed_until,
+    /// When the next pause ends that keeps a batch waiting.
+    pub fn slowed_until(&self, now: Moment) -> Moment {
+        let (light, heavy) = (self.light.slowed_until, self.heavy.slowed_until);
+        match self.queue.has_light() {
+            true if self.thinning.is_some() && self.queue.has_heavy() && heavy > now => {
+                light.min(heavy)
+            }
+            true => light,
+            false => heavy,
         }
     }
 
@@ -410,7 +453,10 @@ impl<T> ProposalQueue<T> {
         let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
         let heavy_room = (room - kept).max(0.0);
         self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
-        let first = self.queue.next()?;
+        let stretch = self.stretch(fullness, quota);
+        let only_heavy =
+            stretch.is_some() && now < self.light.slowed_until && self.queue.has_heavy();
+        let first = self.queue.next_of(only_heavy)?;
         let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
         if first.flow().gives_way() && self.window == 0 {
             return None;
@@ -426,7 +472,6 @@ impl<T> ProposalQueue<T> {
         pacing.note(now, fits.is_some());
         let fits = fits? - footprint(ENTRY_OVERHEAD);
         let strains_since = since.max(pacing.has_room_since.expect("it has room"));
-        let stretch = self.stretch(fullness, quota);
         let share = SHARE_OF_ROOM / stretch.unwrap_or(1.0);
         let most = ENTRY_BYTES.min((room * share).min(fits as f64) as usize).max(first_size);
         let most_heavy = match is_light {
@@ -446,7 +491,7 @@ impl<T> ProposalQueue<T> {
         let (mut heavy_size, mut weight, mut frames) = (0, 0, WholeFrames::default());
         // To let go of a batch takes a locked instruction, which would wait until its copy had been stored.
         let mut copied = Vec::with_capacity(FREED_TOGETHER);
-        while let Some(next) = self.queue.pop_next_if(|next| {
+        while let Some(next) = self.queue.pop_next_if(only_heavy, |next| {
             size + next.size() <= most
                 && (next.flow().is_light() || heavy_size + next.size() <= most_heavy)
                 && (!next.flow().gives_way() || weight + next.weight() <= window)
@@ -460,7 +505,7 @@ impl<T> ProposalQueue<T> {
                 || admission.as_mut().is_some_and(|it| !it.admits(next.partition, &next.batch))
             {
                 over_share.extend(self.hold(now, next));
-            } else if self.refused.holds_back(now, next.partition, &next.batch) {
+            } else if self.refused.holds_back(now, next.partition, &next.batch, next.since) {
                 behind_refusals.push(next.slot);
             } else {
                 let start = packer.records_bytes();
@@ -484,10 +529,8 @@ impl<T> ProposalQueue<T> {
             self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
         }
         if let Some(stretch) = stretch.or(is_short.then_some(1.0)) {
-            let has_heavy = now < self.heavy.slowed_until + LIGHT_IS_IDLE_AFTER;
-            let of_light = if has_heavy { (stretch / LEAD_OF_THE_LIGHT).max(1.0) } else { stretch };
             let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
-            self.light.slow(now, of_light * stored(size - heavy_size) / room);
+            self.light.slow(now, stretch * stored(size - heavy_size) / room);
             self.heavy.slow(now, stretch * stored(heavy_size) / heavy_room);
         }
         Some(Packed {
@@ -665,7 +708,7 @@ mod tests {
         let fullness = |used| used as f64 / QUOTA as f64;
         for ms in (0..600_000).step_by(10) {
             let now = Moment::START + Duration::from_millis(ms);
-            queue.sealing_rate.note(now, fullness(used), QUOTA);
+            queue.note_fullness(now, fullness(used), QUOTA);
             queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             queue.expire(now, Duration::from_secs(3)).for_each(drop);
             while let Some(entry) =
@@ -687,6 +730,57 @@ mod tests {
         assert!(taken.iter().all(|&kb| kb > 600), "{taken:?}");
         assert!(taken[120..].iter().all(|&kb| kb < 1700), "{taken:?}");
         assert!(fullness < 0.82, "{fullness}");
+    }
+
+    /// Its log is at 75%, and sealing frees 5 MB a second.
+    fn behind_a_narrow_bucket<T>() -> (ProposalQueue<T>, Moment) {
+        let (mut queue, mut now) = (ProposalQueue::default(), Moment::START);
+        for fullness in [0.85, 0.8, 0.75] {
+            now = now + Duration::from_secs(1);
+            queue.note_fullness(now, fullness, QUOTA);
+        }
+        (queue, now)
+    }
+
+    #[test]
+    fn behind_a_narrow_bucket_a_long_queue_takes_one_batch_of_each_producer() {
+        let (mut queue, now) = behind_a_narrow_bucket();
+        let offer = |queue: &mut ProposalQueue<_>, id, first| {
+            let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+            let batch = BatchBuilder::default().sequence(sequence);
+            let batch = batch.record(Timestamp(0), &[0; 500_000]).build();
+            !queue.turns_away(now, PartitionId::default(), &batch)
+                && queue.push(now, PartitionId::default(), batch, (id, first)).is_ok()
+        };
+        let offered = [(7, 0), (7, 1), (7, 2), (7, 3), (8, 0), (8, 1)];
+        let taken = offered.map(|(id, first)| offer(&mut queue, id, first));
+        assert_eq!(taken, [true, true, true, false, true, false]);
+        let pack = |second| {
+            let now = now + Duration::from_secs(second);
+            queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
+        };
+        let packed = Vec::from_iter((0..).map_while(pack).flat_map(|it| it.slots));
+        assert_eq!(packed, [(7, 0), (7, 1), (7, 2), (8, 0)]);
+        assert!(!offer(&mut queue, 8, 2), "it follows one that was refused");
+        assert!(offer(&mut queue, 8, 1) && offer(&mut queue, 8, 2));
+    }
+
+    #[test]
+    fn behind_a_narrow_bucket_the_light_cannot_starve_the_heavy() {
+        let ((mut queue, start), mut taken) = (behind_a_narrow_bucket(), [0; 2]);
+        let batches = [batch_in(Flow::LIGHT, 30_000), batch_in(heavy(), 30_000)];
+        for ms in 0..2000 {
+            let now = start + Duration::from_millis(ms);
+            for (nth, batch) in batches.iter().enumerate().filter(|_| ms < 1500) {
+                queue.push(now, PartitionId::default(), batch.clone(), nth).unwrap();
+            }
+            while let Some(entry) =
+                queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
+            {
+                entry.slots.iter().for_each(|&nth| taken[nth] += 1);
+            }
+        }
+        assert!(taken.iter().all(|it| (280..340).contains(it)), "{taken:?}");
     }
 
     #[test]

@@ -259,6 +259,7 @@ impl ShardReplica {
         }
         self.seal_if_nobody_leads(turn);
         self.keep_producers(turn);
+        self.measure_sealing(turn.now);
         if let Some(leader) = &mut self.leader {
             leader.coordination.paced_until = self.next_entry_at;
             // Before any batch, so that a partition exists by the time that its first one applies.

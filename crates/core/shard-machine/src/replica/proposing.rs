@@ -47,7 +47,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Duration = Duration::from_millis(2);
 
 impl ShardReplica {
-    /// Gives the reply slot back if the proposal queue is full.
+    /// Gives the reply slot back if the batch is refused at once.
     #[inline]
     pub fn produce(
         &mut self,
@@ -56,9 +56,13 @@ impl ShardReplica {
         batch: Batch,
         slot: ReplySlot,
         framing: Framing,
-    ) -> Result<(), ReplySlot> {
+    ) -> Result<(), (ReplySlot, Refusal)> {
         self.proposal_queue.release(to, &batch, &self.shard);
-        self.proposal_queue.push_framed(now, to, batch, slot, framing)
+        if self.leader.is_some() && self.proposal_queue.turns_away(now, to, &batch) {
+            return Err((slot, Refusal::LogFull));
+        }
+        let pushed = self.proposal_queue.push_framed(now, to, batch, slot, framing);
+        pushed.map_err(|slot| (slot, Refusal::QueueFull))
     }
 
     /// Nobody hears the refusals, but each request needs its reply.
@@ -87,15 +91,17 @@ impl ShardReplica {
         self.pace.tick(now, pace, &mut self.next_entry_at);
     }
 
+    /// A follower does so too. Leads move when sealing is behind, and the next leader needs the rate at once.
+    pub(super) fn measure_sealing(&mut self, now: Moment) {
+        let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
+        self.proposal_queue.note_fullness(now, fullness, quota);
+    }
+
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
         // These were queued before this replica had applied that far.
         if self.shard.may_have_renamed_since(turn.catalog.version()) {
             turn.out
                 .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
-        }
-        if self.leader.is_some() {
-            let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
-            self.proposal_queue.sealing_rate.note(turn.now, fullness, quota);
         }
         self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
@@ -208,7 +214,7 @@ impl ShardReplica {
     /// When the pace next lets the queue's batches go. If it already does, they wait for something
     /// else, and that will come as an event.
     pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
-        let at = self.next_entry_at.max(self.proposal_queue.slowed_until());
+        let at = self.next_entry_at.max(self.proposal_queue.slowed_until(now));
         if self.proposal_queue.is_empty() || at <= now { Moment::NEVER } else { at }
     }
 

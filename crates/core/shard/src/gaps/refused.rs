@@ -69,11 +69,26 @@ impl Refused {
         }
     }
 
-    /// Whether a batch must be refused too. Any other takes the refused one's place.
+    /// Whether a batch must be refused too. Any other takes the refused one's place, unless it was waiting
+    /// ahead of that one.
     #[inline]
-    pub fn holds_back(&mut self, now: Moment, to: PartitionId, batch: &Batch) -> bool {
-        !self.lowest.is_empty()
-            && batch.view().sequence().is_some_and(|it| self.follows(now, to, it))
+    pub fn holds_back(
+        &mut self,
+        now: Moment,
+        to: PartitionId,
+        batch: &Batch,
+        came: Moment,
+    ) -> bool {
+        if self.lowest.is_empty() {
+            return false;
+        }
+        let Some(batch) = batch.view().sequence() else { return false };
+        let was_ahead = self.lowest.get(&(to, batch.producer)).is_some_and(|refused| {
+            came <= refused.at
+                && batch.epoch == refused.epoch
+                && precedes(batch.first, refused.first)
+        });
+        !was_ahead && self.follows(now, to, batch)
     }
 
     /// If what was refused is stored all the same, the refusal passes to the first batch that is not.
@@ -142,15 +157,23 @@ mod tests {
             refused.add(now, SCANS, &batch(7, 0, 0));
             // The second is from a connection that was abandoned.
             for first in [1, 2, 1, 2] {
-                assert!(refused.holds_back(now + ABSENCE, SCANS, &batch(7, 0, first)));
+                assert!(refused.holds_back(
+                    now + ABSENCE,
+                    SCANS,
+                    &batch(7, 0, first),
+                    now + ABSENCE
+                ));
             }
         }
         let last = Moment::START + Duration::from_secs(2700);
         for _ in 0..300 {
-            assert!(refused.holds_back(last, SCANS, &batch(7, 0, 1)), "however many copies come");
+            assert!(
+                refused.holds_back(last, SCANS, &batch(7, 0, 1), last),
+                "however many copies come"
+            );
         }
         assert!(
-            !refused.holds_back(last + ABSENCE, SCANS, &batch(7, 0, 1)),
+            !refused.holds_back(last + ABSENCE, SCANS, &batch(7, 0, 1), last + ABSENCE),
             "it has given the first up"
         );
         assert!(!refused.has_forgotten);
@@ -160,7 +183,7 @@ mod tests {
     fn a_new_epoch_is_not_held_back() {
         let mut refused = Refused::default();
         refused.add(Moment::START, SCANS, &batch(7, 0, 0));
-        assert!(!refused.holds_back(Moment::START, SCANS, &batch(7, 1, 1)));
+        assert!(!refused.holds_back(Moment::START, SCANS, &batch(7, 1, 1), Moment::START));
     }
 
     #[test]

@@ -68,7 +68,7 @@ impl<T> ProposalQueue<T> {
                 continue;
             }
             self.count_out(&next);
-            if self.refused.holds_back(now, next.partition, &next.batch) {
+            if self.refused.holds_back(now, next.partition, &next.batch, next.since) {
                 left_out.behind_refusals.push(next.slot);
                 continue;
             }

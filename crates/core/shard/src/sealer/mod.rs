@@ -11,17 +11,15 @@
 //! So for their sake the log is *kept short*: each range is cut as soon as the last is sealed, and goes
 //! up at a backlog's pace. Those bytes had to go to the bucket anyway, so that costs no link anything.
 //!
-//! As much is in flight as has landed in the last few seconds, if memory allows. Less would leave a slow
-//! bucket idle. More would share a narrow one, and then no range frees its room until all of them do.
-//!
 //! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
 //! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
 
+mod landings;
 pub(crate) mod rate;
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,14 +27,11 @@ use bytes::Bytes;
 use weir_index::{Filling, FinishedRun, Pace, RetentionClass, Seal};
 use weir_types::{LogIndex, Moment, Position, TopicId};
 
+use self::landings::{LEAST_UPLOAD_MEMORY, Landings};
 use crate::{Range, Shard, ShardCommand, Tail};
 
 /// A backlog drains several ranges at a time, if the tail has the memory.
 const UPLOADS_AT_ONCE: usize = 8;
-/// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
-const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
-/// Over twice what an upload takes if every request takes 2 s, so that the number in flight can grow.
-const IN_FLIGHT_FOR: Duration = Duration::from_secs(6);
 /// The seals that wait for earlier ones are kept in memory.
 const MOST_UPLOADED_AHEAD: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -100,8 +95,7 @@ pub struct Sealer {
     /// By the cut that ends the range, like the next.
     uploading: BTreeMap<LogIndex, Uploading>,
     uploaded: BTreeMap<LogIndex, Uploaded>,
-    /// When the uploads of the last [`IN_FLIGHT_FOR`] ended, and their bytes.
-    landed: VecDeque<(Moment, u64)>,
+    landings: Landings,
     pacing: Pacing,
     /// When the uploads end that would be hastened, if the log were to be kept short.
     leisure_ends: Moment,
@@ -131,6 +125,8 @@ struct Uploading {
     runs: Arc<Vec<FinishedRun>>,
     checkpoint: Bytes,
     bytes: u64,
+    /// When the pace of its last attempt ends.
+    due: Moment,
     /// `NEVER` unless the last attempt has failed.
     retry_at: Moment,
 }
@@ -171,7 +167,7 @@ impl Sealer {
             next_cut_for_a_client: now,
             uploading: BTreeMap::new(),
             uploaded: BTreeMap::new(),
-            landed: VecDeque::new(),
+            landings: Landings::default(),
             pacing: Pacing::None,
             leisure_ends: now,
             paces_end: now,
@@ -343,12 +339,15 @@ impl Sealer {
                     return Some(SealStep::Yield);
                 };
                 let (checkpoint, bytes) = (checkpoint.clone(), contents.memory());
-                new.insert(Uploading { runs, checkpoint, bytes, retry_at: now })
+                new.insert(Uploading { runs, checkpoint, bytes, due: now, retry_at: now })
             }
         };
         upload.retry_at = Moment::NEVER;
         let runs = upload.runs.clone();
-        Some(SealStep::Upload { range, runs, checkpoint, pace: self.pace_of(now, range, waiting) })
+        let pace = self.pace_of(now, range, waiting);
+        let due = now + pace.map_or(Duration::ZERO, |it| it.over);
+        self.uploading.entry(to).and_modify(|it| it.due = due);
+        Some(SealStep::Upload { range, runs, checkpoint, pace })
     }
 
     fn pace_of(&mut self, now: Moment, range: &Range, waiting: usize) -> Option<Pace> {
@@ -377,8 +376,7 @@ impl Sealer {
         let Some(upload) = self.uploading.get_mut(&to) else { return };
         upload.retry_at = now + RETRY_AFTER;
         if let Some(seal) = seal {
-            self.landed.retain(|&(at, _)| now - at < IN_FLIGHT_FOR);
-            self.landed.push_back((now, upload.bytes));
+            self.landings.note(now, upload.due, upload.bytes);
             self.uploading.remove(&to);
             self.uploaded.insert(to, Uploaded { seal, since: now, record_at: now });
         }
@@ -405,10 +403,8 @@ impl Sealer {
         let ready = tail.in_memory().filter(|&to| to >= oldest && !self.has_begun(to));
         let to = ready.min()?;
         let under_way: u64 = self.uploading.values().map(|upload| upload.bytes).sum();
-        let (own, lately) = (tail.memory_of(to)?, |it: &&(Moment, u64)| now - it.0 < IN_FLIGHT_FOR);
-        let landed: u64 = self.landed.iter().filter(lately).map(|it| it.1).sum();
-        let is_bucket_ready =
-            waiting <= 2 || under_way <= LEAST_UPLOAD_MEMORY || under_way + own / 2 <= landed;
+        let own = tail.memory_of(to)?;
+        let is_bucket_ready = waiting <= 2 || self.landings.allow(now, under_way, own);
         let memory = under_way + own;
         let is_little = under_way <= LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2)
             && memory <= tail.largest_range();
