@@ -14,6 +14,8 @@
 //! Invariants: [`unpack`] gives back the very bytes that [`pack`] was given (P4). It never makes
 //! more than the index says that the extent holds, nor more than [`LARGEST`].
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::{Malformed, OtherFormat};
@@ -132,32 +134,26 @@ pub(crate) fn unpack(mut packed: &[u8], mut base: Offset, size: usize) -> Decode
     for column in &mut column_sizes[..column_count] {
         *column = take_size(&mut packed, count * varint::LONGEST)?;
     }
-    let mut columns = vec![0; column_sizes.iter().sum()];
-    take_block(&mut packed, &mut columns)?;
+    let columns = take_block(&mut packed, column_sizes.iter().sum())?;
     let checksums = packed.split_off(..count * CHECKSUM_BYTES).ok_or(Malformed)?;
 
-    // The records go to the end, and each batch's then move down to behind its header. So there
-    // is no second buffer.
-    let (mut unpacked, mut to, mut from) = (vec![0; size], 0, count * HEADER_BYTES);
-    take_block(&mut packed, &mut unpacked[from..])?;
+    // Each byte of the result is written once, since the processor has none of that memory in its cache.
+    let records = take_block(&mut packed, size - count * HEADER_BYTES)?;
+    let (mut unpacked, mut records) = (Vec::with_capacity(size), &records[..]);
     let mut table = TableReader::new(&columns, column_sizes);
     for &checksum in checksums.as_chunks().0 {
         let (mut header, epoch) = table.next(checksum).ok_or(Malformed)?;
-        let records = from..from + header.records_bytes as usize;
-        if records.end > size {
-            return Err(Malformed);
-        }
+        let own = records.split_off(..header.records_bytes as usize).ok_or(Malformed)?;
         if column_count == SPARSE_COLUMNS {
             let before;
             (before, header.gaps) = table.next_gaps(&header).ok_or(Malformed)?;
             base = Offset(base.0.wrapping_add(before));
         }
-        unpacked[to..to + HEADER_BYTES].copy_from_slice(&header.stamped(base, epoch));
-        (from, base) = (records.end, Offset(base.0.wrapping_add(header.offsets().into())));
-        unpacked.copy_within(records, to + HEADER_BYTES);
-        to += header.size();
+        unpacked.extend_from_slice(&header.stamped(base, epoch));
+        unpacked.extend_from_slice(own);
+        base = Offset(base.0.wrapping_add(header.offsets().into()));
     }
-    (to == size && packed.is_empty()).then_some(unpacked).ok_or(Malformed)
+    (records.is_empty() && packed.is_empty()).then_some(unpacked).ok_or(Malformed)
 }
 
 /// The first `bytes` of these batches' records, end to end.
@@ -180,14 +176,15 @@ fn put_block(out: &mut Vec<u8>, plain: &[u8]) {
     out.extend_from_slice(stored);
 }
 
-fn take_block(packed: &mut &[u8], plain: &mut [u8]) -> Decoded<()> {
-    let size = take_size(packed, plain.len())?;
+fn take_block<'a>(packed: &mut &'a [u8], plain_size: usize) -> Decoded<Cow<'a, [u8]>> {
+    let size = take_size(packed, plain_size)?;
     let stored = packed.split_off(..size).ok_or(Malformed)?;
-    if size < plain.len() {
-        return codec::inflate(stored, plain);
+    if size == plain_size {
+        return Ok(Cow::Borrowed(stored));
     }
-    plain.copy_from_slice(stored);
-    Ok(())
+    let mut plain = vec![0; plain_size];
+    codec::inflate(stored, &mut plain)?;
+    Ok(Cow::Owned(plain))
 }
 
 fn take_size(packed: &mut &[u8], most: usize) -> Decoded<usize> {
