@@ -117,11 +117,13 @@ pub struct Record<'a> {
 }
 
 /// Takes the next batch's base offset and body. A fetch may end in part of one, which is left.
+#[inline]
 pub fn split<'a>(fetched: &mut Input<'a>) -> Option<(i64, &'a [u8])> {
     Some((fetched.i64()?, fetched.frame()?))
 }
 
 impl<'a> Batch<'a> {
+    #[inline]
     pub fn open(body: &'a [u8], scratch: &'a mut Vec<u8>) -> Option<Batch<'a>> {
         let mut input = Input(body);
         let (_leader_epoch, magic, crc) = (input.i32()?, input.bytes(1)?, input.i32()?);
@@ -139,6 +141,7 @@ impl<'a> Batch<'a> {
         })
     }
 
+    #[inline]
     pub fn next_record(&mut self) -> Option<Record<'a>> {
         let mut input = Input(self.records.sized()?);
         let (_attributes, delay, index) = (input.bytes(1)?, input.zigzag()?, input.zigzag()?);

@@ -72,6 +72,7 @@ impl Payloads {
     }
 
     /// The record's stamp, if every byte is as this run would have written it.
+    #[inline]
     pub fn recognise(&self, key: &[u8], value: &[u8]) -> Option<Stamp> {
         let key = u64::from_be_bytes(key.try_into().ok()?);
         let (due, filler) = value.split_first_chunk()?;

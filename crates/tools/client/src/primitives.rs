@@ -6,26 +6,32 @@
 pub struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
+    #[inline]
     pub fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
         self.0.split_off(..count)
     }
 
+    #[inline]
     fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
         self.bytes(N)?.try_into().ok()
     }
 
+    #[inline]
     pub fn i16(&mut self) -> Option<i16> {
         self.array().map(i16::from_be_bytes)
     }
 
+    #[inline]
     pub fn i32(&mut self) -> Option<i32> {
         self.array().map(i32::from_be_bytes)
     }
 
+    #[inline]
     pub fn i64(&mut self) -> Option<i64> {
         self.array().map(i64::from_be_bytes)
     }
 
+    #[inline]
     pub fn varint(&mut self) -> Option<u64> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
@@ -38,17 +44,20 @@ impl<'a> Input<'a> {
         None
     }
 
+    #[inline]
     pub fn zigzag(&mut self) -> Option<i64> {
         self.varint().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
     }
 
     /// Bytes behind a zigzag length, as inside a record batch.
+    #[inline]
     pub fn sized(&mut self) -> Option<&'a [u8]> {
         let length = self.zigzag()?;
         self.bytes(length.try_into().ok()?)
     }
 
     /// Bytes behind a four-byte length: a request or a response.
+    #[inline]
     pub fn frame(&mut self) -> Option<&'a [u8]> {
         let mut ahead = Input(self.0);
         let length = ahead.i32()? as u32;

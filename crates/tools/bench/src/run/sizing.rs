@@ -12,6 +12,8 @@ use crate::part::Part;
 const REQUESTS_A_SENDER: f64 = 30_000.0;
 const BYTES_A_SENDER: f64 = 200e6;
 const RECORDS_A_TAIL_READER: f64 = 500_000.0;
+/// With the next, about half a core. A replay that starts late must be able to catch up.
+const RECORDS_A_REPLAYER: f64 = 2_500_000.0;
 const BYTES_A_READER: f64 = 500e6;
 /// For Metadata, admin requests, event loops and files.
 const SPARE_SOCKETS: usize = 200;
@@ -37,7 +39,10 @@ pub fn readers(bench: &Bench, members: &[&Group]) -> usize {
         let share: f64 =
             bench.layout.partitions_of(group).map(|p| bench.layout.shares[p.slot()]).sum();
         let whole = match group.class.replay {
-            Some(replay) => replay.pace * bytes / BYTES_A_READER,
+            Some(replay) => {
+                replay.pace
+                    * (bench.workload.records_per_s() / RECORDS_A_REPLAYER + bytes / BYTES_A_READER)
+            }
             None => bench.workload.records_per_s() / RECORDS_A_TAIL_READER + bytes / BYTES_A_READER,
         };
         whole * share / f64::from(group.class.members)

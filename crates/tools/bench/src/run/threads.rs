@@ -9,6 +9,7 @@ pub enum Kind {
     /// Any wait of its for a processor is counted in the cluster's acknowledgements.
     Sender,
     Tail,
+    /// It is busy for milliseconds on end, and should not make a broker on the same machine wait so long.
     Replay,
 }
 
@@ -24,8 +25,10 @@ pub fn spawn<T: Send + 'static>(
     };
     let (ended, outcome) = oneshot::channel();
     let started = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-        if matches!(kind, Kind::Sender) {
-            weir_process::ask_for_short_turns();
+        match kind {
+            Kind::Sender => weir_process::ask_for_short_turns(),
+            Kind::Tail => {}
+            Kind::Replay => weir_process::ask_for_long_turns(),
         }
         let _ = ended.send(main());
     });
