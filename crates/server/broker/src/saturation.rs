@@ -16,8 +16,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A busy thread does more in each turn, so it keeps up until it no longer sleeps at all. One that
 /// keeps up is often awake for 0.3 s on end: see journal/gathering-leads.md.
 const LONGEST_AWAKE: Duration = Duration::from_millis(500);
-/// A replay that turns the cold reader's memory over faster than this is better off with more brokers'.
-const QUICKEST_TURNOVER: Duration = Duration::from_secs(16);
+/// A replay that turns the cold reader's memory over faster than this cannot read far enough ahead, and needs more
+/// brokers'. A lesser one loses by a spread, as producers do: see journal/replay-beside-the-main-job.md.
+const QUICKEST_TURNOVER: Duration = Duration::from_secs(1);
 /// Of a log's quota. Sealing keeps a log well below this for as long as it keeps up.
 const FULLEST_LOG: f32 = 0.6;
 
