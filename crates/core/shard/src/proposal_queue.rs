@@ -272,8 +272,13 @@ impl<T> ProposalQueue<T> {
     pub fn note_fullness(&mut self, now: Moment, fullness: f64, quota: u64) {
         self.sealing_rate.note(now, fullness, quota);
         self.thinning = self.stretch(fullness, quota).map(|stretch| {
-            let waiting = || Thinning::of(self.queue.iter().filter_map(Waiting::pair));
-            let mut thinning = self.thinning.take().unwrap_or_else(waiting);
+            let mut thinning = self.thinning.take().unwrap_or_else(|| {
+                let mut thinning = Thinning::default();
+                for waiting in self.queue.iter() {
+                    waiting.pair().inspect(|&pair| thinning.count_in(pair, waiting.size()));
+                }
+                thinning
+            });
             let share_of_room = THIN_FROM.div_duration_f64(SLOW_OVER) / stretch;
             let room = Room::Records.bytes_left(fullness, quota);
             thinning.from_bytes = (room as f64 * share_of_room) as usize;
@@ -290,7 +295,7 @@ impl<T> ProposalQueue<T> {
         if batch.fingerprint().is_none_or(|it| it.pipelining(producer) != Pipelining::Several) {
             return false;
         }
-        if thinning.refuses((to, producer), self.bytes) {
+        if thinning.refuses((to, producer), batch.bytes().len(), self.bytes) {
             self.refused.add(now, to, batch);
             return true;
         }
@@ -357,7 +362,7 @@ impl<T> ProposalQueue<T> {
     #[inline]
     fn count_in(&mut self, waiting: &Waiting<T>) {
         if let Some(thinning) = &mut self.thinning {
-            waiting.pair().inspect(|&pair| thinning.count_in(pair));
+            waiting.pair().inspect(|&pair| thinning.count_in(pair, waiting.size()));
         }
         self.has_new_batches = true;
         self.bytes += waiting.size();
@@ -368,7 +373,7 @@ impl<T> ProposalQueue<T> {
     #[inline]
     fn count_out(&mut self, waiting: &Waiting<T>) {
         if let Some(thinning) = &mut self.thinning {
-            waiting.pair().inspect(|&pair| thinning.count_out(pair));
+            waiting.pair().inspect(|&pair| thinning.count_out(pair, waiting.size()));
         }
         self.bytes -= waiting.size();
         self.frames_memory -= waiting.framing.memory();
@@ -743,24 +748,25 @@ mod tests {
     }
 
     #[test]
-    fn behind_a_narrow_bucket_a_long_queue_takes_one_batch_of_each_producer() {
+    fn behind_a_narrow_bucket_a_long_queue_takes_one_large_batch_of_each_producer() {
         let (mut queue, now) = behind_a_narrow_bucket();
         let offer = |queue: &mut ProposalQueue<_>, id, first| {
             let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
             let batch = BatchBuilder::default().sequence(sequence);
-            let batch = batch.record(Timestamp(0), &[0; 500_000]).build();
+            let batch =
+                batch.record(Timestamp(0), &vec![0; if id == 9 { 100 } else { 500_000 }]).build();
             !queue.turns_away(now, PartitionId::default(), &batch)
                 && queue.push(now, PartitionId::default(), batch, (id, first)).is_ok()
         };
-        let offered = [(7, 0), (7, 1), (7, 2), (7, 3), (8, 0), (8, 1)];
+        let offered = [(7, 0), (7, 1), (7, 2), (7, 3), (8, 0), (8, 1), (9, 0), (9, 1)];
         let taken = offered.map(|(id, first)| offer(&mut queue, id, first));
-        assert_eq!(taken, [true, true, true, false, true, false]);
+        assert_eq!(taken, [true, true, true, false, true, false, true, true]);
         let pack = |second| {
             let now = now + Duration::from_secs(second);
             queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
         };
         let packed = Vec::from_iter((0..).map_while(pack).flat_map(|it| it.slots));
-        assert_eq!(packed, [(7, 0), (7, 1), (7, 2), (8, 0)]);
+        assert_eq!(packed, [(7, 0), (7, 1), (7, 2), (8, 0), (9, 0), (9, 1)]);
         assert!(!offer(&mut queue, 8, 2), "it follows one that was refused");
         assert!(offer(&mut queue, 8, 1) && offer(&mut queue, 8, 2));
     }

@@ -1,4 +1,5 @@
-//! While sealing sets the pace, keeps the proposal queue to one batch of each producer and partition.
+//! While sealing sets the pace, keeps each producer and partition to one batch in the proposal queue, or to
+//! several that are small.
 //!
 //! The queue then serves each such pair once in a round. With five of each, every batch would wait five
 //! rounds, and so would the answers behind it on its connection. Only idempotent producers that pipeline are
@@ -11,35 +12,38 @@ use weir_types::{PartitionId, ProducerId};
 
 pub(crate) type Pair = (PartitionId, ProducerId);
 
+#[derive(Default)]
 pub(crate) struct Thinning {
     /// A shorter queue is left alone, so that a few busy pairs can fill the rate.
     pub from_bytes: usize,
-    /// How many batches each pair has in the queue.
+    /// The bytes that each pair has in the queue, and their sum.
     waiting: BTreeMap<Pair, usize>,
+    bytes: usize,
 }
 
 impl Thinning {
-    pub fn of(waiting: impl Iterator<Item = Pair>) -> Self {
-        let mut this = Self { from_bytes: usize::MAX, waiting: BTreeMap::new() };
-        waiting.for_each(|pair| this.count_in(pair));
-        this
+    pub fn count_in(&mut self, pair: Pair, bytes: usize) {
+        *self.waiting.entry(pair).or_default() += bytes;
+        self.bytes += bytes;
     }
 
-    pub fn count_in(&mut self, pair: Pair) {
-        *self.waiting.entry(pair).or_default() += 1;
-    }
-
-    pub fn count_out(&mut self, pair: Pair) {
-        let Entry::Occupied(mut count) = self.waiting.entry(pair) else {
+    pub fn count_out(&mut self, pair: Pair, bytes: usize) {
+        let Entry::Occupied(mut own) = self.waiting.entry(pair) else {
             unreachable!("every batch in the queue is counted");
         };
-        *count.get_mut() -= 1;
-        if *count.get() == 0 {
-            count.remove();
+        *own.get_mut() -= bytes;
+        self.bytes -= bytes;
+        if *own.get() == 0 {
+            own.remove();
         }
     }
 
-    pub fn refuses(&self, pair: Pair, queued_bytes: usize) -> bool {
-        queued_bytes >= self.from_bytes && self.waiting.contains_key(&pair)
+    /// A pair may have more than one batch waiting only within the mean of all pairs.
+    pub fn refuses(&self, pair: Pair, bytes: usize, queued_bytes: usize) -> bool {
+        queued_bytes >= self.from_bytes
+            && self
+                .waiting
+                .get(&pair)
+                .is_some_and(|own| own + bytes > self.bytes / self.waiting.len())
     }
 }
