@@ -78,6 +78,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
 - [Replay at a company's size: more GETs, wider windows and cheaper bytes](replay-at-a-companys-size.md). The cost was walking headers, and not copies.
 - [Rewriting history by topic](rewriting-history-by-topic.md). Objects that are named before they are read, what they cost, and the way back for a copy that lags.
+- [Replay beside the main job](replay-beside-the-main-job.md). The cost was in spreading the leads.
+- [Rewriting history by topic: a design, not built](rewriting-history-by-topic.md). What it would cost, and its model.
 - [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
 - [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
@@ -92,6 +94,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [One uploader for leaders, drains and revivals](one-uploader.md).
 - [Draining a backlog into a throttled bucket](sealing-under-a-throttle.md). A backlog that grew with requests to spare.
 - [Sealing 1 GB/s on 2,500 topics over a slow bucket](sealing-a-whole-company.md). Shared objects, ranges in flight, overlapped looks, and a gap that stays too long.
+- [Taking turns behind a narrow bucket](taking-turns-behind-a-narrow-bucket.md). Four causes of that gap, each of which hid the next.
 - [Searching petabytes for orphaned objects](searching-for-orphans.md). Sixteen listings, merged.
 
 ## Clients
