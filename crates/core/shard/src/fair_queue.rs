@@ -55,20 +55,6 @@ impl<T: Queued> FairQueue<T> {
         self.upcoming(0)
     }
 
-    /// Likewise, but the light may be passed over.
-    #[inline]
-    pub fn next_of(&self, only_heavy: bool) -> Option<&T> {
-        if only_heavy { self.heavy.front()?.items.front() } else { self.next() }
-    }
-
-    pub fn has_light(&self) -> bool {
-        !self.light.is_empty()
-    }
-
-    pub fn has_heavy(&self) -> bool {
-        !self.heavy.is_empty()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.light.iter().chain(self.heavy.iter().flat_map(|line| &line.items))
     }
@@ -85,12 +71,8 @@ impl<T: Queued> FairQueue<T> {
     }
 
     #[inline]
-    pub fn pop_next_if(
-        &mut self,
-        only_heavy: bool,
-        fits: impl FnOnce(&mut T) -> bool,
-    ) -> Option<T> {
-        if !only_heavy && !self.light.is_empty() {
+    pub fn pop_next_if(&mut self, fits: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        if !self.light.is_empty() {
             return self.light.pop_front_if(fits);
         }
         let line = self.heavy.front_mut()?;
@@ -185,7 +167,7 @@ mod tests {
         }
         let (mut counts, mut weights) = ([0; 3], [0; 3]);
         while weights[2] < 20 << 20 {
-            let (user, weight, serial) = queue.pop_next_if(false, |_| true).unwrap();
+            let (user, weight, serial) = queue.pop_next_if(|_| true).unwrap();
             assert!(user == 0 || counts[0] == 50_000);
             assert_eq!(serial, counts[user as usize]);
             counts[user as usize] += 1;

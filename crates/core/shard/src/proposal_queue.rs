@@ -5,8 +5,8 @@
 //! while some wait for a row in the producers' table.
 //!
 //! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
-//! and of the log's room (kafka/README.md). While sealing sets the pace, the light and the heavy each have
-//! about half of it if they want it. The light are then often those who were lucky, and could starve the others.
+//! and of the log's room (kafka/README.md). No heavy batch overtakes a light one, which may be from the same
+//! connection.
 
 pub(crate) mod blocks;
 
@@ -54,6 +54,8 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 /// that rate while the next share is left, which is over two ranges.
 const RATE_COUNTS_FROM: f64 = 0.5;
 const ROOM_AT_THE_RATE_OF_SEALING: f64 = 0.14;
+/// Beside heavy users, light ones may go so many times as fast.
+const LEAD_OF_THE_LIGHT: f64 = 4.0;
 /// At that rate, a queue that would take longer is thinned.
 const THIN_FROM: Duration = Duration::from_millis(250);
 
@@ -428,15 +430,11 @@ impl<T> ProposalQueue<T> {
             && (1..=weight()).contains(&self.window)
     }
 
-    /// When the next pause ends that keeps a batch waiting.
-    pub fn slowed_until(&self, now: Moment) -> Moment {
-        let (light, heavy) = (self.light.slowed_until, self.heavy.slowed_until);
-        match self.queue.has_light() {
-            true if self.thinning.is_some() && self.queue.has_heavy() && heavy > now => {
-                light.min(heavy)
-            }
-            true => light,
-            false => heavy,
+    /// Of the batch whose turn it is.
+    pub fn slowed_until(&self) -> Moment {
+        match self.queue.next().is_some_and(|it| it.flow().is_light()) {
+            true => self.light.slowed_until,
+            false => self.heavy.slowed_until,
         }
     }
 
@@ -458,10 +456,7 @@ impl<T> ProposalQueue<T> {
         let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
         let heavy_room = (room - kept).max(0.0);
         self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
-        let stretch = self.stretch(fullness, quota);
-        let only_heavy =
-            stretch.is_some() && now < self.light.slowed_until && self.queue.has_heavy();
-        let first = self.queue.next_of(only_heavy)?;
+        let first = self.queue.next()?;
         let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
         if first.flow().gives_way() && self.window == 0 {
             return None;
@@ -477,6 +472,7 @@ impl<T> ProposalQueue<T> {
         pacing.note(now, fits.is_some());
         let fits = fits? - footprint(ENTRY_OVERHEAD);
         let strains_since = since.max(pacing.has_room_since.expect("it has room"));
+        let stretch = self.stretch(fullness, quota);
         let share = SHARE_OF_ROOM / stretch.unwrap_or(1.0);
         let most = ENTRY_BYTES.min((room * share).min(fits as f64) as usize).max(first_size);
         let most_heavy = match is_light {
@@ -496,7 +492,7 @@ impl<T> ProposalQueue<T> {
         let (mut heavy_size, mut weight, mut frames) = (0, 0, WholeFrames::default());
         // To let go of a batch takes a locked instruction, which would wait until its copy had been stored.
         let mut copied = Vec::with_capacity(FREED_TOGETHER);
-        while let Some(next) = self.queue.pop_next_if(only_heavy, |next| {
+        while let Some(next) = self.queue.pop_next_if(|next| {
             size + next.size() <= most
                 && (next.flow().is_light() || heavy_size + next.size() <= most_heavy)
                 && (!next.flow().gives_way() || weight + next.weight() <= window)
@@ -534,8 +530,10 @@ impl<T> ProposalQueue<T> {
             self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
         }
         if let Some(stretch) = stretch.or(is_short.then_some(1.0)) {
+            let has_heavy = now < self.heavy.slowed_until + LIGHT_IS_IDLE_AFTER;
+            let of_light = if has_heavy { (stretch / LEAD_OF_THE_LIGHT).max(1.0) } else { stretch };
             let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
-            self.light.slow(now, stretch * stored(size - heavy_size) / room);
+            self.light.slow(now, of_light * stored(size - heavy_size) / room);
             self.heavy.slow(now, stretch * stored(heavy_size) / heavy_room);
         }
         Some(Packed {
@@ -772,22 +770,18 @@ mod tests {
     }
 
     #[test]
-    fn behind_a_narrow_bucket_the_light_cannot_starve_the_heavy() {
-        let ((mut queue, start), mut taken) = (behind_a_narrow_bucket(), [0; 2]);
-        let batches = [batch_in(Flow::LIGHT, 30_000), batch_in(heavy(), 30_000)];
+    fn behind_a_narrow_bucket_a_connection_that_turns_heavy_keeps_its_order() {
+        let ((mut queue, start), mut packed) = (behind_a_narrow_bucket(), Vec::new());
+        for serial in 0..100 {
+            let flow = if serial < 50 { Flow::LIGHT } else { heavy() };
+            queue.push(start, PartitionId::default(), batch_in(flow, 30_000), serial).unwrap();
+        }
         for ms in 0..2000 {
             let now = start + Duration::from_millis(ms);
-            for (nth, batch) in batches.iter().enumerate().filter(|_| ms < 1500) {
-                queue.push(now, PartitionId::default(), batch.clone(), nth).unwrap();
-            }
-            while let Some(entry) =
-                queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
-            {
-                entry.slots.iter().for_each(|&nth| taken[nth] += 1);
-            }
+            let entry = queue.pack(now, 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+            packed.extend(entry.into_iter().flat_map(|it| it.slots));
         }
-        // The heavy have a little less room, and so a little less of the rate.
-        assert!(taken.iter().all(|it| (220..340).contains(it)), "{taken:?}");
+        assert_eq!(packed, Vec::from_iter(0..100));
     }
 
     #[test]

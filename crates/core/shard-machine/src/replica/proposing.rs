@@ -214,7 +214,7 @@ impl ShardReplica {
     /// When the pace next lets the queue's batches go. If it already does, they wait for something
     /// else, and that will come as an event.
     pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
-        let at = self.next_entry_at.max(self.proposal_queue.slowed_until(now));
+        let at = self.next_entry_at.max(self.proposal_queue.slowed_until());
         if self.proposal_queue.is_empty() || at <= now { Moment::NEVER } else { at }
     }
 
