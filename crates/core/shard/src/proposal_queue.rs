@@ -297,11 +297,14 @@ impl<T> ProposalQueue<T> {
         if batch.fingerprint().is_none_or(|it| it.pipelining(producer) != Pipelining::Several) {
             return false;
         }
-        if thinning.refuses((to, producer), batch.bytes().len(), self.bytes) {
+        let pair = (to, producer);
+        if thinning.refuses(pair, batch.bytes().len(), self.bytes) {
             self.refused.add(now, to, batch);
             return true;
         }
-        self.refused.holds_back(now, to, batch, now)
+        // A retry ends its refusal, which must stand until the batches that wait have been judged by it.
+        let has_one_waiting = thinning.has(pair) || self.held.pairs.contains(&pair);
+        !has_one_waiting && self.refused.holds_back(now, to, batch, now)
     }
 
     /// Gives the reply slot back if the queue is full.
@@ -767,6 +770,25 @@ mod tests {
         assert_eq!(packed, [(7, 0), (7, 1), (7, 2), (8, 0), (8, 1), (9, 0), (9, 1)]);
         assert!(!offer(&mut queue, 8, 3), "it follows one that was refused");
         assert!(offer(&mut queue, 8, 2) && offer(&mut queue, 8, 3));
+    }
+
+    #[test]
+    fn behind_a_narrow_bucket_a_retry_does_not_free_the_batches_that_wait_ahead_of_it() {
+        let (mut queue, start) = behind_a_narrow_bucket();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let offer = |queue: &mut ProposalQueue<_>, seconds, first| {
+            let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+            let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"");
+            let batch = batch.build();
+            assert!(!queue.turns_away(at(seconds), PartitionId::default(), &batch));
+            queue.push(at(seconds), PartitionId::default(), batch, first).unwrap();
+        };
+        offer(&mut queue, 0, 0);
+        offer(&mut queue, 1, 1);
+        assert!(queue.expire(at(3), Duration::from_secs(3)).eq([0]));
+        offer(&mut queue, 3, 0);
+        let packed = queue.pack(at(3), 0.75, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+        assert_eq!(packed.map(|it| (it.slots, it.behind_refusals)), Some((vec![0], vec![1])));
     }
 
     #[test]

@@ -38,6 +38,10 @@ impl Thinning {
         }
     }
 
+    pub fn has(&self, pair: Pair) -> bool {
+        self.waiting.contains_key(&pair)
+    }
+
     /// A pair may have more than one batch waiting only within the mean of all pairs.
     pub fn refuses(&self, pair: Pair, bytes: usize, queued_bytes: usize) -> bool {
         queued_bytes >= self.from_bytes

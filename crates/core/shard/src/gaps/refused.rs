@@ -84,9 +84,9 @@ impl Refused {
         }
         let Some(batch) = batch.view().sequence() else { return false };
         let was_ahead = self.lowest.get(&(to, batch.producer)).is_some_and(|refused| {
-            came <= refused.at
-                && batch.epoch == refused.epoch
-                && precedes(batch.first, refused.first)
+            let is_earlier = batch.epoch < refused.epoch
+                || (batch.epoch == refused.epoch && precedes(batch.first, refused.first));
+            came <= refused.at && is_earlier
         });
         !was_ahead && self.follows(now, to, batch)
     }
@@ -184,6 +184,14 @@ mod tests {
         let mut refused = Refused::default();
         refused.add(Moment::START, SCANS, &batch(7, 0, 0));
         assert!(!refused.holds_back(Moment::START, SCANS, &batch(7, 1, 1), Moment::START));
+    }
+
+    #[test]
+    fn a_batch_of_the_last_epoch_that_was_waiting_ends_no_refusal() {
+        let (mut refused, now) = (Refused::default(), Moment::START);
+        refused.add(now, SCANS, &batch(7, 1, 0));
+        assert!(!refused.holds_back(now, SCANS, &batch(7, 0, 9), now));
+        assert!(refused.holds_back(now, SCANS, &batch(7, 1, 1), now));
     }
 
     #[test]
