@@ -79,7 +79,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Replay at a company's size: more GETs, wider windows and cheaper bytes](replay-at-a-companys-size.md). The cost was walking headers, and not copies.
 - [Rewriting history by topic](rewriting-history-by-topic.md). Objects that are named before they are read, what they cost, and the way back for a copy that lags.
 - [Replay beside the main job](replay-beside-the-main-job.md). The cost was in spreading the leads.
-- [Rewriting history by topic: a design, not built](rewriting-history-by-topic.md). What it would cost, and its model.
 - [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
 - [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.

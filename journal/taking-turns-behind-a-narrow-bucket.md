@@ -11,8 +11,8 @@ We logged each shard's fullness, rate, queue and uploads every second, and then 
 | Leads spread when sealing is behind. A new leader knew no rate of sealing, so it gave away the log's last room within seconds. | A log went from 59% to 88% in 8 s after a transfer, and stayed there for 12 s. | Followers measure the rate too. |
 | The local bucket let PUTs race for its bandwidth. | Equal PUTs took from 1.5 to 13.5 s. | They take turns, as on a link. This is a change of the benchmark. |
 
-**A wrong guess** came first: that light connections starve those with a backlog. They can, since they went first and at four times the rate, and a unit test now holds each class to half.
-But this workload's one user was mostly heavy, and the change gains nothing here.
+**A wrong guess** came first: that light connections starve those with a backlog. They can, since they go first and at four times the rate, so we held each class to half ("the halves" below).
+That gained nothing here, because this workload's one user was mostly heavy. It was also unsafe, and [was taken out](#what-a-review-found).
 
 ## What each gains
 
@@ -48,6 +48,20 @@ Each wrote 300 small records a second to 90 partitions, beside that load. None f
 | **small ones exempt** | 4.0 | 0.4 | 0.7 | 0.4 |
 
 Java's figures may include its start, on a crowded machine. In the first run librdkafka stored 64 records twice, as it may without idempotence. Stock clients were not run as the heavy load, nor before the changes.
+
+## What a review found
+
+| fault | remedy |
+|---|---|
+| The halves let a heavy batch pass a light one. A connection leaves the light line at once, so a producer without idempotence would have had its records reordered, with no retry and no error. | The halves are gone. |
+| A retry ended its refusal as it arrived, while later batches of its producer still waited. Those were then proposed ahead of it. | It ends the refusal on arrival only if none waits. |
+| A waiting batch of the last epoch ended a refusal in the new one. | It counts as ahead of the refused batch. |
+
+The figures above are from before these changes.
+
+**The bucket's turns flatter the comparison.** They are the better model of a full link, since TCP shares one about evenly, and the race for tokens had no counterpart in a network.
+But exact turns are the best case, and a bucket that throttles by refusing requests is not even at all. The fair pairs are 31 and 33 s before against 2 to 15 s after, with turns,
+and 26 s before against 5 and 30 s after, without. So a gain is shown only for a bucket that shares evenly.
 
 ## Not built
 
