@@ -47,7 +47,19 @@ Each wrote 300 small records a second to 90 partitions, beside that load. None f
 | every second batch thinned | 13.1 | 3.5 | 3.4 | 5.5 |
 | **small ones exempt** | 4.0 | 0.4 | 0.7 | 0.4 |
 
-Java's figures may include its start, on a crowded machine. In the first run librdkafka stored 64 records twice, as it may without idempotence. Stock clients were not run as the heavy load, nor before the changes.
+Java's figures may include its start, on a crowded machine. In the first run librdkafka stored 64 records twice, as it may without idempotence. Such a producer is never thinned.
+A later run logged its errors: six leads moved, it was told only NOT_LEADER_OR_FOLLOWER, and none of 20,727 records was stored twice. So the cause of those 64 is not known.
+A leader that is deposed with entries in flight, as on a stalled machine, must still say that their fate is unknown, and such a producer then sends them again.
+
+Stock clients were also the heavy load, on one shard with a log of 64 MiB and a bucket of 1.5 MB/s. These are the longest times in which a topic did not grow, in seconds, in one run of a minute each.
+
+| | Java | librdkafka | with idempotence | franz-go | kafka-python |
+|---|---|---|---|---|---|
+| before | 5.5 | 6.4 | 13.0 | 13.7 | 4.3 |
+| with thinning, before the review below | 6.0 | 9.8 | 12.0 | 13.2 | 3.0 |
+
+So thinning neither starves them nor helps them there. None lost a record or stored one twice. Without idempotence, librdkafka's retries reordered records in both builds.
+In a shorter run of both builds sarama ran out of retries, and KafkaJS stored a quarter or more of its records twice. It is known to send a whole request again when one partition is refused.
 
 ## What a review found
 
@@ -80,4 +92,5 @@ A round is every busy pair's batch divided by the shard's rate, and a gap is up 
 | an outage | The rate is forgotten once sealing stops, and thinning ends with it. |
 | a slow bucket | At a steady 2 s an upload takes under 4 s, so several ranges stay in flight. |
 | idempotence | A refusal stays noted while the batch ahead of it is proposed, so no batch skips it. |
+| a follower that stands in | Only the leader thins, and its refusal is passed back like any other. |
 | an upgrade, a move, a restore | Nothing that is stored or sent has changed. |
