@@ -14,6 +14,8 @@ use stateright::{Model, Property};
 pub enum Rule {
     /// A step is recorded only on top of the one that it was made from.
     NextStepOnly,
+    /// A worker reads only what is archived.
+    ReadArchived,
     /// Deletion goes by the horizon.
     HorizonsProof,
     /// An object that may yet be recorded stays.
@@ -27,8 +29,9 @@ pub enum Rule {
 }
 
 impl Rule {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::NextStepOnly,
+        Self::ReadArchived,
         Self::HorizonsProof,
         Self::SparePending,
         Self::EraseAfterASweep,
@@ -175,10 +178,10 @@ impl World {
     /// Copies the unswept extents of the chosen objects. `None` if one is missing.
     fn rewrite(
         &mut self,
+        input: &Catalog,
         is_chosen: impl Fn(Key) -> bool,
         into: impl Fn(Extent) -> Key,
     ) -> Option<Root> {
-        let input = self.archived.clone();
         let mut root = Root { steps: input.root.steps + 1, ..input.root.clone() };
         let before = self.clone();
         for (&extent, _) in input.root.places.iter().filter(|(_, key)| is_chosen(**key)) {
@@ -229,6 +232,7 @@ impl Model for Regrouping {
         let keeps = |rule| !self.without.contains(&rule);
         let World { catalog, archived, .. } = before;
         let proof = if keeps(Rule::HorizonsProof) { &before.horizon } else { archived };
+        let read = if keeps(Rule::ReadArchived) { archived } else { catalog };
         match step {
             Step::Release(what) => _ = world.catalog.released.get_or_insert(what),
             Step::Sweep => {
@@ -252,19 +256,18 @@ impl Model for Regrouping {
             Step::PassAWindow => (world.horizon, world.young) = (archived.clone(), BTreeSet::new()),
             Step::LoseTheUnarchived => world.catalog = archived.clone(),
             Step::Regroup(worker) => {
-                (!archived.root.is_regrouped).then_some(())?;
+                (!read.root.is_regrouped).then_some(())?;
                 let count = |topic| {
-                    all_extents().filter(|it| it.topic == topic && archived.is_unswept(it)).count()
+                    all_extents().filter(|it| it.topic == topic && read.is_unswept(it)).count()
                 };
                 let into = |Extent { topic, .. }| Key::Regrouped { topic, extents: count(topic) };
                 world.workers[worker] =
-                    Some(Root { is_regrouped: true, ..world.rewrite(|_| true, into)? });
+                    Some(Root { is_regrouped: true, ..world.rewrite(read, |_| true, into)? });
             }
             Step::Erase(worker, key) => {
-                (archived.wants_erasure && archived.names(key)).then_some(())?;
-                let revised =
-                    Key::Revised { step: archived.root.steps + 1, attempt: before.attempts };
-                world.workers[worker] = Some(world.rewrite(|it| it == key, |_| revised)?);
+                (read.wants_erasure && read.names(key)).then_some(())?;
+                let revised = Key::Revised { step: read.root.steps + 1, attempt: before.attempts };
+                world.workers[worker] = Some(world.rewrite(read, |it| it == key, |_| revised)?);
             }
             Step::Record(worker) => {
                 let root = world.workers[worker].take()?;
