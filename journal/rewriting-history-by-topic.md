@@ -73,6 +73,8 @@ This is arithmetic on the wide run, for 1 GB/s of stored bytes. S3's list prices
 | **all of it** | | **$3,800 to $6,000** |
 | for comparison, 90 days of storage | | $163,000 |
 
+That leaves out charges by the byte. Replication to another region, at $0.02 a GB, would add $52,000.
+
 The first design guessed 2,176 GETs, with slices of 512 MB. That is all the memory that it has, and six slices at once are needed to hide a slow bucket.
 The bucket has 1.1 billion objects at 90 days, with or without it, so a search for orphans takes one to three days.
 
@@ -82,11 +84,12 @@ So requests alone pay for it from 0.5 to 0.8 GB/s of steady replay. Below that i
 ## The model, the simulator and the planted bugs
 
 `models/src/regrouping.rs` now has the horizon, a copy that lacks whatever is younger than that, keys that tries share, and a sweep that is recorded late. It was extended after the code was written, and changed nothing in it.
-With six rules, 193,655 states lose no record and keep no erased one. Each rule was then left out.
+With seven rules, 193,655 states lose no record and keep no erased one. Each rule was then left out.
 
 | rule | without it |
 |---|---|
 | A step is recorded only on top of the one that it was made from. | A late step brings erased records back. |
+| A worker reads only what is archived. | It builds on a step that a revival takes back. |
 | Deletion goes by the horizon. | A copy has neither the old objects nor the new. |
 | An object that may yet be recorded stays. | It is deleted, and then recorded. |
 | If a sweep has been into the root, the new objects get a pass of erasure. | They keep records that expired while they were copied. |
@@ -126,11 +129,25 @@ Nine bugs are planted in `scripts/plant.toml`, and each was caught.
 | `weir verify` | One that is resumed passes over the extents that it checked before they were regrouped. |
 | an upgrade | Nothing happens at version 6. Afterwards, older history is regrouped where it lies, under any level. |
 
+## What a second look found
+
+No way to lose a record was found. Two ways to keep an erased one were, and both came from sparing objects that a step might yet record.
+
+| what happened | why | the cure |
+|---|---|---|
+| After a restore from a copy, an idle shard kept trimmed and purged records for good. | An earlier generation's objects also waited for regrouping to pass, which takes 64 more ranges. | They are orphans, like all else of that generation. The wait had saved nothing: they were deleted in the end all the same. |
+| With 1,000 topics, a steady 2 s, no backup window and a trim every 5 s, no step was recorded in 30 minutes. A purged topic's copy stayed. | Each try looked for all its objects again, for a minute, and erasure always won. | A try looks only for what no earlier one has found. |
+
+A counting allocator put a step of 640,000 extents at 355 MB at most, which is 31 times its index object and the same as its fold. Each level above adds about 56 MB.
+So the target's step fits a default broker. But a step that did not fit would end its broker again after every restart, so one that needs over a quarter of `memory` is now passed over.
+Six slices of a 16 MiB object were also twelve times the share of the smallest broker, whose objects are now smaller.
+
 ## Still weak
 
-- **A long pass of erasure holds its shard's regrouping up,** since its steps are shorter and win each race.
+- **A long pass of erasure holds its shard's regrouping up,** since its steps are often shorter. Nothing makes them take turns. In the worst of six trials with 60 topics, regrouping won 3 of 27 steps.
+- **A restore takes the old objects or the new, and does not mix them.** If a copy lacks some of each, it gives up a missing shared object's records though some are in regrouped ones.
 - **A shard has one worker.** It copies at most 250 MB/s by default, and by arithmetic about 130 at a steady 2 s. A step of 17 GB was never run.
-- **A wide step computes for seconds,** 5.5 in the wide run on a busy machine with a debug build, and its tables are outside the memory that it is given.
+- **A wide step computes for seconds,** 5.5 in the wide run on a busy machine with a debug build.
 - **One topic's many quiet partitions are not regrouped,** if the topic has objects of its own.
 - **Beyond 4,096 topics in a shard, the smallest go on sharing,** in objects of 2 MiB.
 - **A partition's 64 extents stay 64 rows.** To join them would cut the index about thirtyfold, but unpacks and packs every byte.

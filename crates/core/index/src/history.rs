@@ -265,11 +265,8 @@ impl History {
     pub fn add_to_range(&mut self, seal: &Seal) {
         let roots = &mut Arc::make_mut(self.shards.entry(seal.range.shard).or_default()).roots;
         let at = roots.partition_point(|it| it.name.range.to < seal.range.to);
-        let has_it = |it: &Root| {
-            it.name.range == seal.range
-                || it.table.is_regrouped() && it.name.range.from <= seal.range.from
-        };
-        if let Some(root) = roots.get_mut(at).filter(|it| has_it(it)) {
+        // Ranges that were regrouped make one root, even if it has lost all its regrouped objects.
+        if let Some(root) = roots.get_mut(at).filter(|it| it.name.range.from <= seal.range.from) {
             let objects = [root.table.objects(), seal.table.objects()].concat();
             let extents = root.table.extents().chain(seal.table.extents()).collect();
             root.table = Arc::new(crate::Table::new(objects, extents).expect("they lie in gaps"));

@@ -32,6 +32,8 @@ pub struct Policy<'a> {
     /// Fewer topics than this in shared objects gain too little.
     pub least_topics: usize,
     pub object_bytes: u64,
+    /// A larger index object is passed over, with all that is under it.
+    pub most_index_bytes: u64,
     /// Whether the extent, or something under the pointer, will be kept for long enough.
     pub lasts: &'a (dyn Fn(&Extent) -> bool + Sync),
     pub class: &'a (dyn Fn(TopicId) -> RetentionClass + Sync),

@@ -472,10 +472,9 @@ fn compaction_config(settings: &Settings) -> CompactionConfig {
 fn regrouping_config(settings: &Settings) -> RegroupingConfig {
     RegroupingConfig {
         interval: settings.tuning.chore_interval,
-        memory_bytes: settings.compaction_memory(),
         bytes_per_s: settings.regrouping.bandwidth.0,
         seed: rand::random(),
-        ..RegroupingConfig::default()
+        ..RegroupingConfig::with_memory(settings.compaction_memory(), settings.table_memory())
     }
 }
 

@@ -27,6 +27,8 @@ const INTERVALS_TO_CATCH_UP: u32 = 20;
 const LEAST_BYTES_PER_S: f64 = 16e6;
 /// Each waits for the slowest of its GETs, and then of its PUTs. They share the memory.
 const SLICES_AT_ONCE: u64 = 6;
+/// At its peak, a step takes so many bytes of memory for each of an index object's.
+const MEMORY_PER_INDEX_BYTE: u64 = 40;
 const PUTS_IN_A_SLICE: usize = 16;
 const LOOKS_AT_ONCE: usize = 64;
 
@@ -38,6 +40,8 @@ pub struct RegroupingConfig {
     pub interval: Duration,
     /// For the records that are on their way.
     pub memory_bytes: u64,
+    /// For a step's tables. What would take more is passed over.
+    pub table_bytes: u64,
     /// The most that it copies in a second. With 0 it passes over everything.
     pub bytes_per_s: u64,
     pub object_bytes: u64,
@@ -54,12 +58,22 @@ impl Default for RegroupingConfig {
         Self {
             interval: Duration::from_secs(10),
             memory_bytes: 512 << 20,
+            table_bytes: 2 << 30,
             bytes_per_s: 250_000_000,
             object_bytes: 16 << 20,
             least_topics: 32,
             least_life: Duration::from_secs(24 * 3600),
             seed: 0,
         }
+    }
+}
+
+impl RegroupingConfig {
+    /// With objects so small that every slice has room for one.
+    pub fn with_memory(memory_bytes: u64, table_bytes: u64) -> Self {
+        let usual = Self::default();
+        let object_bytes = usual.object_bytes.min(memory_bytes / SLICES_AT_ONCE);
+        Self { memory_bytes, table_bytes, object_bytes, ..usual }
     }
 }
 
@@ -96,7 +110,7 @@ pub async fn regroup(
             match worker.step(shard, memo, random.next_u64()).await {
                 Ok(is_recorded) => has_progressed |= is_recorded,
                 Err(why) => {
-                    memo.landed.clear();
+                    *memo = Memo { given_up: memo.given_up, ..Memo::default() };
                     worker.stats().failures += 1;
                     trouble = Some(format!(
                         "the history of shard {shard} stays in shared objects for now: {why}"
@@ -125,6 +139,9 @@ struct Worker<'a> {
 #[derive(Default)]
 struct Memo {
     landed: BTreeSet<ObjectKey>,
+    /// Those that were seen beside the archive. Nothing deletes them while their step may be recorded, and
+    /// to look again would take so long that erasure won every race.
+    found: BTreeSet<ObjectKey>,
     /// Something up to here is lost or damaged, and must not hold up all that is later.
     given_up: LogIndex,
 }
@@ -170,13 +187,14 @@ impl Worker<'_> {
                 if self.is_outdated(&archived, shard) {
                     continue;
                 }
-                let mut made = Vec::from_iter(unit.plan.objects.iter().map(|it| it.object.key));
+                let made = unit.plan.objects.iter().map(|it| it.object.key);
+                let mut made = Vec::from_iter(made.filter(|it| !memo.found.contains(it)));
                 let index =
                     unit.revise_index(self.bucket, archived.history(), &mut step, random).await?;
                 self.stats().index_bytes += index.iter().map(|it| it.size()).sum::<u64>();
                 made.extend(index.iter().map(|it| it.key));
-                match find(self.bucket, self.broker, made).await {
-                    Ok(true) => {}
+                match find(self.bucket, self.broker, made.clone()).await {
+                    Ok(true) => memo.found.extend(made),
                     // What a rival's step does not name may have been deleted already.
                     Err(why) if !self.is_outdated(&archived, shard) => return Err(why),
                     Ok(false) | Err(_) => return Ok(false),
@@ -212,7 +230,9 @@ impl Worker<'_> {
                 && (least_life.is_zero() || !goes_soon)
         };
         let least_topics = if bytes_per_s == 0 { usize::MAX } else { least_topics };
-        let policy = Policy { least_topics, object_bytes, lasts: &lasts, class: &class };
+        let most_index_bytes = self.config.table_bytes / MEMORY_PER_INDEX_BYTE;
+        let policy =
+            Policy { least_topics, object_bytes, most_index_bytes, lasts: &lasts, class: &class };
         find_unit(self.bucket, (catalog.history(), catalog.generation()), shard, given_up, &policy)
             .await
     }

@@ -93,7 +93,13 @@ async fn seal(
 
 async fn regroup(bucket: &MemoryBucket, history: &mut History) {
     let (lasts, class) = (&|_: &_| true, &|_| Default::default());
-    let policy = Policy { least_topics: 2, object_bytes: 16 << 20, lasts, class };
+    let policy = Policy {
+        least_topics: 2,
+        object_bytes: 16 << 20,
+        most_index_bytes: u64::MAX,
+        lasts,
+        class,
+    };
     let (before, began, mut steps, mut index_bytes) = (bucket.counts(), Instant::now(), 0, 0);
     while let Some(Found { mut step, unit: Some(unit), .. }) =
         find_unit(bucket, (history, GENERATION), SHARD, LogIndex(0), &policy).await.unwrap()

@@ -78,12 +78,11 @@ impl<'a> Judge<'a> {
             let recorded = (self.generation, self.history.erasure(range.shard).steps);
             return (key.revision.generation, key.revision.step) > recorded;
         }
-        // An earlier generation's waits too. That cluster may go on to delete what it was made from.
-        if key.is_regrouped() {
-            return range.generation > self.generation || self.history.may_regroup(range);
-        }
         if range.generation != self.generation {
             return range.generation > self.generation;
+        }
+        if key.is_regrouped() {
+            return self.history.may_regroup(range);
         }
         // A fold may take in ranges of earlier incarnations. A seal may not.
         if range.from >= self.history.recorded_end(range.shard) {

@@ -93,7 +93,8 @@ impl Search<'_> {
         for (index, may_pay) in ahead {
             let (range, level) = (index.key.range, index.key.kind.level());
             // A fold after a restore may have taken in ranges that had been passed.
-            let is_due = may_pay && (level > 1 || level == 1 && range.from >= self.through);
+            let is_ahead = level > 1 || level == 1 && range.from >= self.through;
+            let is_due = may_pay && is_ahead && index.size() <= self.policy.most_index_bytes;
             if is_due && self.is_spent() {
                 return Ok(None);
             }

@@ -33,6 +33,11 @@ impl Settings {
         self.memory() / 16
     }
 
+    /// For the tables of a step of regrouping. It is in no share, and fits in what a container's limit leaves.
+    pub(crate) fn table_memory(&self) -> u64 {
+        self.memory() / 4
+    }
+
     pub(crate) fn cold_memory(&self) -> u64 {
         self.cold.memory.map_or(self.memory() / 8, |size| size.0)
     }

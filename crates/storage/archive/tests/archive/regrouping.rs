@@ -87,6 +87,44 @@ async fn topics_that_are_few_or_expire_soon_or_are_compacted_stay_as_they_were_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_index_object_that_is_too_large_for_the_memory_is_passed_over_unread() {
+    let (mut cluster, _) = sealed(40, 3, Duration::ZERO).await;
+    let [index] = &cluster.keys(".index-")[..] else { panic!("three ranges make one") };
+    cluster.regrouping.table_bytes = 20 * cluster.bucket.peek(index).unwrap().len() as u64;
+    // To read it would raise an alarm.
+    let sound = cluster.bucket.peek(index);
+    cluster.bucket.replace(index, Some("damaged".into()));
+    let regrouper = cluster.regrouper();
+    sleep(Duration::from_secs(1)).await;
+    cluster.bucket.replace(index, sound);
+    let _running = [cluster.maintenance(), regrouper];
+    settle().await;
+    assert_eq!((cluster.keys(REGROUPED).len(), behind(&cluster)), (0, 0));
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+}
+
+/// Each trim is erased at once, in a step that would outdate regrouping's.
+#[tokio::test(start_paused = true)]
+async fn steady_erasure_over_a_slow_bucket_neither_starves_regrouping_nor_keeps_a_purged_topic() {
+    let (cluster, partitions) = sealed(1000, 3, Duration::ZERO).await;
+    let slow = Duration::from_secs(2);
+    cluster.bucket.set_faults(Faults { latency_p50: slow, latency_p99: slow, ..Faults::default() });
+    let (_maintenance, mut regrouper) = (cluster.maintenance(), None);
+    let purged = format!("{REGROUPED}{}", partitions[0].topic);
+    let is_there = || cluster.keys(REGROUPED).iter().any(|it| it.ends_with(&purged));
+    for (turn, &partition) in partitions[2..].iter().enumerate().take(150) {
+        cluster.apply(Command::RaiseStart(vec![(partition, Offset(1))])).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        regrouper = regrouper.or_else(|| (turn == 12).then(|| cluster.regrouper()));
+        if turn == 60 {
+            assert!(is_there());
+            purge(&cluster, "t0");
+        }
+    }
+    assert_eq!((behind(&cluster), is_there()), (0, false), "{:?}", cluster.regrouped);
+}
+
+#[tokio::test(start_paused = true)]
 async fn deleting_a_regrouped_topic_copies_nothing_and_reads_only_its_own_pages() {
     let (cluster, partitions) = sealed(40, 54, Duration::ZERO).await;
     let running = [cluster.maintenance(), cluster.regrouper()];
@@ -295,6 +333,74 @@ async fn a_restore_loses_nothing_whichever_regrouped_objects_have_not_reached_th
             assert!(read(&new, &partitions).await == before);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lost_clusters_regrouping_takes_no_record_from_a_resumed_copy_that_replication_still_reaches()
+ {
+    let (old, partitions) = sealed(3, 14, WINDOW).await;
+    let (before, mut replicated) =
+        (read(&old, &partitions).await, BTreeSet::from_iter(old.keys("objects/")));
+    let has_arrived = old.bucket.keys().into_iter().filter(|key| !key.contains(".checkpoint"));
+    let new = crate::incomplete::restored(&copy(&old, has_arrived)).await;
+    let _running = [old.maintenance(), old.regrouper(), new.maintenance(), new.regrouper()];
+    for tenth in 0..45 {
+        if tenth == 3 {
+            new.apply(Command::Resume).unwrap();
+        }
+        sleep(WINDOW / 10).await;
+        let now = BTreeSet::from_iter(old.keys("objects/"));
+        for key in now.symmetric_difference(&replicated) {
+            new.bucket.replace(key, old.bucket.peek(key));
+        }
+        replicated = now;
+    }
+    assert_eq!(old.keys(SHARED).len(), 2);
+    assert!(read(&new, &partitions).await == before);
+    assert_tidy(&new).await;
+}
+
+/// The restore leaves one root that is not folded, so regrouping never comes by again.
+#[tokio::test(start_paused = true)]
+async fn a_restored_shard_that_stays_idle_keeps_no_released_record_in_regrouped_objects() {
+    let (old, partitions) = sealed(3, 3, WINDOW).await;
+    let running = [old.maintenance(), old.regrouper()];
+    sleep(WINDOW * 3).await;
+    old.apply(Command::RaiseStart(vec![(partitions[0], Offset(1))])).unwrap();
+    sleep(WINDOW * 3 / 2).await;
+    drop(running);
+    let is_late =
+        |key: &String| key.contains(".checkpoint") || key.contains(REGROUPED) && key.contains("-r");
+    assert!(old.keys(REGROUPED).iter().any(is_late));
+    let copy = copy(&old, old.bucket.keys().into_iter().filter(|it| !is_late(it)));
+    let new = crate::incomplete::restored(&copy).await;
+    let _running = [new.maintenance(), new.regrouper()];
+    new.apply(Command::Resume).unwrap();
+    sleep(WINDOW * 5).await;
+    assert!(read(&new, &partitions).await == read(&old, &partitions).await);
+    assert_tidy(&new).await;
+}
+
+/// Its first objects are in the copy, and the fold and the step that they were made for are not.
+#[tokio::test(start_paused = true)]
+async fn a_purge_after_a_restore_reaches_the_regrouped_objects_that_were_never_recorded() {
+    let (old, partitions) = sealed(3, 2, WINDOW).await;
+    let earlier = old.bucket.keys();
+    let mut copy = copy(&old, earlier.into_iter().filter(|it| !it.contains(".checkpoint")));
+    let before = read(&old, &partitions[2..]).await;
+    let running = [old.maintenance(), old.regrouper()];
+    old.seal(SHARD, 1).await;
+    settle().await;
+    drop(running);
+    assert_eq!(old.keys(REGROUPED).len(), 3);
+    old.keys(REGROUPED).iter().for_each(|key| copy.bucket.replace(key, old.bucket.peek(key)));
+    copy = crate::incomplete::restored(&copy).await;
+    let _running = [copy.maintenance(), copy.regrouper()];
+    copy.apply(Command::Resume).unwrap();
+    purge(&copy, "t0");
+    sleep(WINDOW * 5).await;
+    assert!(read(&copy, &partitions[2..]).await == before);
+    assert_tidy(&copy).await;
 }
 
 #[tokio::test(start_paused = true)]
