@@ -121,7 +121,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Shorter waits on busy brokers](shorter-waits-on-busy-brokers.md). A pace of 1.5 ms, more client threads, and a spare thread and a prompt read for light users.
 - [What a byte costs, with leads gathered](the-cost-of-a-byte.md). A guided build, a log that is compressed only where that pays, and the cliff at a second shard thread.
 - [One beat for requests and entries](one-beat-for-requests-and-entries.md). Client threads read their sockets on the tick, and a busy broker slows its pace.
-- [The produce path on a full machine](the-produce-path-on-a-full-machine.md). A punctual generator, where threads wait, and the trials of the beat.
+- [The produce path on a full machine](the-produce-path-on-a-full-machine.md). A generator that stays late, where threads wait, and the trials of the beat.
 - [What the rows of keyed producers cost](the-cost-of-a-row.md). Fewer allocations on the way to a row, and why a pipeline of prefetches lost.
 - [Where a light batch waits beside a flood](where-a-light-batch-waits.md). Entries of a tick's work, probes that measured the flood, and turns that applied a whole window.
 - [A busy load is no flood](a-busy-load-is-no-flood.md). Beside a light producer, slow commits narrowed the window until a steady load queued.

@@ -7,7 +7,7 @@ The timed runs are from a virtual machine of 32 EPYC processors. Its host was bu
 
 ## Measuring the brokers alone
 
-Each row is one run of `production`, for 8 or 12 s.
+Each row is one run of `production`, for 8 to 35 s.
 
 | the generator's senders | stolen | their lag p99, ms | ack p99, ms |
 |---|---|---|---|
@@ -15,10 +15,12 @@ Each row is one run of `production`, for 8 or 12 s.
 | on ten processors, with the readers, the bucket and the relay | 3.0 | 7.8 | 41 |
 | the same, with the cheaper relay | 0.7 | 9.5 | 36 |
 | the same ten, and in real time | 0.9 | 1.7 | 32, but readers fell 10 s behind |
-| **among the brokers, in real time** | 4.3 | 1.4 | 148 |
+| among the brokers, in real time | 4.3 | 1.4 | 148 |
+| the same, twice on a quiet host | 0.2, 0.1 | 0.4, 0.4 | 89, 83 |
 
-Those programs need over nine processors, so ten of their own only moved the queue. In real time the senders are punctual even on a busy host, and no longer hide a wait in larger requests.
-The relay now looks at its sockets on a timer and goes by the kernel's stamps, so no broker pays to wake it. It takes 1.35 cores where it took 1.85, and never waits for one.
+Those programs need over nine processors, so ten of their own only moved the queue. In real time the senders are punctual, and we chose that at first, blaming the host for its p99.
+That was wrong. On a quiet host the brokers' threads waited for 21 processors while 7 were idle, we think behind the senders. **So neither way was kept, and the generator is still late in `production`.**
+The relay now looks at its sockets on a timer and goes by the kernel's stamps, so no broker pays to wake it. It took 1.35 cores where it had taken 1.85. It ran in real time in all these runs, and was not timed again without that.
 
 **`scripts/costs` had counted the wrong seconds.** It began at the line that names the run, and so took in the logins and the warm-up. That was the 0.1 to 0.3 cores of the login threads, which use none under load.
 The figures by thread in earlier entries are too low for the same reason. The brokers' total never came from there.
@@ -36,7 +38,7 @@ These are cores in the measured phase. The waits are for a processor, and the ke
 | background | 1.1 | 0.3 | 1.4 | 1.6 |
 | stolen by the host | 3.1 | | 4.7 | |
 
-In `production` a thread waits for a processor longer than it runs. With 0.7 stolen, all threads together still waited for 7.9.
+In `production` a thread waits for a processor longer than it runs. That run, and the trials below, had the senders in real time. With those on other processors and 0.7 stolen, the brokers' threads still waited for 7.9.
 
 In `one-shard` the queue is at the leader's four producers' threads, which take about 50 µs for a request. In a quiet run they stayed awake for 0.5 ms at the median and 3.4 at p99.
 So the last of them told the shard of a tick 1.3 ms late at the median, and most entries left on the shard's own deadline. The shard's turns took 0.16 ms, and 1.2 at p99.
@@ -74,10 +76,20 @@ Each cell is the median of 5 to 12 such spells: the p90 in ms, and then the core
 | [overlapping writes](writes-in-flight.md) | 10.3, 8.2 | | | 4.0, 2.97 |
 | producers' threads ask for turns of 0.1 ms | 9.4, 7.9 | 13.6, 14.0 | 44.5, 14.0 | |
 
-No change to the beat stood out from the noise, except where it buys latency with cores, so the beat stays. Other numbers of threads were tried in two runs that lost over six processors, which show nothing.
+Other numbers of threads were tried in two runs that lost over six processors, which show nothing. The likeliest changes then ran twice on a quiet host, with 11 to 16 spells for each cell.
+
+| p90 in ms, and cores | `one-shard` | `peak` | `production` |
+|---|---|---|---|
+| unchanged | 8.1, 7.7; 7.3, 7.2 | 10.2, 19.1; 5.8, 14.1 | 33.8, 16.6; 33.0, 16.7 |
+| producers' threads ask for turns of 0.1 ms | 8.1, 7.7; 7.5, 7.1 | 9.9, 19.1; 6.1, 14.2 | 35.3, 16.2; 36.0, 16.7 |
+| they and the shards' ask for 1 ms, and the consumers' for 5 | 8.3, 7.7; 7.2, 7.2 | 9.8, 18.9; 5.6, 14.0 | 34.3, 16.2; 31.6, 16.3 |
+| turns of 0.1 ms, and naps of at most 0.25 ms | 7.0, 8.1; 6.3, 7.5 | 10.1, 19.5; 5.9, 14.6 | 39.3, 16.3; 37.6, 16.6 |
+
+So the gain of short turns had been noise, and nothing was changed. The first `peak` had nearly twice the requests of the second, as when its leads are spread.
+**Short naps are the one lead.** In `one-shard` they took the p99 from 14.5 to 11.0 ms, and from 9.4 to 8.0, for 4% more cores. They gain nothing in `peak` and lose in `production`, so they need a rule that knows when processors are idle.
 
 ## What stands in the way
 
 - **`light` sets the floor.** Its p99 is 9.6 ms, of which 5 are linger. A commit takes 2.6 ms where the model allows 1.7, so the aim for `one-shard` leaves its load no time at all.
-- **`production` does not fit this machine.** Brokers, generator and models run on 24 to 26 of its 32 processors, and its p99 followed what the host took more than anything that we changed.
+- **`production` does not fit this machine.** Brokers, generator and models run on 24 to 26 of its 32 processors, and its p99 followed the host and the generator more than anything that we changed in the broker.
 - **The cost is spread thin.** Outside zstd, no function has 4% of the producers' threads or of the shards'. Tripling the pace saved under a tenth of the cores, so it lies with batches and fetches, and not with entries.

@@ -1,8 +1,8 @@
 // Delays the bytes between brokers by half of $ZONES_ROUND_TRIP_US each way, and holds those of a broker whose
 // link is stalled. It has no limit on bandwidth. See zones.h.
 //
-// A network neither waits for a processor nor costs its senders a wake-up. So the relay runs in real time if it may,
-// and no socket wakes it: it looks several times within a delay, and the kernel says when the bytes came.
+// A network costs its senders no wake-up. So no socket wakes the relay: it looks several times within a delay,
+// and the kernel says when the bytes came.
 // Bytes that it reads together count as having come with the last of them, which errs against the brokers.
 
 #define _GNU_SOURCE
@@ -126,7 +126,6 @@ static void *serve(void *number) {
     struct end *ends = calloc(MOST_ENDS, sizeof *ends);
     char *buffer = malloc(LARGEST_READ);
     prctl(PR_SET_TIMERSLACK, 1);
-    pthread_setschedparam(pthread_self(), SCHED_FIFO, &(struct sched_param){1});
     // A leader's entries to its two followers take different threads.
     for (int from = 0; from < brokers; from++)
         for (int to = 0; to < brokers; to++)
