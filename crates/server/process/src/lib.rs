@@ -1,7 +1,7 @@
 //! What a process asks of the operating system for itself: open files, memory, turns on a processor,
 //! signals and its name.
 //!
-//! Invariant: each is only a wish, and none that a broker makes needs a privilege. If it is refused, things stay as they were.
+//! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
 
 mod cgroup;
 mod memory;
@@ -62,22 +62,6 @@ fn ask_for_turns(turn: Duration, is_batch: bool) {
 
 #[cfg(not(target_os = "linux"))]
 fn ask_for_turns(_: Duration, _: bool) {}
-
-/// For a load generator: this thread then runs before any ordinary one. False if that is not allowed.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither std nor rustix wraps sched_setscheduler")]
-pub fn ask_for_real_time() -> bool {
-    let lowest: libc::c_int = 1;
-    // SAFETY: the call only reads the priority, which is all that the kernel's `sched_param` holds.
-    unsafe {
-        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_FIFO, &raw const lowest) == 0
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn ask_for_real_time() -> bool {
-    false
-}
 
 /// How often this thread has gone to sleep, as opposed to having its processor taken away. Only Linux says.
 #[cfg(target_os = "linux")]

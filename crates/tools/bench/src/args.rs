@@ -80,9 +80,6 @@ pub struct Args {
     /// Threads that produce [default: from the load]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
-    /// Lets those threads take the processor from any other, so that a crowded machine does not make them late; needs root
-    #[arg(long)]
-    pub real_time: bool,
     /// Threads that read the tail, and as many again for replay [default: from the load]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub reader_threads: Option<u16>,

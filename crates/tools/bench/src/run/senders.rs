@@ -1,6 +1,5 @@
 //! The threads that run a process's producers. Each connects, and then waits to be told when to start.
 
-use anstream::eprintln;
 use anyhow::Result;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -29,15 +28,11 @@ impl Senders {
             let (starter, schedule) = oneshot::channel();
             connecting.push(news);
             senders.starters.push(starter);
-            let wants_real_time = run.args.real_time;
             threads::spawn(&mut senders.threads, Kind::Sender, move || {
                 let ours = part.share(&bench.layout.producers).zip(ids);
                 let hand: Vec<_> = Part { index, of }.share(ours).collect();
                 let mut sender = Sender::new(&bench, produce_version, &hand)?;
                 sender.connect()?;
-                if wants_real_time && !weir_process::ask_for_real_time() && index == 0 {
-                    eprintln!("--real-time is not allowed here, so watch the generator's lag");
-                }
                 let _ = has_connected.send(());
                 sender.run(schedule.blocking_recv()?)
             });
