@@ -85,6 +85,17 @@ MirrorMaker has four tasks and batches of 500 kB. All ran on one crowded 32-core
 | `weir link` | 238, 242, 266 | 840, 861, 869 |
 | MirrorMaker 2 | 141, 145, 116 | 80, 90, 88 |
 
-The target was twice MirrorMaker's rate. The ratio of the medians is 1.7, so that is missed, though the link takes a tenth of the processor time.
+The target was twice MirrorMaker's rate. The ratio of the medians was 1.7 there, though the link takes a tenth of the processor time.
 The link kept only 0.3 of its two cores busy, and waited for the brokers. Later, at a load average of 160 to 190, it copied 128 to 177 MB/s whether it had 2, 4 or 12 threads, and the brokers took 40 to 55 ms to replicate.
-So this measures the machine more than the link. It was not measured on a quiet one.
+So this measures the machine more than the link.
+
+The same link then copied 3 GB on a quiet 32-core machine, with files in memory, in turn with MirrorMaker.
+
+| copier | MB/s | MB for each second of a processor |
+|---|---|---|
+| `weir link`, with its default of 4 threads | 741, 1,047, 963 | 716, 755, 729 |
+| `weir link --threads=12` | 1,155, 1,224, 1,306 | 677, 663, 726 |
+| MirrorMaker 2 | 275, 313, 307 | 138, 158, 154 |
+
+The ratio of the medians is 3.1, and that of the link's worst run to MirrorMaker's best is 2.4. So the target is met, with no change to the link.
+With 4 threads it keeps 1.3 of its two cores busy, and with 12 it keeps 1.8. A lane has one request at a time at each broker, which is the likely wait. Each of the link's runs lasts only 2 to 4 s.
