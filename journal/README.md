@@ -49,6 +49,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.
 - [Counting a broker's wake-ups](wake-ups.md). What wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
 - [Making a Raft entry cheap](writing-without-a-hand-off.md). One tick for all shards, a shard thread that writes quick disks itself, one checksum for each byte, and spreading on queueing.
+- [Where the time goes in the main job, on separate machines](where-the-time-goes.md). The table of phases beside the hardware's limits, what breaks first, and 9 brokers against 27.
 - [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md). A timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.

@@ -40,6 +40,8 @@ pub struct ClientTotals {
     pub requests: BTreeMap<String, Histogram>,
     /// Of each acknowledged batch, from its request's arrival in the socket, or from the end of a quota's hold.
     pub acks: Histogram,
+    /// Of each produce, the first part of that: until its client thread had read it and could pass it on.
+    pub produce_reads: Histogram,
     /// Of fetches, by `FetchSource::name`.
     pub fetches: BTreeMap<Cow<'static, str>, Histogram>,
     /// By API and then by Kafka's name for the error: the partitions of produces and fetches.
@@ -79,6 +81,7 @@ pub(crate) struct ThreadMeters(Arc<Mutex<Box<Tally>>>);
 pub(crate) struct Tally {
     requests: [Histogram; Api::ALL.len()],
     acks: Histogram,
+    produce_reads: Histogram,
     fetches: [Histogram; FetchSource::ALL.len()],
     errors: BTreeMap<(Api, i16), u64>,
     denials: [u64; RESOURCES.len()],
@@ -112,10 +115,20 @@ impl Meters {
 
 impl ClientTotals {
     fn add(&mut self, tally: Tally, catalog: &Catalog) {
-        let Tally { requests, acks, fetches, errors, denials, mismatches, topics, displaced } =
-            tally;
+        let Tally {
+            requests,
+            acks,
+            produce_reads,
+            fetches,
+            errors,
+            denials,
+            mismatches,
+            topics,
+            displaced,
+        } = tally;
         self.mismatches += mismatches;
         self.acks.add(acks);
+        self.produce_reads.add(produce_reads);
         for (api, histogram) in Api::ALL.iter().zip(requests) {
             self.requests.entry(format!("{api:?}")).or_default().add(histogram);
         }
@@ -159,6 +172,10 @@ impl Tally {
         self.acks.record(took, batches as u64);
     }
 
+    pub fn read_a_produce(&mut self, took: Duration) {
+        self.produce_reads.record(took, 1);
+    }
+
     pub fn withheld_a_mismatch(&mut self) {
         self.mismatches += 1;
     }
@@ -198,6 +215,7 @@ impl Default for Tally {
         Self {
             requests: std::array::from_fn(|_| Histogram::default()),
             acks: Histogram::default(),
+            produce_reads: Histogram::default(),
             fetches: Default::default(),
             errors: BTreeMap::new(),
             denials: Default::default(),

@@ -17,6 +17,10 @@ pub struct Tally {
     pub end_to_end: Latencies,
     /// How late the generator took up each record.
     pub lag: Latencies,
+    /// Of a sample of the records, the part of `ack` before their request left.
+    pub unsent: Latencies,
+    /// Of the same records, the rest of it, by the broker that answered.
+    pub round_trips: BTreeMap<i32, Latencies>,
     /// The longest that a producer's record waited with no acknowledgement on its partition.
     pub longest_gap: Duration,
     /// What a stock client would have handed to the application, by cause.
@@ -90,6 +94,10 @@ impl Tally {
         self.ack.merge(&other.ack);
         self.end_to_end.merge(&other.end_to_end);
         self.lag.merge(&other.lag);
+        self.unsent.merge(&other.unsent);
+        for (&broker, theirs) in &other.round_trips {
+            self.round_trips.entry(broker).or_default().merge(theirs);
+        }
         self.longest_gap = self.longest_gap.max(other.longest_gap);
     }
 
@@ -137,7 +145,7 @@ impl Latencies {
         }
     }
 
-    fn merge(&mut self, other: &Latencies) {
+    pub fn merge(&mut self, other: &Latencies) {
         self.histogram.add(&other.histogram).expect("the histogram grows");
         count(&mut self.histogram, &other.recent);
     }

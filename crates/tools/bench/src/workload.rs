@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::compression::Compression;
 use crate::data::{Data, EVENT_RECORD_BYTES, STAMP_BYTES};
 
-const BUILT_IN: [(&str, &str); 12] = [
+const BUILT_IN: [(&str, &str); 13] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
     ("production", include_str!("../../../../workloads/production.toml")),
+    ("company", include_str!("../../../../workloads/company.toml")),
     ("bulk", include_str!("../../../../workloads/bulk.toml")),
     ("replay", include_str!("../../../../workloads/replay.toml")),
     ("fleet", include_str!("../../../../workloads/fleet.toml")),
@@ -185,10 +186,10 @@ pub struct Replay {
     #[serde(default, with = "weir_input::duration")]
     pub after: Duration,
     /// How long they read. To the end of the run, if absent.
-    #[serde(default, with = "weir_input::duration")]
+    #[serde(default, with = "weir_input::duration", skip_serializing_if = "Option::is_none")]
     pub lasts: Option<Duration>,
     /// How far back the history goes when they start. To the start of the run, if absent.
-    #[serde(default, with = "weir_input::duration")]
+    #[serde(default, with = "weir_input::duration", skip_serializing_if = "Option::is_none")]
     pub history: Option<Duration>,
 }
 
@@ -295,9 +296,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_built_in_workload_loads() {
+    fn every_built_in_workload_loads_and_reads_back_as_a_part_saves_it() {
         for (name, _) in BUILT_IN {
-            Workload::load(name, &[]).unwrap();
+            let workload = Workload::load(name, &[]).unwrap();
+            let saved = serde_json::to_string(&workload).unwrap();
+            assert_eq!(serde_json::from_str::<Workload>(&saved).unwrap(), workload);
         }
     }
 

@@ -22,6 +22,9 @@ pub struct NodeMetrics {
     pub ack: Histogram,
     /// From a replica's asking for a write until it was durable here. One count for each write.
     pub log_write: Histogram,
+    /// From a range's cut until its seal was offered to the catalog.
+    #[serde(default)]
+    pub seal_upload: Histogram,
     /// The terms in which this broker came to lead a shard.
     pub elections: u64,
     /// What the scrubber has read from the disk.
@@ -48,6 +51,7 @@ impl NodeMetrics {
             commit,
             ack,
             log_write,
+            seal_upload,
             elections,
             scrubbed_bytes,
             scrub_passes,
@@ -59,6 +63,7 @@ impl NodeMetrics {
         self.commit.add(commit);
         self.ack.add(ack);
         self.log_write.add(log_write);
+        self.seal_upload.add(seal_upload);
         self.elections += elections;
         self.scrubbed_bytes += scrubbed_bytes;
         self.scrub_passes += scrub_passes;

@@ -131,6 +131,9 @@ impl Sealing {
                 }
                 SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),
                 SealStep::Record(seal) => {
+                    if let Some(cut) = self.sealer.cut_at(seal.range.to) {
+                        turn.out.metrics.seal_upload.record(turn.now - cut, 1);
+                    }
                     turn.out.propose(CatalogCommand::Seal(*seal), Purpose::Seal);
                 }
                 SealStep::Yield => return true,

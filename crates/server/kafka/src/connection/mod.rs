@@ -459,6 +459,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 newest.admit(producer, Purpose::Records, self.client.connection)?;
             }
             account.count(self.wire.thread, checking.usage());
+            let came_at = self.throttled_until.max(self.last_came_at);
+            self.wire.meters.tally().read_a_produce(self.turn_began - came_at);
             let bytes = checking.bytes();
             let held = self.backlog.as_ref().map(Backlog::since);
             let produce = Queued::Produce(checking.submit(self.wire, self.client, flow, held));

@@ -17,7 +17,7 @@ use finding::Finding;
 pub use monitor::{Monitor, Phase};
 
 use crate::data::Data;
-use crate::tally::Percentiles;
+use crate::tally::{Latencies, Percentiles};
 
 const MB: f64 = 1e6;
 
@@ -52,6 +52,10 @@ pub struct Report {
     bucket: Option<BTreeMap<String, u64>>,
     bucket_cores: Option<f64>,
     ack_ms: Option<Percentiles>,
+    /// The two parts of `ack_ms`: until a record's request leaves, and from then on.
+    unsent_ms: Option<Percentiles>,
+    round_trip_ms: Option<Percentiles>,
+    round_trip_ms_by_broker: BTreeMap<i32, Option<Percentiles>>,
     end_to_end_ms: Option<Percentiles>,
     longest_gap_ms: f64,
     pub check: Check,
@@ -92,6 +96,9 @@ struct Sealing {
 impl Report {
     pub fn new(outcome: &Outcome) -> Report {
         let (tally, flow) = (&outcome.tally, outcome.tally.flow);
+        let mut round_trips = Latencies::default();
+        tally.round_trips.values().for_each(|it| round_trips.merge(it));
+        let by_broker = tally.round_trips.iter().map(|(&broker, it)| (broker, it.millis()));
         Report {
             workload: outcome.name.clone(),
             data: outcome.workload.data,
@@ -123,6 +130,9 @@ impl Report {
             bucket: outcome.bucket.clone(),
             bucket_cores: outcome.mean(|second| second.bucket_cores),
             ack_ms: tally.ack.millis(),
+            unsent_ms: tally.unsent.millis(),
+            round_trip_ms: round_trips.millis(),
+            round_trip_ms_by_broker: by_broker.collect(),
             end_to_end_ms: tally.end_to_end.millis(),
             longest_gap_ms: tally.longest_gap.as_secs_f64() * 1e3,
             check: Check::new(outcome),

@@ -39,6 +39,8 @@ impl Display for Report {
             row("brokers", brokers.in_words())?;
         }
         row("acked", self.throughput())?;
+        row("unsent", latency(self.unsent_ms))?;
+        row("round trip", latency(self.round_trip_ms))?;
         row("end to end", latency(self.end_to_end_ms))?;
         row("ack", format!("{}; longest gap {:.0} ms", latency(self.ack_ms), self.longest_gap_ms))?;
         row("check", self.finding())

@@ -90,6 +90,8 @@ fn acknowledgements(out: &mut Exposition, own: &Reading) {
     let metrics = &own.totals.meters.node;
     let help = "From a produce's arrival in the socket until its response is ready, for each acknowledged batch.";
     out.histogram("weir_ack_seconds", help, &own.totals.clients.acks);
+    let help = "The part of an acknowledgement that is spent waiting for a client thread, for each request.";
+    out.histogram("weir_ack_read_seconds", help, &own.totals.clients.produce_reads);
     let help = "The part of an acknowledgement that is spent waiting for an entry.";
     out.histogram("weir_ack_intake_seconds", help, &metrics.intake);
     let help = "The part of an acknowledgement that is spent waiting for a majority's disks.";
@@ -170,6 +172,8 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_log_used_bytes", "Segments that hold something live.").is(own.log_used);
     out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
     let metrics = &own.totals.meters.node;
+    let help = "From a range's cut until it is in the bucket, and offered to the catalog.";
+    out.histogram("weir_seal_upload_seconds", help, &metrics.seal_upload);
     out.family("weir_log_scrubbed_bytes_total", "Read from the disk in search of damage.")
         .is(metrics.scrubbed_bytes);
     out.family("weir_log_scrub_passes_total", "Times that every log here has been scrubbed.")

@@ -8,9 +8,10 @@ use mio::event::Event;
 
 use super::Sender;
 use crate::check::{Offset, Violation, Wrong};
-use crate::client::BACK_OFF;
+use crate::client::{BACK_OFF, BrokerId};
 use crate::clock::Time;
 use crate::primitives::Input;
+use crate::produce::link::SentRequest;
 use crate::produce::request::Answer;
 use crate::produce::routes::RouteNo;
 use crate::record::Stamp;
@@ -19,6 +20,9 @@ use crate::tally::cause;
 /// Java's `delivery.timeout.ms`. A record that takes longer counts as an error, but is still
 /// retried, so that the checker learns where it went.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// One request in so many has its records' waits divided into their two parts.
+const DIVIDED_ONE_IN: i32 = 16;
 
 /// Buffers that every response of a thread reuses.
 pub struct Scratch {
@@ -72,7 +76,8 @@ impl Sender<'_> {
         let response = self.codec.read(frame, &self.bench.layout.topics, &mut answers)?;
         answers.sort_unstable_by_key(|answer| answer.partition);
         let link = &mut self.links[index];
-        let batches = link.requests.pop_at(0)?.batches;
+        let SentRequest { at: sent_at, batches } = link.requests.pop_at(0)?;
+        let divided = (link.correlation % DIVIDED_ONE_IN == 0).then_some((link.broker, sent_at));
         let asked = link.batches[..batches].iter().map(|sent| sent.partition);
         if response.correlation != link.correlation
             || !asked.eq(answers.iter().map(|a| a.partition))
@@ -92,7 +97,7 @@ impl Sender<'_> {
             let sent = self.links[index].batches[at];
             if sent.attempt == self.routes[sent.route].stream.attempt {
                 match answer.error_code.err() {
-                    None => self.on_ack(sent.route, answer.base_offset, heard),
+                    None => self.on_ack(sent.route, answer.base_offset, divided, heard),
                     Some(code) => self.on_refusal(sent.route, code, answer, now),
                 }
                 let route = &self.routes[sent.route];
@@ -107,7 +112,14 @@ impl Sender<'_> {
         Some(())
     }
 
-    fn on_ack(&mut self, no: RouteNo, base_offset: i64, now: Time) {
+    /// `divided` says to whom and when the request was sent, if it is one of the sample.
+    fn on_ack(
+        &mut self,
+        no: RouteNo,
+        base_offset: i64,
+        divided: Option<(BrokerId, Time)>,
+        now: Time,
+    ) {
         self.routes.change(no, |route| {
             match Offset::from_wire(base_offset) {
                 Some(base) if base >= route.end => route.end = base,
@@ -130,6 +142,10 @@ impl Sender<'_> {
             let acked = &mut self.acked[route.partition.slot()];
             for due in dues {
                 self.tally.ack.record(now - due);
+                if let Some((broker, sent_at)) = divided {
+                    self.tally.unsent.record(sent_at - due);
+                    self.tally.round_trips.entry(broker.0).or_default().record(now - sent_at);
+                }
                 if now - due > DELIVERY_TIMEOUT {
                     self.tally.error("produce: delivery timed out", 1);
                 }
