@@ -93,6 +93,12 @@ impl Verifier {
         Self { mechanism, iterations, salt: salt.to_vec(), keys }
     }
 
+    /// Names this pair of verifier and password, in a microsecond. It is as quick to guess at, so it
+    /// must never leave the process.
+    pub fn fingerprint_with(&self, password: &[u8]) -> Vec<u8> {
+        Mechanism::Sha256.sign(&self.keys, password).as_ref().to_vec()
+    }
+
     /// For PLAIN. As slow as [`Self::of_password`].
     pub fn check(&self, password: &[u8]) -> Result<(), Denied> {
         let given = Self::of_password(self.mechanism, password, &self.salt, self.iterations);

@@ -2,6 +2,8 @@
 //!
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
+use std::collections::HashSet;
+use std::fmt;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -21,6 +23,8 @@ use crate::newer_rules::NewerRules;
 use crate::pass::Pass;
 
 const HASHES_AT_ONCE: usize = 2;
+/// About 6 MB. Beyond that they are all forgotten, and each costs one hash again.
+const MOST_REMEMBERED_PASSWORDS: usize = 100_000;
 /// Well within the time that clients allow for a login. KafkaJS ends if one is broken off.
 const AFTER_TOO_MANY_GUESSES: Duration = Duration::from_secs(3);
 
@@ -33,6 +37,7 @@ pub struct Security {
     pub newer_rules: Arc<NewerRules>,
     hashers: Handle,
     turns: Arc<Semaphore>,
+    right_passwords: RightPasswords,
     guesses: Mutex<Guesses>,
     has_recent_rules: watch::Sender<bool>,
 }
@@ -50,6 +55,7 @@ impl Security {
             newer_rules: Arc::default(),
             hashers,
             turns: turns.into(),
+            right_passwords: RightPasswords::default(),
             guesses: guesses.into(),
             has_recent_rules: watch::Sender::new(false),
         }
@@ -117,11 +123,43 @@ impl Security {
     ) -> Result<(), Denied> {
         // Those who wait do so here, where their deadline can end the wait. A job, once queued, stays.
         let turn = self.turns.clone().acquire_owned().await;
+        // Only now, or a guesser could try passwords faster than they are hashed.
+        if verifiers.iter().any(|it| self.right_passwords.has(it, &password)) {
+            return Ok(());
+        }
+        let right_passwords = self.right_passwords.clone();
         let hashed = self.hashers.spawn_blocking(move || {
             let _turn = turn;
-            verifiers.iter().find_map(|it| it.check(&password).ok()).ok_or(Denied)
+            let satisfied = verifiers.iter().find(|it| it.check(&password).is_ok());
+            satisfied.map(|it| right_passwords.add(it, &password)).ok_or(Denied)
         });
         hashed.await.unwrap_or(Err(Denied))
+    }
+}
+
+/// The passwords that have satisfied a verifier. When a lead moves, all its producers log in at once.
+/// A new password has a new verifier, so nothing here ever needs to be taken back.
+#[derive(Clone, Default)]
+struct RightPasswords(Arc<Mutex<HashSet<Vec<u8>>>>);
+
+impl RightPasswords {
+    fn has(&self, verifier: &Verifier, password: &[u8]) -> bool {
+        let fingerprint = verifier.fingerprint_with(password);
+        self.0.lock().expect("a panic ends the process").contains(&fingerprint)
+    }
+
+    fn add(&self, verifier: &Verifier, password: &[u8]) {
+        let mut all = self.0.lock().expect("a panic ends the process");
+        if all.len() >= MOST_REMEMBERED_PASSWORDS {
+            all.clear();
+        }
+        all.insert(verifier.fingerprint_with(password));
+    }
+}
+
+impl fmt::Debug for RightPasswords {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("RightPasswords").finish_non_exhaustive()
     }
 }
 
@@ -130,4 +168,31 @@ pub fn failure(why: &str) -> SaslAuthenticateResponse {
     SaslAuthenticateResponse::default()
         .with_error_code(Code::SaslAuthenticationFailed.code())
         .with_error_message(Some(text(format!("Authentication failed: {why}"))))
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_access::Secret;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_right_password_is_hashed_once_and_opens_nothing_but_its_own_verifier() {
+        let gate = Gate::new(Secret::new(&"a".repeat(32)).unwrap(), None, &[]);
+        let mut security = Security::new(gate, Handle::current());
+        let of = |password| vec![Verifier::of_password(Mechanism::Sha256, password, b"salt", 4096)];
+        let (old, new) = (of(b"pencil"), of(b"crayon"));
+        assert_eq!(security.check(old.clone(), "pencil".into()).await, Ok(()));
+        for _ in 0..2 {
+            assert_eq!(security.check(old.clone(), "crayon".into()).await, Err(Denied));
+            assert_eq!(security.check(new.clone(), "pencil".into()).await, Err(Denied));
+        }
+
+        // From here on no hash can succeed.
+        let hashers = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        security.hashers = hashers.handle().clone();
+        hashers.shutdown_background();
+        assert_eq!(security.check(old, "pencil".into()).await, Ok(()));
+        assert_eq!(security.check(new, "crayon".into()).await, Err(Denied));
+    }
 }
