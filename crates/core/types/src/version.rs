@@ -134,6 +134,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a broker keeps a file of its clients' connections, to reset them after a power cut.
+    pub fn notes_connections(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a batch's row in the log says that it is the first attempt on its connection.
     pub fn marks_first_attempts(self) -> bool {
         self >= Self::SEVENTH

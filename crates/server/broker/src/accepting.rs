@@ -22,6 +22,7 @@ use futures::future::try_join_all;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::{consume_budget, unconstrained};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::BrokerInfo;
 use weir_kafka::{
@@ -33,6 +34,7 @@ use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::{ConnectionSlots, Login};
 use crate::last_heard::LastHeard;
+use crate::lost_connections::{ConnectionNotes, Ends};
 use crate::node_handle::NodeHandle;
 use crate::security::{Certified, ClientTls};
 use crate::socket::{Socket, Tcp};
@@ -73,6 +75,7 @@ pub(crate) struct Acceptor {
     unauthenticated: ConnectionSlots,
     clients: ConnectionSlots,
     counts: ConnectionCounts,
+    notes: Arc<ConnectionNotes>,
     threads: Arc<Dealer>,
 }
 
@@ -81,6 +84,7 @@ impl Acceptor {
         node: NodeHandle,
         security: Option<Arc<Security>>,
         counts: ConnectionCounts,
+        notes: Arc<ConnectionNotes>,
         threads: Arc<Dealer>,
         files: usize,
     ) -> Self {
@@ -95,6 +99,7 @@ impl Acceptor {
             unauthenticated: slots_for_logins(),
             clients,
             counts,
+            notes,
             threads,
         }
     }
@@ -125,6 +130,8 @@ impl Acceptor {
                 self.node.listens.send_replace(does);
             }
         };
+        let (notes, number) = (self.notes.clone(), socket.local_addr()?.port());
+        spawn_blocking(move || notes.reset_earlier(number)).await?;
         loop {
             self.until_may_serve_is(true).await;
             let listening = socket.listen(BACKLOG).with_context(advice)?;
@@ -183,6 +190,7 @@ impl Acceptor {
             let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None, file).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             let counted = self.counts.accepted();
+            let ends = stream.local_addr().ok().map(|broker| Ends { broker, client: from });
             tokio::spawn(async move {
                 let advanced = slot.last_heard.clone();
                 match slot
@@ -191,7 +199,8 @@ impl Acceptor {
                 {
                     Ok((mut arrival, certified)) => {
                         arrival.note_connected_after(was_empty_at);
-                        acceptor.admit(arrival, certified, id, from, counted, slot.leave()).await
+                        let ends = ends.and_then(|it| acceptor.note(it));
+                        acceptor.admit(arrival, certified, from, ends, counted, slot.leave()).await
                     }
                     Err(why) => {
                         audit_failure(from, &listener, &why);
@@ -263,25 +272,32 @@ impl Acceptor {
         }
     }
 
+    fn note(&self, ends: Ends) -> Option<Arc<Ends>> {
+        let version = self.node.views.borrow().catalog.cluster_version();
+        version.notes_connections().then(|| self.notes.note(ends))?
+    }
+
     async fn admit(
         &self,
         mut arrival: Arrival<Socket>,
         certified: Option<Certified>,
-        id: ConnectionId,
         from: SocketAddr,
+        ends: Option<Arc<Ends>>,
         counted: Counted,
         file: OwnedSemaphorePermit,
     ) {
         let certified = certified.map(Arc::new);
         let login = arrival.identity().map(|identity| Login { identity, certified });
-        let slot = self.clients.take(id, arrival.user(), login, file).await;
+        let slot = self.clients.take(arrival.id(), arrival.user(), login, file).await;
         // The port may have closed during its login, and hung up on those who had a slot by then.
         if self.security.as_ref().is_some_and(|it| !it.has_recent_rules()) {
             return report(from, counted, Closed::Behind);
         }
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
-        self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
+        self.threads
+            .deal(LoggedIn { arrival, from, ends, slot, counted: counted.logged_in() })
+            .await;
     }
 
     /// See [`Health::hang_ups`](weir_node::Health::hang_ups).

@@ -31,6 +31,7 @@ use crate::descriptors::{for_clients, for_gets, threads_within_limit};
 use crate::driver::{Driver, Outlets};
 use crate::entry_ticks::EntryTicks;
 use crate::log_thread::LogThread;
+use crate::lost_connections::ConnectionNotes;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::pools::Pools;
@@ -218,7 +219,15 @@ impl<'a> Broker<'a> {
         };
         pools.background.spawn(gauges.report());
         pools.background.spawn(crate::link_watch::watch(node.clone(), self.uplink.clone()));
-        Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))
+        let notes = ConnectionNotes::start(self.settings.data_dir.clone())?;
+        Ok(Acceptor::new(
+            node.clone(),
+            security.clone(),
+            self.connections.clone(),
+            notes,
+            threads,
+            files,
+        ))
     }
 
     /// Listeners that have the same certificate share the task that follows its files.

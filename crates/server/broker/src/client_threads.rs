@@ -22,6 +22,7 @@ use crate::awake_time::AwakeTime;
 use crate::connection_counts::Counted;
 use crate::connection_slots::ConnectionSlot;
 use crate::entry_ticks::EntryTicks;
+use crate::lost_connections::Ends;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
@@ -47,6 +48,8 @@ pub(crate) struct ClientThreads {
 pub(crate) struct LoggedIn {
     pub arrival: Arrival<Socket>,
     pub from: SocketAddr,
+    /// See [`crate::lost_connections`].
+    pub ends: Option<Arc<Ends>>,
     pub slot: ConnectionSlot,
     pub counted: Counted,
 }
@@ -197,7 +200,7 @@ impl Here {
 
     /// Serves a connection until it ends, or belongs on another thread and is sent on.
     async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn, _watch: Rc<Watch>) {
-        let LoggedIn { arrival, from, mut slot, counted } = connection;
+        let LoggedIn { arrival, from, ends, mut slot, counted } = connection;
         let id = arrival.id();
         let here = self.clone();
         let belongs_here = move |ThreadWish { role, goes_apart }| {
@@ -214,7 +217,9 @@ impl Here {
             let _ = task.await;
         }
         match served {
-            Ok(Some(arrival)) => self.dealer.deal(LoggedIn { arrival, from, slot, counted }).await,
+            Ok(Some(arrival)) => {
+                self.dealer.deal(LoggedIn { arrival, from, ends, slot, counted }).await
+            }
             Ok(None) => {}
             Err(why) => report(from, counted, why),
         }

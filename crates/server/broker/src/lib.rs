@@ -44,6 +44,7 @@ mod founding;
 mod last_heard;
 mod link_watch;
 mod log_thread;
+mod lost_connections;
 mod mailbox;
 mod maintenance;
 mod node_client;
