@@ -59,7 +59,6 @@ mod pools;
 mod quick_writes;
 mod read_ahead;
 mod read_through;
-mod replay_turns;
 mod run_queue;
 mod saturation;
 mod security;

@@ -1,4 +1,4 @@
-//! Acts on a full link: a host spreads its leads, and uploads and replays give way.
+//! Acts on a full link: a host spreads its leads, and uploads give way.
 //!
 //! Invariant: uploads give way only while most of every log that this broker leads is free.
 
@@ -19,14 +19,10 @@ const UPLOADS_GIVE_WAY_BELOW: f32 = 0.4;
 pub(crate) async fn watch(node: NodeHandle, uplink: Uplink) {
     loop {
         let gathers = node.view().brokers.get(&node.me).is_some_and(|it| !it.gathers.is_empty());
-        let replays = &node.replay_turns.link;
-        let matters = gathers || uplink.is_in_use() || replays.is_in_use();
+        let matters = gathers || uplink.is_in_use();
         sleep(if matters { LOOK_EVERY } else { REST }).await;
         if matters && node.congestion.is_link_full() {
             node.tell(Event::LinkFull);
-            if replays.is_in_use() {
-                replays.give_way();
-            }
             if uplink.is_in_use() && node.view().fullest_log(node.me) < UPLOADS_GIVE_WAY_BELOW {
                 uplink.give_way();
             }

@@ -10,7 +10,6 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use slab::Slab;
 use tokio::runtime::Handle;
@@ -18,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
-use weir_kafka::{Backend, ConnectionId, Probed, Received, ReplayTurn};
+use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
 use weir_types::{
     Aborted, Batch, BrokerId, CatalogVersion, ColdRecords, Demand, Moment, Offset, PartitionId,
@@ -194,14 +193,6 @@ impl Backend for NodeClient {
 
     fn read_through(&self) -> CatalogVersion {
         self.read_through.version()
-    }
-
-    fn replay_turn(
-        &self,
-        unpaid_bytes: usize,
-        max_wait: Duration,
-    ) -> impl Future<Output = ReplayTurn> {
-        self.shared.node.replay_turns.take(unpaid_bytes, max_wait)
     }
 
     fn read_cold(

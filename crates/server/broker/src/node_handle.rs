@@ -14,7 +14,6 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 use crate::clock::Clock;
 use crate::congestion::Congestion;
 use crate::mailbox::Mailbox;
-use crate::replay_turns::ReplayTurns;
 use crate::versions::Versions;
 
 /// Less than the second that Kubernetes gives a probe.
@@ -30,7 +29,6 @@ pub(crate) struct NodeHandle {
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
     pub congestion: Congestion,
-    pub replay_turns: ReplayTurns,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// The second is for clients whose zone is known, and so counts stand-ins too.
@@ -75,7 +73,6 @@ impl NodeHandle {
             views,
             versions,
             congestion,
-            replay_turns: ReplayTurns::default(),
             probed,
             silent_leader_replaced,
             listens,

@@ -17,18 +17,6 @@ use crate::received::Received;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// What a fetch of a connection that reads history may have.
-#[derive(Clone, Copy, Debug)]
-pub struct ReplayTurn {
-    pub most_bytes: usize,
-    /// What the connection's next fetch must pay for, besides this one's response.
-    pub unpaid_bytes: usize,
-}
-
-impl ReplayTurn {
-    pub const FREE: Self = Self { most_bytes: usize::MAX, unpaid_bytes: 0 };
-}
-
 /// What was found at another broker's port for clients. The later, the likelier it is to serve them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Probed {
@@ -109,16 +97,6 @@ pub trait Backend: 'static {
     /// not to have come before the given time.
     fn received(&self, _not_before: Option<Instant>) -> Received {
         Received { seen: self.view().catalog.version(), at: Some(Instant::now()) }
-    }
-
-    /// While the broker's link is full, waits for about `max_wait` at most. The connection has been sent
-    /// `unpaid_bytes` of history since its last turn.
-    fn replay_turn(
-        &self,
-        _unpaid_bytes: usize,
-        _max_wait: Duration,
-    ) -> impl Future<Output = ReplayTurn> {
-        std::future::ready(ReplayTurn::FREE)
     }
 
     /// Whether this thread has just stood still for a moment.

@@ -81,8 +81,6 @@ pub struct FetcherState {
     pub is_at_its_limit: Cell<bool>,
     /// It has had a large response from the bucket, and has not caught up or had one from the tail alone since.
     pub is_replaying: Cell<bool>,
-    /// See [`Backend::replay_turn`](crate::Backend::replay_turn). 0 unless its last response had history.
-    pub unpaid_bytes: Cell<usize>,
     /// When its last fetch was answered.
     pub answered: Cell<Option<Instant>>,
     /// An offset that it has been asking this follower for in vain, and since when.

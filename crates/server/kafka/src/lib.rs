@@ -82,7 +82,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use weir_types::BrokerId;
 
 pub use accounts::{Accounts, Name, Usage};
-pub use backend::{Backend, ConnectionId, Kernel, Probed, ReplayTurn};
+pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
 pub use connection::{Arrival, Role, ThreadWish};
 pub use fairness::{COLD_COPIES_PART, Fairness};

@@ -28,7 +28,7 @@ use crate::call::Call;
 use crate::fetcher::{Part, Positions, Quiet, Served, Session};
 use crate::quirks::reconnecting;
 use crate::response::{Response, hold_until_sent};
-use crate::{Backend, Closed, ReplayTurn};
+use crate::{Backend, Closed};
 
 /// A consumer that is back sooner loses little by a short response.
 const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
@@ -52,15 +52,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     // A client may allow its fetch little more than that, so a quota's hold is part of it.
     let max_wait = held_since.map_or(max_wait, |since| max_wait.saturating_sub(began - since));
-    let turn = match call.client.fetcher.unpaid_bytes.take() {
-        0 => ReplayTurn::FREE,
-        unpaid => {
-            let wait = max_wait.min(timing::LONGEST_FETCH_WAIT);
-            Box::pin(call.wire.backend.replay_turn(unpaid, wait)).await
-        }
-    };
     let room = call.account.for_response().min(call.client.account().largest_fetch());
-    let room = room.min(turn.most_bytes);
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());
     let reader_rack = ReaderRack::of(&view, me, rack.as_deref());
@@ -143,9 +135,6 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     continuity::withhold_mismatches(call, &mut parts);
     let (taken, took) = (record_bytes(&parts), began.elapsed());
     let cold_bytes: usize = served(&parts).map(|it| it.cold_bytes).sum();
-    if cold_bytes > 0 {
-        call.client.fetcher.unpaid_bytes.set(turn.unpaid_bytes + cold_bytes);
-    }
     let is_from_the_tail = taken > 0 && cold_bytes == 0;
     let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
     let goes_on = || !is_from_the_tail && served(&parts).any(Served::is_behind);

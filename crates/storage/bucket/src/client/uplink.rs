@@ -51,24 +51,15 @@ impl Uplink {
         }
     }
 
-    pub fn is_limited(&self) -> bool {
-        self.state().limit(Instant::now()).is_some()
-    }
-
     /// Returns the piece once it may go.
     pub(super) async fn pass(self, piece: Bytes) -> Bytes {
-        self.admit(piece.len()).await;
-        piece
-    }
-
-    /// Ready once so many bytes may go.
-    pub async fn admit(&self, bytes: usize) {
-        let turn = self.state().book(Instant::now(), bytes);
+        let turn = self.state().book(Instant::now(), piece.len());
         if let Some(turn) = turn.filter(|&turn| turn > Instant::now()) {
             sleep_until(turn).await;
         }
         let (now, mut state) = (Instant::now(), self.state());
-        state.sent = Some((now, state.rate(now) + bytes as f64 / SETTLES_IN.as_secs_f64()));
+        state.sent = Some((now, state.rate(now) + piece.len() as f64 / SETTLES_IN.as_secs_f64()));
+        piece
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
