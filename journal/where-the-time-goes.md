@@ -6,7 +6,7 @@
 2. How near to full size do they carry the main job, and where does an acknowledgement's time go there? That takes nine brokers, and enough generators and stores not to be the limit.
 3. What breaks first under more load, keyed producers, many connections, a hot partition, a storm of replays, the loss of a zone and a power cut? The same machines answer that.
 4. Why did p99 double from 9 brokers to 27, why were there gaps of 8 s after a zone returned, and why were consumers 8 s behind on 27? The first and the last take 27 brokers.
-5. Do the day's changes help, and do the three fixes below work? That takes the machines of the second question again.
+5. Do the day's changes help, and do the fixes below work? That takes the machines of the second question again.
 
 ## The machines
 
@@ -156,3 +156,28 @@ At `peak` on 27 brokers the generators' full tunnels made a bare round trip take
 
 **Why there were gaps of 8 s after a zone returned.** The guess was right. Five seconds after the rack was back, a generator's sockets to it showed `backoff:6`, with a retransmission timeout of 13.6 to 14.3 s.
 So TCP would next try about 28 s after the loss, which is when the earlier gaps ended. This build gave the rack its busy leads back only after 30 s, and had no gap.
+
+## Two fixes, and one that failed
+
+Each pair is one run before and one after.
+
+| | before | after |
+|---|---|---|
+| the longest wait for an acknowledgement when all nine brokers lose power, and start again a second later | 30.1 s | 3.8 s |
+| the same when a broker is killed, and 3,000 producers log in elsewhere | 6.3 s | 2.0 s |
+| processor time on the threads for logins, for each connection | 2.5 ms | 1.5 ms |
+| ack p99 beside 400 replays | 2.0 s | 2.0 s |
+
+**Dead connections.** A producer with five requests in flight sends nothing more. So it never meets the reset that a rebooted kernel would give it, and waits out its 30 s.
+The broker now keeps both ends of each connection in a file, and its next process sends one SYN along each. The client's kernel answers with an ACK, and the broker's resets that. It needs no raw socket and no privilege.
+The two runs were on different machines, and the leaders were back after 5.6 s in the first and 2.9 s in the second. All 159 million reads of the second matched.
+Holding leads back does not help when every broker was lost, and the other brokers cannot know a client's port. Renaming a draft over the file was built first, and dropped, because a copy of a live folder would trip over the draft.
+It was not tried through a NAT or a cloud's firewall. If one drops the SYN, clients wait as they did before.
+
+**Logins.** PLAIN ran PBKDF2 for every connection, two at a time. A broker now remembers a keyed hash of each password that has satisfied a verifier. It looks there only once it has a turn to hash, so wrong guesses are no faster than before.
+That gains nothing with SCRAM, or where every client has a user of its own. The remaining 1.5 ms is the handshake and whatever else those threads do, and was not looked into.
+
+**Replays on a full link: not cured.** We had their fetches take turns, at a rate that falls with each sign of a full link, as uploads do. Responses were cut to 1 MiB in turn, and to 64 KiB for a fetch that found none within its wait.
+On the machines nothing changed, and a bare round trip still took 244 ms at p99. We did not find out whether the sign was ever given, since it needs unsent bytes in two peers' sockets.
+Two faults are known. Over a third of the bytes were served from the log and not the bucket, and those took no turns. And in simulated time the rate settled at two fifths of what the link could spare, which fails the trial's own test.
+It is in the history, with its revert. A next attempt should pace every reader that is far behind, and go by the peers' round trips. Until then only quotas and `cold.bandwidth` bound a replay's share of a link.
