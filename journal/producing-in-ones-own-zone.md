@@ -62,6 +62,9 @@ Two cures were not built.
 - **The chaos run broke one claim of 66, twice:** every gap was excused. A client in a zone can go to a stand-in and back with no batch stored there, so its gaps are always excused twice, and the probe sent each only once.
   To call them out of order at once would make librdkafka write duplicates. So the rule stayed, and where clients are in a zone the probe now sends its gap three times.
   The next run, of 17 faults, held all 66.
+- **A deposed leader passed transactions' batches around its successor's gate.** They were in its queue already, so they went in an ordinary block, and a late one could have joined the next transaction.
+  A second reader found that in the code, and a unit test shows it. They are now refused.
+- **Any client id with a field `zone=` changed its producer's rules,** though no broker had that rack. Now only a rack's name does.
 - **We feared that clients would ignore a stand-in without a new epoch.** They ignore only a *hint* in the same epoch, and then read Metadata. So the epoch stays the true leader's.
 
 ## Leaving the follower's bytes out of its append

@@ -238,14 +238,19 @@ impl Client {
     /// Whether it may have been told that this broker leads a shard which it follows.
     #[inline]
     pub fn is_in_this_zone(&self, wire: &Wire<impl Backend>) -> bool {
-        self.whereabouts(|it| it.is_known() && it.is_beside(&wire.backend.view(), wire.config.me))
+        self.whereabouts(|it| {
+            it.zone.is_some() && it.is_beside(&wire.backend.view(), wire.config.me)
+        })
+    }
+
+    #[inline]
+    pub fn may_have_stand_ins(&self, wire: &Wire<impl Backend>) -> bool {
+        self.whereabouts(|it| it.zone.is_some() && it.may_have_stand_ins(&wire.backend.view()))
     }
 
     #[inline]
     pub fn via(&self, wire: &Wire<impl Backend>) -> Via {
-        let may_move = self.whereabouts(|it| it.is_known())
-            && wire.backend.view().catalog.cluster_version().has_proxies();
-        if may_move { Via::broker(wire.config.me) } else { Via::default() }
+        if self.may_have_stand_ins(wire) { Via::broker(wire.config.me) } else { Via::default() }
     }
 
     /// Whose share of the cold reader it takes.

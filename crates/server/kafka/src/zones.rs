@@ -27,15 +27,15 @@ impl<'a> Whereabouts<'a> {
         Self { listener, zone: named.or(listener.rack.as_deref()) }
     }
 
-    #[inline]
-    pub fn is_known(self) -> bool {
-        self.zone.is_some()
+    /// Whether the client may be told that some follower leads. A word that is no broker's rack changes nothing.
+    pub fn may_have_stand_ins(self, view: &View) -> bool {
+        view.catalog.brokers().keys().any(|&broker| self.is_beside(view, broker))
     }
 
     /// Whether the client may have been told that this broker leads a shard which it follows.
     #[inline]
     pub fn is_beside(self, view: &View, broker: BrokerId) -> bool {
-        self.is_known()
+        self.zone.is_some()
             && self.zone == view.rack(broker)
             && view.catalog.cluster_version().has_proxies()
     }

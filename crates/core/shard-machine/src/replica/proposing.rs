@@ -69,7 +69,7 @@ impl ShardReplica {
     pub fn withdraw(&mut self, turn: &mut Turn, requests: &BTreeSet<Ticket>) {
         let is_abandoned = |slot: &ReplySlot| requests.contains(&slot.request());
         turn.out.refuse(self.proposal_queue.withdraw(turn.now, is_abandoned), Refusal::QueueFull);
-        self.standing_in.proxy.withdraw(turn, requests);
+        self.standing_in.withdraw(turn, requests);
         for write in self.leader.iter_mut().flat_map(|it| it.transactions.withdraw(is_abandoned)) {
             write.refuse(turn.out, Err(Refusal::QueueFull));
         }

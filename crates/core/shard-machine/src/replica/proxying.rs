@@ -3,13 +3,13 @@
 //! They wait in the proposal queue, like a leader's. So they keep their order whoever leads by the time that they
 //! leave it, and an election costs them only its time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use weir_machine::interface::proxy::ProxyMessage;
 use weir_machine::interface::shard_event::Produce;
 use weir_machine::{Leader, Refusal, WriteTimes};
 use weir_shard::LeftOut;
-use weir_types::{BrokerId, CatalogVersion, Moment, Term, Transactor};
+use weir_types::{BrokerId, CatalogVersion, Moment, Term, Ticket, Transactor};
 
 use super::ShardReplica;
 use super::proposing::WAIT_FOR_A_LEADER;
@@ -33,6 +33,16 @@ impl StandingIn {
 
     pub fn has_queued(&self) -> bool {
         self.routed_by.is_some()
+    }
+
+    pub fn withdraw(&mut self, turn: &mut Turn, requests: &BTreeSet<Ticket>) {
+        self.proxy.withdraw(turn, requests);
+        for write in std::mem::take(&mut self.transactional) {
+            match requests.contains(&write.2.batches[0].2.request()) {
+                true => turn.out.refuse(write.2.into_slots(), Refusal::QueueFull),
+                false => self.transactional.push_back(write),
+            }
+        }
     }
 }
 

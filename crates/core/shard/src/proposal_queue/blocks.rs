@@ -26,7 +26,7 @@ pub struct Block<T> {
 
 /// The batches that were left out of a block.
 pub struct LeftOut<T> {
-    /// Their clients mean to write to the leader itself.
+    /// Their clients mean to write to the leader itself, or they must pass its gate.
     pub for_the_leader: Vec<T>,
     pub behind_refusals: Vec<T>,
 }
@@ -63,7 +63,8 @@ impl<T> ProposalQueue<T> {
             next.batch.flow() == flow && (size == 0 || size + next.size() <= ENTRY_BYTES)
         }) {
             size += next.size();
-            if !next.batch.may_be_proxied() {
+            // A transaction's batch has passed this broker's gate, which has known of no abort since it led.
+            if !next.batch.may_be_proxied() || next.batch.view().is_transactional() {
                 left_out.for_the_leader.push(self.refuse(now, next));
                 continue;
             }
@@ -165,6 +166,18 @@ mod tests {
             Unpacked::from_block(&block.data, block.flow).unwrap();
         let expected = [0, 1, 2].map(|first| (PartitionId::default(), scan(first, false)));
         assert_eq!((&batches[..], frame.is_some()), (&expected[..], true));
+    }
+
+    #[test]
+    fn a_deposed_leader_passes_no_batch_of_a_transaction_around_its_successors_gate() {
+        let sequence = Sequence { producer: ProducerId(8), epoch: 0, first: 0 };
+        let builder = BatchBuilder::default().sequence(sequence).transactional();
+        let mut gated = builder.record(Timestamp(5), b"aborted by now").build();
+        gated.set_may_be_proxied(true);
+        let mut queue = ProposalQueue::default();
+        queue.push(Moment::START, PartitionId::default(), gated, -1).unwrap();
+        let (block, left_out) = block(&mut queue, &[]);
+        assert_eq!((block.batches.len(), left_out.for_the_leader), (0, vec![-1]));
     }
 
     #[test]

@@ -523,7 +523,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 &self.wire.backend,
                 api,
                 profile,
-                || self.client.whereabouts(|it| it.is_known()),
+                || self.client.may_have_stand_ins(self.wire),
                 self.turn_began,
             );
             if matches!(api, Api::Metadata | Api::FindCoordinator) {
