@@ -48,7 +48,7 @@ Each run measured 20 s, after 40 to 50 s that wrote the history. Every acknowled
 
 **How the least is counted.** An acknowledgement needs half the linger, a round trip from the client, one to a follower, and one synced write. On the idle machines that is 6.3 ms at p50, and about 11 ms at p99.
 The rows above use the round trips and writes that were measured in each run, by a bare echo beside the load. For p99 the slower round trip is taken at its p99, and the rest at p50.
-The third's p99 is the median generator's. The host took 2.7 of one generator's 4 cores, and its records waited for 14 s before they were sent. The runs with 300 producers had their logs on a loop device, which made writes three times as slow.
+The third's p99 is the median generator's. One generator's records waited for 14 s before they were sent, for a reason that [the second table](#the-second-table) gives. The runs with 300 producers had their logs on a loop device, which made writes three times as slow.
 
 Each phase, in ms. The last three columns are the p99 of the median machine, of the machine at 90%, and of the last.
 
@@ -116,6 +116,54 @@ The brokers' percentiles are read off histograms, whose last bound is 5 s. *The 
 - **A quarter to a third of the time in the broker is neither queue nor commit.** A gathered leader's one shard thread was 69% busy.
 - **The last machine is the one whose host took most.** In each of the six runs, the broker with the worst p99 inside it had lost 2.3 to 3.3 cores. It had no more work than other leaders.
 - **The worst seconds, of 0.5 to 1.8 s, follow a lead's move.** Every producer then logs in at the new leader.
+
+## The second table
+
+This is `599e5975` with the two fixes below, on other machines of the same sizes. It has the subscriptions that outlast a fetch and the changes to the produce path, but none that came later. `8f29153f` ran the tenth again on the same machines, straight after it.
+
+| | a tenth | the same on `8f29153f` | a third |
+|---|---|---|---|
+| MB/s acknowledged | 100 | 100 | 328 of 330 |
+| MB/s replayed | 227 | 222 | 626 |
+| ack p50, and the least, ms | 16.5 and 9.7 | 19.2 and 10.8 | 45 and 14 |
+| ack p99, and the least, ms | 61 and 25 | 62 and 25 | 338 and 75, at the median generator |
+| brokers' cores | 22.9 | 28.1 | 32.0 |
+| a broker's cores for shards | 0.77 | 0.88 | 0.87 |
+| for consumers | 0.39 | 0.68 | 0.57 |
+| for sealing | 0.51 | 0.54 | 0.86 |
+| for producers | 0.31 | 0.25 | 0.47 |
+| for logins | 0.13 | 0.30 | 0.12 |
+| of its eight cores: the tunnels | 1.07 | 1.01 | 1.14 |
+| taken by the host | 0.74 | 0.84 | 0.86 |
+| idle | 3.01 | 2.55 | 2.02 |
+| the share of time in which the disk was busy | 34% | 32% | 24% |
+| leads moved while it measured | 2 | 2 | 6 |
+
+| a tenth, ms | mean | p50 | p99 | median | 90% | last |
+|---|---|---|---|---|---|---|
+| **the whole acknowledgement** | | 16.5 | 61.0 | 50.6 | 56.1 | 101 |
+| unsent | | 3.0 | 15.3 | 11.8 | 15.0 | 27.7 |
+| of that, the generator's lag | | 0.2 | 7.0 | 1.9 | 7.8 | 20.3 |
+| from sending to the answer | | 13.5 | 50.1 | 41.8 | 53.3 | 80.5 |
+| of that, a bare round trip from a generator | 3.8 | 2.7 | 17.9 | 13.5 | 23.7 | 42.9 |
+| **in the broker** | 10.9 | 9.4 | 33.7 | 29.6 | 42.3 | 43.8 |
+| in the socket | 0.9 | 0.7 | 3.9 | 3.7 | 4.7 | 4.8 |
+| in the shard's queue | 0.3 | 0.1 | 3.1 | 2.8 | 3.8 | 4.0 |
+| commit | 7.4 | 6.6 | 23.2 | 23.2 | 26.3 | 28.9 |
+| of that, one disk's write | 1.8 | 1.2 | 9.7 | 9.7 | 11.9 | 13.1 |
+| of that, a bare round trip between brokers | 4.1 | 3.3 | 13.7 | 12.7 | 15.7 | 16.8 |
+| the rest, which was 3.2 on `8f29153f` | 2.3 | | | | | |
+| **sealing:** from a cut until its range is uploaded | 7,700 | | | | | |
+| **replay:** a fetch of history | 24.9 | 13.7 | 212 | 209 | 218 | 225 |
+
+**At a tenth the brokers need about a fifth fewer cores, and p99 has not moved. At a third nothing has changed.** These are single runs, and `8f29153f` itself took 22.9 cores in the first table, where its leads stayed gathered.
+The last broker at a third had again lost the most to its host, 2.8 cores.
+
+**The third's p99 over all records is 6.3 s, and was 9.5.** We first blamed a generator whose host took its cores, but this time none lost more than 0.8.
+The slow generator had the same producer in both runs: the one with the hottest of the compressed partitions, about 5 MB/s. Five batches of 16 KB for each round trip of 38 ms carry no more than that. So by arithmetic it is the client's window.
+
+**What stands in the way.** The median acknowledgement is within twice the least at a tenth, and p99 is 2.4 times it. A bare round trip between these machines has a p99 of 14 ms, so they cannot show the target of 10 ms.
+In Weir, the work for each batch and partition keeps a broker at 4 to 10 MB/s a core, and its busy threads queue for a processor about as long as they run.
 
 ## At the limits
 
