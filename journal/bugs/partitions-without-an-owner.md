@@ -8,4 +8,4 @@
 
 **Test.** `a_group_rebalances_for_partitions_that_were_added_under_any_coordinator`
 
-**Cost.** A group whose assignor leaves partitions out rebalances once for each coordinator or static restart.
+**Cost.** A group whose assignor leaves partitions out rebalances once, and again at each static restart. A new coordinator goes by a stored hash of the finding, but only for the assignment that it was stored with.

@@ -62,6 +62,7 @@ pub(crate) struct ClassicGroup {
     next_topic: Option<TopicId>,
     last_look: Option<LastLook>,
     /// What an earlier coordinator has stored. It stands in for the last look until this one's first.
+    /// The assignment that it was stored with may have healed it, so it says nothing of a later one.
     tried_finding: Option<u64>,
     /// The version of the topics at which its [`Self::interrupted`] partitions were last seen to.
     pub places_kept_at: Option<CatalogVersion>,

@@ -49,7 +49,7 @@ impl ClassicGroup {
                 return Err(GroupRefusal::RebalanceInProgress);
             }
             self.assign(&sync.assignments, topics, room)?;
-            self.phase = Phase::Stable;
+            (self.phase, self.tried_finding) = (Phase::Stable, None);
             self.members.change(&sync.caller.member, |it| it.delay_in_assigning = Delay::default());
             self.save(now, out);
         }

@@ -82,6 +82,19 @@ fn partitions_that_an_assignor_leaves_out_cost_no_rebalance_at_a_new_coordinator
 }
 
 #[test]
+fn a_finding_that_was_healed_is_news_if_it_returns_at_a_new_coordinator() {
+    let mut stage = with_scans(4);
+    stage.coordinator.set_version(ClusterVersion::SEVENTH);
+    let member = take(&mut stage, newcomer(), 3);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    let member = take(&mut stage, again(&member), 4);
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    stage.fail_over();
+    let member = take(&mut stage, again(&member), 3);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+}
+
+#[test]
 fn the_status_names_a_group_whose_rebalance_left_partitions_unread() {
     let mut stage = with_scans(4);
     let mut member = take(&mut stage, newcomer(), 3);
