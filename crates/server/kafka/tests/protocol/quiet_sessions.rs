@@ -11,7 +11,8 @@ use weir_access::{Operation, Permission, ResourceKind};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
 use weir_node::{
-    Fetch, FetchPartition, Fetched, QuietPartition, Records, Refusal, Reply, Request, Subscription,
+    Fetch, FetchPartition, Fetched, Isolation, QuietPartition, Records, Refusal, Reply, Request,
+    Subscription,
 };
 use weir_types::{BrokerId, Offset, PartitionId, Term, UNSEALED_OFFSET_LIMIT, marker_before};
 
@@ -31,6 +32,8 @@ struct Shards {
     fake: Fake,
     /// Each partition's start and end. Offsets below 50 are in the bucket.
     bounds: [(u64, u64); 4],
+    /// What those were at its last answer.
+    told: [(u64, u64); 4],
     subscriptions: Vec<(Arc<()>, u64, BTreeMap<PartitionId, QuietPartition>)>,
     last: Fetch,
     /// What an idle session's client takes for the leader epoch.
@@ -44,6 +47,7 @@ impl Shards {
         Self {
             fake: fake.clone(),
             bounds: [(10, 90); 4],
+            told: [(10, 90); 4],
             subscriptions,
             last,
             epoch: TERM.0 as i32,
@@ -64,7 +68,7 @@ impl Shards {
 
     fn answer(&mut self, fetch: &Fetch) -> Reply {
         let mut results = Vec::from_iter(fetch.partitions.iter().map(|it| self.read(it)));
-        let mut quiet = Vec::new();
+        let (mut quiet, told) = (Vec::new(), std::mem::replace(&mut self.told, self.bounds));
         for asked in &fetch.subscriptions {
             let known = self.subscriptions.iter().position(|it| Arc::ptr_eq(&it.0, &asked.token));
             let (_, epoch, mut all) =
@@ -75,9 +79,12 @@ impl Shards {
             }
             asked.removed.iter().for_each(|id| assert!(all.remove(id).is_some()));
             for it in &asked.added {
-                let was = all.insert(it.wanted.partition, *it);
-                assert!(was.is_none_or(|was| was.wanted.offset < it.wanted.offset));
+                let QuietPartition { wanted, start, place } = *it;
+                assert_eq!((start.0, wanted.offset.0), told[wanted.partition.index as usize]);
+                let was = all.insert(wanted.partition, *it);
+                assert!(was.is_none_or(|it| it.place == place && it.wanted.offset < wanted.offset));
             }
+            assert!(!fetch.partitions.iter().any(|it| all.contains_key(&it.partition)));
             quiet.extend(all.values().copied());
             self.subscriptions.push((asked.token.clone(), asked.epoch, all));
         }
@@ -203,6 +210,52 @@ async fn a_client_that_does_not_move_past_a_quiet_partitions_records_gets_them_a
         let response = shards.call(&mut client, &in_session(id, epoch, named)).await;
         assert_eq!(said(&response), [(2, 0, 91, batch_at(90, 1))]);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quiet_partition_is_taken_back_unless_its_client_moves_once_and_to_a_stable_end() {
+    let cases: [(_, &[_], _); 5] = [
+        (91, &[(2, 91)], true),
+        (90, &[(2, 91)], false),
+        (91, &[(2, 92)], false),
+        (91, &[(2, 91), (2, 91)], false),
+        (91, &[(2, 91), (2, 89)], false),
+    ];
+    for (stable, moves, stays) in cases {
+        let fake = Fake::new();
+        let (mut shards, mut client) = (Shards::behind(&fake), Client::of(&fake));
+        shards.epoch = -1;
+        let next = shards.quiet_session(&mut client).await;
+        shards.bounds[2].1 = 91;
+        client.send(&next, 12).await;
+        let (Request::Fetch(asked), reply) = fake.next().await else { panic!() };
+        let Reply::FetchedWithNews(mut results, places) = shards.answer(&asked) else { panic!() };
+        let isolation = Isolation { stable: Offset(stable), ..Isolation::default() };
+        results[0].as_mut().unwrap().isolation = Some(Box::new(isolation));
+        reply.send(Reply::FetchedWithNews(results, places)).unwrap();
+        assert_eq!(said(&client.receive().await), [(2, 0, 91, batch_at(90, 1))]);
+
+        shards.call(&mut client, &in_session(next.session_id, 11, moves)).await;
+        let named = Vec::from_iter(shards.last.partitions.iter().map(|it| it.offset.0 as i64));
+        let wanted = moves.last().map(|it| it.1).filter(|_| !stays);
+        assert_eq!(named, Vec::from_iter(wanted), "{stable} {moves:?}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_partition_that_has_just_moved_in_its_subscription_hears_of_a_revoked_acl() {
+    let fake = Fake::new();
+    let mut client = logged_in(&fake, "van").await;
+    add(&fake, Permission::Allow, READING);
+    let mut shards = Shards::behind(&fake);
+    shards.epoch = -1;
+    let next = shards.quiet_session(&mut client).await;
+    shards.bounds[2].1 = 91;
+    assert_eq!(said(&shards.call(&mut client, &next).await), [(2, 0, 91, batch_at(90, 1))]);
+    shards.bounds[2].1 = 92;
+    add(&fake, Permission::Deny, READING);
+    let response = shards.call(&mut client, &in_session(next.session_id, 11, &[(2, 91)])).await;
+    assert_eq!(said(&response), [0, 1, 2, 3].map(|index| (index, 29, -1, Default::default())));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
