@@ -152,7 +152,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Spreading a lost broker's load, and relieving one that is behind](spreading-a-lost-brokers-load.md). More shards and wider placement, against moving partitions.
 - [Short of processors](short-of-processors.md). Acknowledgements are timed from the socket, and what did not cause the wait.
 - [Restarts that stock clients do not notice](restarts-that-clients-do-not-notice.md). A stopping leader stays for franz-go.
-- [Telling a full broker from a sick one](full-or-sick.md). Replication goes first on a link, a hot partition's neighbours leave, and a broker that keeps stalling is named.
 - [Thin links](thin-links.md). Uploads give way to entries, and a host with a full link spreads its leads.
 - [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
 - [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.

@@ -34,7 +34,6 @@ mod lockstep;
 mod node;
 mod peer_table;
 mod planner;
-mod returns;
 mod router;
 mod scrubber;
 

@@ -15,7 +15,7 @@
 //! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_leaders`, `silent_peers` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
-//! | what is nearly used up | `saturation`, `congestion`, `link_watch`, `giving_way`, `stalls` |
+//! | what is nearly used up | `saturation`, `congestion`, `link_watch` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
 //! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
@@ -41,7 +41,6 @@ mod descriptors;
 mod driver;
 mod entry_ticks;
 mod founding;
-mod giving_way;
 mod last_heard;
 mod link_watch;
 mod log_thread;
@@ -69,7 +68,6 @@ mod short_pauses;
 mod silent_leaders;
 mod silent_peers;
 mod socket;
-mod stalls;
 mod status;
 pub mod still_running;
 mod stopping;
