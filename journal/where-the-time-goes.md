@@ -221,6 +221,8 @@ The broker now keeps both ends of each connection in a file, and its next proces
 The two runs were on different machines, and the leaders were back after 5.6 s in the first and 2.9 s in the second. All 159 million reads of the second matched.
 Holding leads back does not help when every broker was lost, and the other brokers cannot know a client's port. Renaming a draft over the file was built first, and dropped, because a copy of a live folder would trip over the draft.
 It was not tried through a NAT or a cloud's firewall. If one drops the SYN, clients wait as they did before.
+A review found that the SYNs delayed an ordinary restart, since each bind searches the closed connections that the kernel still has on that port. The same calls from a script, on a crowded machine, took 0.1 s for 3,000 and 1.6 s for 10,000, and had done 13,605 of 30,000 after 12 s.
+With no such remains, as after a power cut, 30,000 took 0.5 s. So the broker now stops after half a second.
 
 **Logins.** PLAIN ran PBKDF2 for every connection, two at a time. A broker now remembers a keyed hash of each password that has satisfied a verifier. It looks there only once it has a turn to hash, so wrong guesses are no faster than before.
 That gains nothing with SCRAM, or where every client has a user of its own. The remaining 1.5 ms is the handshake and whatever else those threads do, and was not looked into.

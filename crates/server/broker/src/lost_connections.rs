@@ -12,13 +12,16 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 use weir_types::crc32c;
 
 const FILE: &str = "connections";
 const WRITE_EVERY: Duration = Duration::from_secs(1);
+/// Enough for about 30,000 after a power cut. If only the process ended, the kernel has closed them all,
+/// and each bind searches what is left of them, so that 30,000 would keep the port shut for half a minute.
+const RESETS_FOR: Duration = Duration::from_millis(500);
 
 pub(crate) struct ConnectionNotes {
     data_dir: PathBuf,
@@ -78,10 +81,11 @@ impl ConnectionNotes {
     /// Call it before `port` listens, since no other socket can be bound to it afterwards.
     pub fn reset_earlier(&self, port: u16) {
         let mut earlier = self.earlier.lock().expect("a panic ends the process");
-        let lost = earlier.extract_if(.., |ends| ends.broker.port() == port);
-        let told = lost.filter(|&ends| send_syn(ends).is_ok()).count();
+        let lost = Vec::from_iter(earlier.extract_if(.., |ends| ends.broker.port() == port));
+        drop(earlier);
+        let told = send_syns(&lost, RESETS_FOR);
         if told > 0 {
-            tracing::info!(port, "resets the {told} connections that its last process had");
+            tracing::info!(port, "resets {told} connections that its last process had");
         }
     }
 
@@ -111,6 +115,18 @@ fn write(data_dir: &Path, lines: &str) -> io::Result<()> {
     if is_new { File::open(data_dir)?.sync_all() } else { Ok(()) }
 }
 
+/// Returns how many it has sent. It tries at least one.
+fn send_syns(lost: &[Ends], within: Duration) -> usize {
+    let (start, mut sent) = (Instant::now(), 0);
+    for &ends in lost {
+        sent += usize::from(send_syn(ends).is_ok());
+        if start.elapsed() >= within {
+            break;
+        }
+    }
+    sent
+}
+
 /// The socket need not stay, because a kernel resets an ACK that belongs to no connection.
 fn send_syn(Ends { broker, client }: Ends) -> io::Result<()> {
     let socket = Socket::new(Domain::for_address(broker), Type::STREAM, None)?;
@@ -125,6 +141,14 @@ fn send_syn(Ends { broker, client }: Ends) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn resets_end_when_their_time_is_up() {
+        let client = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (broker, client) = ("127.0.0.1:0".parse().unwrap(), client.local_addr().unwrap());
+        let lost = [Ends { broker, client }; 3];
+        assert_eq!([Duration::MAX, Duration::ZERO].map(|it| send_syns(&lost, it)), [3, 1]);
+    }
 
     #[test]
     fn the_next_process_finds_the_connections_that_were_open_to_other_machines() {
