@@ -11,6 +11,6 @@ A group on a shard that lost nothing might be told apart. That was not tried, si
 
 **Fix.** Only the advice is mended. `weir topic trim` says to restart the consumers of each group that is behind the trim. It does not name the group, since DeleteRecords answers with a code alone.
 
-**Tests.** `test_a_trim_that_is_held_back_names_its_cause` failed without the advice. `test_a_group_that_never_used_a_transaction_holds_no_trim_after_a_disaster` is expected to fail.
+**Tests.** `test_a_trim_that_is_held_back_names_its_cause` failed without the advice. A second test was expected to fail. Every restore now holds trims until the operator lifts the hold, so that test has become `test_a_plain_groups_member_holds_no_trim_once_the_hold_of_a_restore_is_lifted`.
 
 **That advice misses a case,** which the independent tester of the fix found. A missing offset counts as 0, so a group that shows no lag can hold a trim in a partition where it never committed. The known issues say to restart each group that has any offset in the topic. The command's message still names only those that are behind.

@@ -820,7 +820,7 @@ def test_a_trim_that_is_held_back_names_its_cause(start_cluster):
     assert "weir status" in said
 
 
-def test_a_group_that_never_used_a_transaction_holds_no_trim_after_a_disaster(start_cluster):
+def test_a_plain_groups_member_holds_no_trim_once_the_hold_of_a_restore_is_lifted(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     wire.create_topic(cluster.bootstrap, "orders")
     weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first\nsecond\nthird")
