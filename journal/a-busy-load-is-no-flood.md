@@ -64,6 +64,16 @@ A standing queue later got 4 ms of slack for its first 3 s. Where commits took l
 In the window's own model, with `peak`'s weight for a shard and commits of 5 ms, 226 MB still waited 2.7 s after a hiccup of 0.3 s. Now nothing does, with commits of up to 8 ms.
 
 **A load keeps room for 1.25 times the rate at which it last kept up for a second.** That holds for 20 s, in which probes learn the slower commit. It widens no window beyond 1 MiB, so it cannot feed on its own queue.
-The price is that a link which falls below a steady load's rate has that much ahead of a light batch for those 20 s. A load that has never kept up has no such rate. No cluster was timed with this rule.
+The price is that a link which falls below a steady load's rate keeps its whole window ahead of a light batch for those 20 s. A load that has never kept up has no such rate. No cluster was timed with this rule.
+
+A review measured that price, with the window alone in front of a modelled link. These are the longest waits at the link from 4 to 19 s after it slowed.
+
+| load | link | window | without the rule | with it | if it kept at most 1 MiB |
+|---|---|---|---|---|---|
+| 100 MB/s, evenly | 60 MB/s | 1.2 MB | 4 ms | 23 ms | 23 ms |
+| 100 MB/s, in bursts of 1 MB | 60 MB/s | 9.4 MB | 4 ms | 124 ms | 23 ms |
+| 100 MB/s, in bursts of 1 MB | 12.5 MB/s | 9.4 MB | 13 ms | 1,005 ms | 112 ms |
+
+That cap was not adopted, since a load that needs more than 1 MiB in flight would again fall behind for good. No cluster was timed with it either.
 
 Letting the least time to commit jump to a slow probe's was rejected, by reasoning. Once every shard is narrowed the machine is idle, and probes are quick again.
