@@ -77,3 +77,5 @@ A review measured that price, with the window alone in front of a modelled link.
 That cap was not adopted, since a load that needs more than 1 MiB in flight would again fall behind for good. No cluster was timed with it either.
 
 Letting the least time to commit jump to a slow probe's was rejected, by reasoning. Once every shard is narrowed the machine is idle, and probes are quick again.
+
+**So the rule was taken out again.** It made a light producer's wait on a slowed link up to 77 times as long, an older test had to be shortened for it, and no cluster had shown its gain. Commit 87bcda7b has it. The collapse is a known issue, and the capped form is the next to time.

@@ -24,11 +24,6 @@ const QUEUE_STANDS_AFTER: Duration = Duration::from_millis(100);
 /// it has more.
 const CATCH_UP_SLACK: Duration = Duration::from_millis(4);
 const CATCHES_UP_WITHIN: Duration = Duration::from_secs(3);
-/// Commits may be slower still, whatever the window is. So a load keeps room for this many times the rate at which
-/// it last kept up. A flood gains nothing by that, unless the shard could hardly take what came before it.
-const CATCH_UP_RATE: f64 = 1.25;
-const RATE_MEASURED_OVER: Duration = Duration::from_secs(1);
-const RATE_HOLDS_FOR: Duration = Duration::from_secs(20);
 const MOST: f64 = (16 << 20) as f64;
 /// Entries of this part of the window keep every stage at work on one.
 const ENTRIES_IN_A_WINDOW: f64 = 3.0;
@@ -53,10 +48,6 @@ pub struct Window {
     /// How many have committed since then.
     probes: u32,
     keeps_up_until: Moment,
-    /// The weight that has committed since then, with no queue standing.
-    kept_up: (Moment, usize),
-    /// Weight a second.
-    steady_rate: f64,
 }
 
 /// One entry's place in the window.
@@ -75,8 +66,6 @@ impl Default for Window {
             probe_at: Moment::START,
             probes: 0,
             keeps_up_until: Moment::START,
-            kept_up: (Moment::START, 0),
-            steady_rate: 0.0,
         }
     }
 }
@@ -130,7 +119,6 @@ impl Window {
 
     pub fn committed(&mut self, now: Moment, share: WindowShare, took: Duration) {
         self.in_flight -= share.weight;
-        self.measure_the_rate(now, share.weight);
         let Some(base) = self.base.or(share.is_probe.then_some(took)) else { return };
         // One with others behind it may have been sent and written together with them.
         if share.is_probe && self.in_flight == 0 {
@@ -145,23 +133,9 @@ impl Window {
             };
             let target = base + slack.max(base / 4);
             let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
-            let needed = CATCH_UP_RATE * self.steady_rate * took.as_secs_f64();
+            self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
             let least = if now < self.keeps_up_until { AMPLE } else { LEAST };
-            let least = needed.clamp(least, self.size.max(AMPLE));
-            self.size = (self.size * (1.0 + off_target * part.min(1.0) / 2.0)).clamp(least, MOST);
-        }
-    }
-
-    fn measure_the_rate(&mut self, now: Moment, weight: usize) {
-        let (since, so_far) = (self.kept_up.0, self.kept_up.1 + weight);
-        self.kept_up = (now, 0);
-        if now >= self.keeps_up_until + RATE_HOLDS_FOR {
-            self.steady_rate = 0.0;
-        } else if now < self.keeps_up_until {
-            match now - since >= RATE_MEASURED_OVER {
-                true => self.steady_rate = so_far as f64 / (now - since).as_secs_f64(),
-                false => self.kept_up = (since, so_far),
-            }
+            self.size = self.size.clamp(least, MOST);
         }
     }
 
@@ -242,9 +216,8 @@ mod tests {
         window.caught_up(now);
         let (ample, slow) = (window.room(now), Duration::from_millis(10));
         assert!(ample > 256 << 10);
-        // It keeps up too briefly to have a steady rate.
-        for (keeps_up, commits) in [(true, 90), (false, 350)] {
-            for _ in 0..commits {
+        for keeps_up in [true, false] {
+            for _ in 0..350 {
                 assert!(!keeps_up || window.room(now) == ample);
                 let share = window.proposed(now, window.room(now), window.room(now));
                 if keeps_up {
@@ -257,22 +230,21 @@ mod tests {
         assert!(window.size <= LEAST);
     }
 
-    /// A load of `rate` a millisecond, whose commits soon take `usual` ms whatever the window is, since other shards
-    /// keep the same threads busy. It meets a hiccup after `calm` ms. Returns what still waits at the `end`.
-    fn after_a_hiccup(rate: usize, usual: u64, calm: u64, end: u64) -> usize {
+    /// Its commits take 2 ms whatever the window is, since other shards keep the same threads busy.
+    #[test]
+    fn a_steady_load_catches_up_after_a_hiccup_though_an_idle_shards_commits_were_much_quicker() {
         let (mut window, mut flying) = (Window::default(), VecDeque::new());
         let (ms, start) = (Duration::from_millis, Moment::START + Duration::from_secs(10));
         let probe = window.proposed(start, PROBE, PROBE);
         window.committed(start, probe, Duration::from_micros(300));
-        let (mut waiting, hiccup) = (0, start + ms(calm)..start + ms(calm + 300));
-        for now in (0..end).map(|it| start + ms(it)) {
+        let (mut waiting, hiccup) = (0, start + ms(1000)..start + ms(1300));
+        for now in (0..2000).map(|it| start + ms(it)) {
             while let Some((share, proposed)) = flying.pop_front_if(|it: &mut (_, Moment)| {
-                let usual = if now < start + ms(100) { 2 } else { usual };
-                now - it.1 >= ms(if hiccup.contains(&now) { 30 } else { usual })
+                now - it.1 >= ms(if hiccup.contains(&now) { 30 } else { 2 })
             }) {
                 window.committed(now, share, now - proposed);
             }
-            waiting += rate;
+            waiting += 150_000;
             while let weight @ 1.. = window.room(now).min(waiting) {
                 flying.push_back((window.proposed(now, weight, weight), now));
                 waiting -= weight;
@@ -281,35 +253,7 @@ mod tests {
                 window.caught_up(now);
             }
         }
-        waiting
-    }
-
-    #[test]
-    fn a_steady_load_catches_up_after_a_hiccup_though_an_idle_shards_commits_were_much_quicker() {
-        assert_eq!(after_a_hiccup(150_000, 2, 1000, 2000), 0);
-        for usual in [5, 6, 8] {
-            assert_eq!(after_a_hiccup(95_000, usual, 2000, 5000), 0, "commits of {usual} ms");
-        }
-    }
-
-    #[test]
-    fn a_steady_load_that_becomes_a_flood_is_narrowed() {
-        let (mut window, mut now) = (Window::default(), Moment::START);
-        let (link, ms) = (100e6, Duration::from_millis(1));
-        for _ in 0..3000 {
-            let share = window.proposed(now, PROBE, PROBE);
-            window.caught_up(now);
-            now = now + ms;
-            window.committed(now, share, ms);
-        }
-        let end = now + CATCHES_UP_WITHIN + Duration::from_secs(1);
-        while now < end {
-            let (weight, queued) = (window.room(now), window.size / link);
-            let share = window.proposed(now, weight, weight);
-            now = now + Duration::from_secs_f64(weight as f64 / link);
-            window.committed(now, share, ms.max(Duration::from_secs_f64(queued)));
-        }
-        assert!(window.size / link < 0.003, "{} bytes", window.size);
+        assert_eq!(waiting, 0);
     }
 
     #[test]
