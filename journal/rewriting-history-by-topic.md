@@ -142,9 +142,21 @@ A counting allocator put a step of 640,000 extents at 355 MB at most, which is 3
 So the target's step fits a default broker. But a step that did not fit would end its broker again after every restart, so one that needs over a quarter of `memory` is now passed over.
 Six slices of a 16 MiB object were also twelve times the share of the smallest broker, whose objects are now smaller.
 
+## Regrouping starved erasure
+
+We had thought that only erasure could hold regrouping up. But the quicker step wins, and one of regrouping that passes over an index object writes nothing.
+In a simulated run, 116 steps were recorded while a pass of erasure stood still, so erased records stayed beyond their time.
+
+| option | verdict |
+|---|---|
+| Regrouping waits until no pass is due. | Steady trims, or one damaged object, keep a pass due for ever. A purged topic's unrecorded copies would then stay. |
+| Steps conflict only on the same root. | Both often work under one root, and the search for orphans relies on the one number. |
+| During a pass, regrouping waits for a step of erasure between any two of its own. | Chosen. It stores nothing, and holds with two workers. Erasure makes a step at most twice, however long the backlog is, and now tries again at once. |
+
 ## Still weak
 
-- **A long pass of erasure holds its shard's regrouping up,** since its steps are often shorter. Nothing makes them take turns. In the worst of six trials with 60 topics, regrouping won 3 of 27 steps.
+- **A long pass of erasure holds its shard's regrouping up.** Regrouping gets at most every other step, and must still win the race for it. Before that rule, it won 3 of 27 steps in the worst of six trials with 60 topics.
+- **A pass that meets a backlog can take twice as long,** since each step that regrouping wins wastes one of erasure's.
 - **A restore takes the old objects or the new, and does not mix them.** If a copy lacks some of each, it gives up a missing shared object's records though some are in regrouped ones.
 - **A shard has one worker.** It copies at most 250 MB/s by default, and by arithmetic about 130 at a steady 2 s. A step of 17 GB was never run.
 - **A wide step computes for seconds,** 5.5 in the wide run on a busy machine with a debug build.

@@ -15,7 +15,7 @@ use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 use weir_bucket::{Bucket, Found, Pacer, find_unit, has_landed, make_objects, retry, store};
 use weir_catalog::{Catalog, Command};
-use weir_index::{Closed, Extent, ObjectKey, Pace, Policy, ReadFailure, TopicObject};
+use weir_index::{Closed, Erasure, Extent, ObjectKey, Pace, Policy, ReadFailure, TopicObject};
 use weir_types::{LogIndex, ShardId, Timestamp};
 
 use crate::maintenance::find;
@@ -144,6 +144,18 @@ struct Memo {
     found: BTreeSet<ObjectKey>,
     /// Something up to here is lost or damaged, and must not hold up all that is later.
     given_up: LogIndex,
+    /// Where regrouping stands, and the shard's count of steps when it was first seen there.
+    stands: Option<(LogIndex, u32)>,
+}
+
+impl Memo {
+    /// Of two steps that race, the quicker is recorded. So during a pass, erasure has a step between any two of
+    /// regrouping's, whoever makes those. To wait for the end would not do: one pass may follow another for ever.
+    fn has_its_turn(&mut self, erasure: &Erasure) -> bool {
+        self.stands.take_if(|(at, _)| *at != erasure.regroups_from);
+        let (_, steps) = *self.stands.get_or_insert((erasure.regroups_from, erasure.steps));
+        erasure.pass.is_empty() || erasure.steps > steps
+    }
 }
 
 impl Worker<'_> {
@@ -173,6 +185,9 @@ impl Worker<'_> {
             let Some(now) = self.broker.wall().filter(|_| self.may_run(&archived)) else {
                 return Ok(false);
             };
+            if !memo.has_its_turn(archived.history().erasure(shard)) {
+                return Ok(false);
+            }
             let found = match self.find_unit(&archived, now, shard, memo.given_up).await {
                 Ok(Some(found)) => found,
                 Ok(None) => return Ok(false),

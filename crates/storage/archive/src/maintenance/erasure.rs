@@ -55,7 +55,7 @@ impl Eraser<'_> {
         }
     }
 
-    /// Returns whether it was recorded, and its pass goes on.
+    /// Returns whether the next step is due at once: its pass goes on, or a rival took its number.
     async fn step(&self, shard: ShardId) -> Result<bool, Trouble> {
         let Maintenance { bucket, broker, erasure, replacing_roots, .. } = self.maintenance;
         let archived = self.maintenance.archived_catalog().await;
@@ -76,12 +76,14 @@ impl Eraser<'_> {
         }
 
         let goes_on = erased.step.through < history.recorded_end(shard);
+        let number = erased.step.number;
         let turn = replacing_roots.lock().await;
         let answer = broker.propose(Command::Erase(erased.step)).await;
         drop(turn);
-        match erased.damage {
-            Some(damage) => Err(damage.into()),
-            None => Ok(goes_on && matches!(answer, Some(Ok(_)))),
+        match (erased.damage, answer) {
+            (Some(damage), _) => Err(damage.into()),
+            (None, Some(Ok(_))) => Ok(goes_on),
+            (None, _) => Ok(broker.catalog().history().erasure(shard).steps >= number),
         }
     }
 }

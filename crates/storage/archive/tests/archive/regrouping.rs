@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use weir_archive::{Arrived, Plan, Round, Verification, restore_what_has_arrived, verify};
 use weir_bucket::{Faults, MemoryBucket, sweep};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding};
@@ -122,6 +122,39 @@ async fn steady_erasure_over_a_slow_bucket_neither_starves_regrouping_nor_keeps_
         }
     }
     assert_eq!((behind(&cluster), is_there()), (0, false), "{:?}", cluster.regrouped);
+}
+
+/// Regrouping's steps are the quicker here, and two brokers may both take the shard for their own.
+#[tokio::test(start_paused = true)]
+async fn a_pass_of_erasure_does_not_wait_for_regroupings_backlog() {
+    for workers in [1, 2] {
+        let (mut cluster, partitions) = sealed(4, 243, Duration::ZERO).await;
+        cluster.regrouping.interval = Duration::from_millis(100);
+        let (before, _maintenance) =
+            (read(&cluster, &partitions[2..]).await, cluster.maintenance());
+        let latency = Duration::from_millis(20);
+        let faults = Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() };
+        cluster.bucket.set_faults(faults);
+        let erasure = || cluster.now().history().erasure(SHARD).clone();
+        let until = async |has_pass: bool| {
+            while erasure().pass.is_empty() == has_pass {
+                sleep(latency).await;
+            }
+        };
+        purge(&cluster, "t0");
+        timeout(WINDOW, until(true)).await.unwrap();
+        let _regroupers = Vec::from_iter((0..workers).map(|_| cluster.regrouper()));
+        timeout(WINDOW, until(false)).await.unwrap();
+        let regrouped = cluster.regrouped.lock().unwrap().steps;
+        let erased = u64::from(erasure().steps) - regrouped;
+        assert!((1..=erased).contains(&regrouped), "{regrouped} steps against erasure's {erased}");
+        assert!(behind(&cluster) > 0);
+
+        settle().await;
+        assert_eq!(behind(&cluster), 0);
+        assert!(read(&cluster, &partitions[2..]).await == before);
+        assert_tidy(&cluster).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
