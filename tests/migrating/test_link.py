@@ -155,21 +155,66 @@ def test_a_copy_that_is_deleted_under_a_running_link_is_made_anew_though_the_sou
     assert pair.has_a_copy()
 
 
+def table_keys(broker):
+    return [it[0] for it in broker.read("table")[0]]
+
+
+def start_a_table(pair):
+    pair.there.create("table", **{"cleanup.policy": "compact", "max.compaction.lag.ms": "1", "delete.retention.ms": "0"})
+    pair.there.write("table", [("deleted", "value"), ("kept", "value")], partition=0)
+
+
+def delete_a_key_without_a_trace(pair):
+    pair.there.write("table", [("deleted", None)], partition=0)
+    is_gone = lambda: pair.there.write("table", [("kept", "value")], partition=0) or b"deleted" not in table_keys(pair.there)
+    wait_until(is_gone, "compaction", every=0.5)
+
+
+def test_a_copy_that_has_missed_a_tombstone_is_promoted_only_once_it_is_made_anew(pair):
+    start_a_table(pair)
+    pair.copy("table")
+    delete_a_key_without_a_trace(pair)
+    why = "live on in Weir, since their tombstones expired before they were copied (1, the first at offset 0)"
+    for flags in ["--dry-run"], [], []:
+        assert why in pair.link.command("promote", "--quiet-for=0s", *flags, succeeds=False)
+    stopped = [it for it in json.loads(pair.link.command("status", "--json", "--compare-keys"))["partitions"] if it["stopped"]]
+    assert [it["topic"] for it in stopped] == ["table"] and why in stopped[0]["stopped"]
+    assert "can be promoted" in pair.link.command("promote", "--quiet-for=0s", "--dry-run", "--accept-deleted-keys")
+
+    pair.at_target("topic", "delete", "table")
+    with pair.link.running("--reuse-names"):
+        pair.link.wait_caught_up("table")
+    assert "Topic table was promoted" in pair.link.command("promote", "--quiet-for=0s")
+    assert set(table_keys(pair.here)) == {b"kept"}
+
+
+def test_gaps_of_compaction_that_cost_the_copy_no_deletion_do_not_hold_up_a_promotion(pair):
+    start_a_table(pair)
+    delete_a_key_without_a_trace(pair)
+    # More than one fetch holds.
+    pair.there.write("table", [(f"parcel {n}", "scan" * 25_000) for n in range(50)], partition=1)
+    pair.copy("table")
+    pair.there.write("table", [("deleted", "again")], partition=0)
+    pair.there.write_and_abort("table")
+    delete_a_key_without_a_trace(pair)
+    pair.link.command("status", "--compare-keys", "--check")
+    assert "Topic table was promoted" in pair.link.command("promote", "--quiet-for=0s")
+    assert b"deleted" not in table_keys(pair.here)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="a deleted key lives on"),
-    reason="nothing tells a link that a gap once held a tombstone",
+    reason="nothing tells a running link that a gap once held a tombstone",
 )
 def test_a_link_that_was_away_misses_no_tombstone(pair):
-    settings = {"cleanup.policy": "compact", "max.compaction.lag.ms": "1", "delete.retention.ms": "0"}
-    pair.there.create("table", **settings)
-    keys = lambda broker: [it[0] for it in broker.read("table")[0]]
-    pair.there.write("table", [("deleted", "value")], partition=0)
+    start_a_table(pair)
     pair.copy("table")
-    pair.there.write("table", [("deleted", None), ("kept", "value")], partition=0)
-    wait_until(lambda: pair.there.write("table", [("kept", "value")], partition=0) or b"deleted" not in keys(pair.there), "compaction", every=0.5)
-    promotion = subprocess.run([WEIR, "link", "promote", "--quiet-for=0s", *pair.link.flags])
-    assert promotion.returncode != 0 or b"deleted" not in keys(pair.here), "a deleted key lives on"
+    delete_a_key_without_a_trace(pair)
+    with pair.link.running():
+        table = lambda: [it for it in pair.link.status()["partitions"] if it["topic"] == "table"]
+        wait_until(lambda: all(it["stopped"] or it["copied"] == it["source_end"] for it in table()), "the link to stop or catch up")
+        assert any(it["stopped"] for it in table()) or b"deleted" not in table_keys(pair.here), "a deleted key lives on"
 
 
 def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_it(pair):

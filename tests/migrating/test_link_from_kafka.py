@@ -340,6 +340,7 @@ def check_records(kafka, cluster, link, secrets):
         write(range(5))
         for topic in topics:
             wait_until(lambda: is_the_same(topic), f"the same records in {topic}")
+        link.command("status", "--compare-keys", "--check")
 
         def given():
             described = json.loads(weir("topic", "describe", "dated", "--json", f"--dir={cluster.dir}"))

@@ -50,6 +50,17 @@ pub struct Record {
     pub body: Bytes,
 }
 
+impl Record {
+    pub fn key(&self) -> Option<&[u8]> {
+        Input(&self.body).sized()
+    }
+
+    pub fn is_a_tombstone(&self) -> bool {
+        let mut body = Input(&self.body);
+        body.sized().is_some() && body.zigzag() == Some(-1)
+    }
+}
+
 /// The whole batches of a fetch, which may end with a part of one.
 pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = Result<Batch<'_>>> {
     std::iter::from_fn(move || {
@@ -102,7 +113,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn is_an_abort(self) -> Result<bool> {
-        let says_so = |it: &Record| Input(&it.body).sized().is_some_and(|key| key == [0; 4]);
+        let says_so = |it: &Record| it.key().is_some_and(|key| key == [0; 4]);
         Ok(self.is_control() && self.records()?.first().is_some_and(says_so))
     }
 

@@ -131,6 +131,19 @@ impl Fetched {
         Ok(Found::Nothing)
     }
 
+    /// The committed records from this offset on, and where the next fetch begins.
+    pub fn committed_from(&self, offset: i64) -> Result<(Vec<Record>, i64)> {
+        let (mut records, mut next) = (Vec::new(), offset);
+        for batch in self.judged() {
+            let (batch, is_committed) = batch?;
+            if is_committed {
+                records.extend(batch.records()?.into_iter().filter(|it| it.offset >= offset));
+            }
+            next = next.max(batch.offsets().end);
+        }
+        Ok((records, next))
+    }
+
     /// Each batch, and whether it has committed records, by the rule of Kafka's own consumer.
     fn judged(&self) -> impl Iterator<Item = Result<(Batch<'_>, bool)>> {
         let (mut to_come, mut aborting) = (self.aborted.clone(), BTreeSet::new());

@@ -8,11 +8,12 @@
 //! | reaching a cluster | `properties`, `key_stores`, `cluster`, `records` |
 //! | decisions, without I/O | `batch`, `copier`, `standing` |
 //! | copying | `survey`, `lane`, `topics`, `groups`, `rights` |
-//! | the commands | `run`, `metrics`, `status`, `promote`, `differences` |
+//! | the commands | `run`, `metrics`, `status`, `promote`, `differences`, `deleted_keys` |
 
 mod batch;
 mod cluster;
 mod copier;
+mod deleted_keys;
 mod differences;
 mod groups;
 mod key_stores;

@@ -22,7 +22,7 @@ use crate::rights::Rights;
 use crate::status::PartitionStatus;
 use crate::survey::{layout_of, offsets, survey_patiently};
 use crate::topics::{self, LINK_SOURCE, Linked, Mode, Selection, Topics};
-use crate::{Notes, differences};
+use crate::{Notes, deleted_keys, differences};
 
 const OPENED_AT_ONCE: usize = 64;
 /// For a broker to hear of the promotion. One that takes longer is most likely down.
@@ -43,6 +43,7 @@ pub struct PromoteOptions {
     /// Those whose offsets on Weir the operator has accepted.
     pub accepted_groups: Option<Selection>,
     pub accepts_acls: bool,
+    pub accepts_deleted_keys: bool,
 }
 
 /// All that must stand still at the source.
@@ -85,10 +86,18 @@ pub async fn promote(
         }
         let accepted = options.accepted_groups.as_ref();
         let check_groups = differences::check_groups(clusters, &linked, &first.groups, accepted);
+        if !is_dry_run {
+            catch_up(clusters, &linked, &first.ends, weir.patience).await?;
+        }
+        // Until all is copied, another tombstone may expire.
+        if !options.accepts_deleted_keys
+            && let Some((partition, why)) = deleted_keys::find(clusters, &linked).await?.pop_first()
+        {
+            bail!("{partition}: {why}. To keep those keys, give --accept-deleted-keys");
+        }
         if is_dry_run {
             return check_groups.await;
         }
-        catch_up(clusters, &linked, &first.ends, weir.patience).await?;
         for (group, commits) in &first.groups {
             let copied =
                 copy_last_offsets(clusters, &linked, (group, commits), &first.ends, &mut notes);

@@ -39,6 +39,11 @@ pub enum Stop {
     Diverged(i64),
     #[error("the source has deleted the offsets {} to {} before they were copied, and {unread_by} had read them", .offsets.start, .offsets.end - 1)]
     Lost { offsets: Range<i64>, unread_by: String },
+    #[error(
+        "keys that the source has deleted live on in Weir, since their tombstones expired before they were copied \
+         ({count}, the first at offset {first}); delete Weir's topic, and run the link with --reuse-names"
+    )]
+    DeletedKeys { count: usize, first: i64 },
 }
 
 impl Facts {

@@ -4,11 +4,11 @@ use anyhow::Result;
 use serde::Serialize;
 use weir_client::Partition;
 
-use crate::Notes;
 use crate::cluster::{Clusters, Endpoint};
 use crate::rights::Rights;
 use crate::survey::{Surveyed, is_lasting, survey_patiently};
 use crate::topics::{Mode, Selection, Topics};
+use crate::{Notes, deleted_keys};
 
 #[derive(Serialize)]
 pub struct Status {
@@ -32,12 +32,26 @@ pub struct PartitionStatus {
     pub waiting: Option<String>,
 }
 
-pub async fn status(source: &Endpoint, weir: &Endpoint, selection: &Selection) -> Result<Status> {
+pub async fn status(
+    source: &Endpoint,
+    weir: &Endpoint,
+    selection: &Selection,
+    compares_keys: bool,
+) -> Result<Status> {
     let clusters = Clusters::connect(source, weir).await?;
     let (mut topics, mut notes) = (Topics::default(), Notes::new());
     topics.sync(&clusters, selection, Mode::Look, &mut notes).await?;
     Rights::default().sync(&clusters, false, &mut notes).await;
-    let surveyed = survey_patiently(&clusters, &topics.linked).await?;
+    let mut surveyed = survey_patiently(&clusters, &topics.linked).await?;
+    if compares_keys {
+        for (partition, stop) in deleted_keys::find(&clusters, &topics.linked).await? {
+            if let Some(Ok(it)) = surveyed.get_mut(&partition)
+                && it.next.is_ok()
+            {
+                it.next = Err(stop);
+            }
+        }
+    }
     let partitions = surveyed.into_iter().map(|(partition, it)| PartitionStatus::of(partition, it));
     Ok(Status { partitions: partitions.collect(), open: topics.open, notes })
 }

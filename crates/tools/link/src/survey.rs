@@ -16,7 +16,7 @@ use crate::standing::{Facts, Stop};
 use crate::topics::{self, Linked};
 
 /// For a record that a Weir must first read from its bucket.
-const WAIT_MS: i32 = 5000;
+pub const WAIT_MS: i32 = 5000;
 /// For an election, or several such reads.
 const PATIENCE: Duration = Duration::from_secs(10);
 

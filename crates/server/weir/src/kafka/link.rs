@@ -54,6 +54,9 @@ enum Command {
         /// Fail if a partition has stopped
         #[arg(long)]
         check: bool,
+        /// Read compacted topics in both clusters, as a promotion does, for deleted keys that live on in Weir
+        #[arg(long)]
+        compare_keys: bool,
     },
     /// Copy the last records and offsets, and open topics for writes
     Promote {
@@ -69,6 +72,9 @@ enum Command {
         /// Go on though Weir has ACLs that the source has not
         #[arg(long)]
         accept_acls: bool,
+        /// Do not read compacted topics, though keys that the source has deleted may live on in Weir
+        #[arg(long)]
+        accept_deleted_keys: bool,
         /// Do without the source, and give up the records and the groups' offsets that are not copied
         #[arg(long)]
         accept_data_loss: bool,
@@ -90,8 +96,8 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
             )
             .await
         }
-        Command::Status { check } => {
-            let status = weir_link::status(&source()?, &weir, &selection).await?;
+        Command::Status { check, compare_keys } => {
+            let status = weir_link::status(&source()?, &weir, &selection, compare_keys).await?;
             if json {
                 print_json(&status)?
             } else {
@@ -110,6 +116,7 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
             quiet_for,
             accept_groups,
             accept_acls,
+            accept_deleted_keys,
             accept_data_loss,
             confirmation,
         } => {
@@ -126,6 +133,7 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
                     is_dry_run: dry_run,
                     accepted_groups: accept_groups,
                     accepts_acls: accept_acls,
+                    accepts_deleted_keys: accept_deleted_keys,
                 };
                 weir_link::promote(&source()?, &weir, &options).await?
             };

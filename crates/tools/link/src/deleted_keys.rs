@@ -1,0 +1,157 @@
+//! Finds keys that live on in a compacted copy, since the source dropped their tombstones before they were copied.
+//!
+//! A gap does not say what it held, so this reads both partitions.
+//!
+//! Invariant: compaction leaves a key's last record unless that is a tombstone. So a key of which the source has no
+//! record at all was deleted there, whatever the clocks and the topic's settings say.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_client::{Client, Partition};
+
+use crate::batch::Record;
+use crate::cluster::{Clusters, Leader};
+use crate::records::{self, Bound, PARTITION_BYTES};
+use crate::standing::Stop;
+use crate::survey::{WAIT_MS, layout_of, offsets};
+use crate::topics::{self, Linked};
+
+const COMPARED_AT_ONCE: usize = 8;
+
+/// The keys that have a value in the copy, by their digests, each with that value's offset.
+#[derive(Default)]
+struct LiveKeys {
+    offsets: HashMap<[u64; 2], i64>,
+    hasher: RandomState,
+}
+
+/// Each compacted partition that has such keys.
+pub async fn find(clusters: &Clusters, linked: &Linked) -> Result<BTreeMap<Partition, Stop>> {
+    let is_compared =
+        |it: &Partition| linked[&it.topic].is_compacted && linked[&it.topic].is_current;
+    let compared = stream::iter(topics::partitions(linked).filter(is_compared)).map(async |it| {
+        let stop = compare(clusters, &it, linked[&it.topic].may_be_trimmed).await;
+        let stop = stop.with_context(|| format!("the keys of {it} cannot be compared"))?;
+        anyhow::Ok(stop.map(|stop| (it, stop)))
+    });
+    let found: Vec<_> = compared.buffer_unordered(COMPARED_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+async fn compare(
+    Clusters { source, weir }: &Clusters,
+    partition: &Partition,
+    may_be_trimmed: bool,
+) -> Result<Option<Stop>> {
+    let mut keys = LiveKeys::default();
+    read(weir, partition, |it| keys.copied(it)).await.context("in Weir")?;
+    if keys.offsets.is_empty() {
+        return Ok(None);
+    }
+    read(source, partition, |it| keys.at_source(it)).await.context("at the source")?;
+    // What retention or a trim has taken there goes here too, when the link follows it.
+    let start = match may_be_trimmed {
+        true => offset(source, partition, Bound::Start).await.context("at the source")?,
+        false => 0,
+    };
+    Ok(keys.left_from(start))
+}
+
+/// Every committed record. It goes on to the newest end, since a record that compaction takes meanwhile has a later one.
+async fn read(client: &Client, partition: &Partition, mut each: impl FnMut(&Record)) -> Result<()> {
+    let (mut next, mut known) = (0, None::<Leader>);
+    let mut end = offset(client, partition, Bound::StableEnd).await?;
+    while next < end {
+        let attempt = async |_| {
+            let leader = match known.take() {
+                Some(leader) => leader,
+                None => {
+                    next = next.max(offset(client, partition, Bound::Start).await?);
+                    if next >= end {
+                        return Ok(());
+                    }
+                    layout_of(client, std::slice::from_ref(partition))
+                        .await?
+                        .leader(partition)?
+                        .clone()
+                }
+            };
+            let asked = std::iter::once((partition, &leader, next));
+            let mut fetched = records::fetch(client, asked, PARTITION_BYTES, WAIT_MS).await;
+            let fetched = fetched.remove(partition).expect("it was asked")?;
+            let (records, reached) = fetched.committed_from(next)?;
+            ensure!(reached > next, "offset {next} was not served");
+            records.iter().for_each(&mut each);
+            (next, end, known) = (reached, end.max(fetched.stable_end), Some(leader));
+            Ok(())
+        };
+        client.persist(attempt).await?;
+    }
+    Ok(())
+}
+
+async fn offset(client: &Client, partition: &Partition, bound: Bound) -> Result<i64> {
+    Ok(offsets(client, std::slice::from_ref(partition), bound).await?[partition])
+}
+
+impl LiveKeys {
+    fn copied(&mut self, record: &Record) {
+        match self.digest(record) {
+            Some(key) if record.is_a_tombstone() => drop(self.offsets.remove(&key)),
+            Some(key) => drop(self.offsets.insert(key, record.offset)),
+            None => {}
+        }
+    }
+
+    /// A tombstone counts too, since it can still be copied.
+    fn at_source(&mut self, record: &Record) {
+        if let Some(key) = self.digest(record) {
+            self.offsets.remove(&key);
+        }
+    }
+
+    fn left_from(&self, start: i64) -> Option<Stop> {
+        let left = || self.offsets.values().copied().filter(|&it| it >= start);
+        Some(Stop::DeletedKeys { count: left().count(), first: left().min()? })
+    }
+
+    fn digest(&self, record: &Record) -> Option<[u64; 2]> {
+        record.key().map(|key| [0u8, 1].map(|half| self.hasher.hash_one((half, key))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each record is an offset, a key of one byte, and the length of its value, which is -1 or 0.
+    fn left(copy: &[(i64, u8, i8)], source: &[(i64, u8, i8)], start: i64) -> Option<Stop> {
+        let record = |&(offset, key, length): &(i64, u8, i8)| Record {
+            offset,
+            time: 0,
+            body: vec![2, key, length.unsigned_abs(), 0].into(),
+        };
+        let mut keys = LiveKeys::default();
+        copy.iter().for_each(|it| keys.copied(&record(it)));
+        source.iter().for_each(|it| keys.at_source(&record(it)));
+        keys.left_from(start)
+    }
+
+    #[test]
+    fn a_key_lives_on_only_if_the_copy_has_its_value_and_the_source_nothing_of_it() {
+        let copy = [(0, b'a', 0), (1, b'b', 0), (2, b'c', 0), (3, b'c', -1)];
+        assert_eq!(left(&copy, &[(7, b'a', 0), (8, b'b', -1)], 0), None);
+        assert_eq!(left(&copy, &[(7, b'a', 0)], 0), Some(Stop::DeletedKeys { count: 1, first: 1 }));
+        assert_eq!(left(&copy, &[], 0), Some(Stop::DeletedKeys { count: 2, first: 0 }));
+    }
+
+    #[test]
+    fn a_value_that_the_source_has_trimmed_was_not_deleted() {
+        let copy = [(0, b'a', 0), (1, b'b', 0)];
+        assert_eq!(left(&copy, &[], 2), None);
+        assert_eq!(left(&copy, &[], 1), Some(Stop::DeletedKeys { count: 1, first: 1 }));
+    }
+}
