@@ -32,3 +32,12 @@ After a SIGINT or a SIGKILL to pytest, the broker of a running test was gone.
 
 `test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_killed` failed once, at a load near 70. Every line was stored once, but Connect then did not exit within 400 s of its SIGTERM.
 It usually takes 3 s. That did not recur in 48 runs, 30 of them under `--stalls`, so the cause is unknown, and may be Weir's. The test now has Java print its threads before it fails.
+
+## A run that did not end
+
+One run reached its limit of 90 minutes with 1,966 of the first part's 1,968 tests done, and said nothing of the other two. We could not make that happen again, and two causes fit.
+
+- **A test blocked inside a client's library,** with one more queued behind it. pytest-timeout cannot end such a call, and it cancels its timer after a failure. `tests/hangs.py` now ends that worker, names the test and prints its stacks.
+- **The machine was three times as slow as usual.** Two tests of old fixtures take over two minutes, but `durations.json` gave them seconds, so they began last and every run ended with just them. They now begin early.
+
+In another run a broker got a SIGTERM 170 ms after its start, which its test had not sent. Process ids wrapped once a minute on that machine, where other work was running. The sender was not found.
