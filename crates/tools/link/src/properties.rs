@@ -217,9 +217,9 @@ mod tests {
             (
                 format!(
                     "config.providers=env\nconfig.providers.env.class=org.apache.kafka.common.config.provider.EnvVarConfigProvider\n\
-                     {entry} username=\"van\" password=\"${{env:CARGO_PKG_NAME}}\";"
+                     {entry} username=\"van\" password=\"${{env:CARGO_MANIFEST_DIR}}\";"
                 ),
-                "weir-link",
+                env!("CARGO_MANIFEST_DIR"),
             ),
         ] {
             assert_eq!(login(&lines).unwrap(), ("van".into(), password.into()), "{lines}");
