@@ -166,13 +166,15 @@ fn forgotten_producers_go_on_in_order_through_changes_of_leader_and_a_restore() 
 fn hundreds_of_producers_outlive_moves_and_a_restore_from_a_chain_of_deltas() {
     let moves = [Recover, wait(3000), Strike(Fault::MovePartitions), wait(2000)].repeat(3);
     let acts = [&moves[..], &[Restore { with_survivors: false }], &moves].concat();
-    let counts = tell(TELLINGS, |seed| Plan {
+    // Only about every other restore finds a delta as some shard's last checkpoint.
+    let tellings = 2 * TELLINGS;
+    let counts = tell(tellings, |seed| Plan {
         max_producers: Some(500),
         forgets_producers: true,
         upgrade_after: None,
         ..story(seed, &acts)
     });
-    assert!(counts.seeds_from_deltas > 0 && counts.partitions_moved > TELLINGS, "{counts:?}");
+    assert!(counts.seeds_from_deltas > 0 && counts.partitions_moved > tellings, "{counts:?}");
 }
 
 #[test]
