@@ -1,6 +1,39 @@
 # Figures of earlier versions
 
-These runs are of cluster versions 1 to 6. [The page on performance](../docs/performance.md) has today's, and the conditions.
+These runs are of cluster versions 1 to 6, and of an early build of 7. [The page on performance](../docs/performance.md) has today's, and the conditions.
+
+## An early build of cluster version 7
+
+Commit `a777ca0a` ran in turn with `a3d1acb5`, three times each, on a quiet machine of 32 EPYC cores, with files in memory. Every record was checked, and the host kept the processors waiting for under 2% of the time that they ran.
+A cell has the rounds in order. The ratio is of the medians, and is bold where the new build is worse.
+
+| scenario | figure | `a3d1acb5` | `a777ca0a` | ratio |
+|---|---|---|---|---|
+| `production` | ack p99, ms | 29.4, 28.1, 24.9 | 25.0, 28.4, 21.5 | 0.89 |
+| | end-to-end p99, ms | 45.7, 48.3, 46.1 | 42.3, 40.1, 32.4 | 0.87 |
+| | cores | 17.32, 17.13, 17.53 | 16.73, 16.96, 16.23 | 0.97 |
+| | mean commit, ms | 4.92, 4.53, 4.32 | 4.73, 4.79, 4.77 | **1.05** |
+| | generator's lag p99, ms | 9.9, 9.3, 7.8 | 7.2, 8.8, 5.0 | 0.77 |
+| `one-shard` | ack p50, ms | 8.6, 9.4, 8.7 | 9.2, 9.2, 9.1 | **1.06** |
+| | ack p99, ms | 13.7, 14.6, 13.7 | 13.6, 13.7, 13.5 | 0.99 |
+| | cores | 6.83, 6.99, 6.92 | 6.48, 6.52, 6.32 | 0.94 |
+| | mean commit, ms | 4.59, 4.17, 3.90 | 3.16, 3.23, 3.19 | 0.76 |
+| `light` | ack p99, ms | 10.0, 10.0, 9.9 | 9.6, 9.6, 9.5 | 0.96 |
+| | cores | 2.27, 2.26, 2.21 | 2.99, 2.83, 2.83 | **1.25** |
+| | mean commit, ms | 2.81, 2.78, 2.78 | 2.65, 2.60, 2.59 | 0.94 |
+| | bytes to disks for each byte | 2.03, 2.08, 2.06 | 2.71, 2.69, 2.72 | **1.32** |
+| `peak` | ack p50, ms | 6.4, 6.2, 6.2 | 7.0, 6.8, 6.6 | **1.10** |
+| | ack p99, ms | 11.1, 10.7, 10.4 | 12.0, 11.2, 10.7 | **1.05** |
+| | cores | 15.08, 14.96, 14.94 | 13.40, 12.51, 11.92 | 0.84 |
+| `half-replay` | ack p99, ms | 100.4, 40.8, 41.4 | 65.5, 43.9, 44.2 | **1.07** |
+| | end-to-end p99, ms | 302, 123, 163 | 115, 76, 82 | 0.50 |
+| | MB/s replayed | 1,646, 1,710, 1,705 | 1,601, 1,649, 1,638 | **0.96** |
+| | the slowest group's pace | 0.38, 0.63, 0.64 | 0.43, 0.52, 0.49 | **0.78** |
+| | cores | 19.76, 18.97, 19.16 | 20.15, 20.19, 20.14 | **1.05** |
+| | generator's lag p99, ms | 12.4, 9.0, 9.2 | 14.7, 13.8, 13.0 | **1.50** |
+
+That build overlapped the log's writes, which [was removed](writes-in-flight.md#timed-by-itself-and-removed). The generator and the model of zones have since been made cheaper, so compare ratios with today's, and not figures.
+The mean commits and the bytes are of the set-up and the warm-up, which `scripts/costs` then took for the measured phase.
 
 ## Against cluster version 4
 
