@@ -174,7 +174,7 @@ fn hundreds_of_producers_outlive_moves_and_a_restore_from_a_chain_of_deltas() {
         upgrade_after: None,
         ..story(seed, &acts)
     });
-    assert!(counts.seeds_from_deltas > 0 && counts.partitions_moved > tellings, "{counts:?}");
+    assert!(counts.seeds_from_deltas >= 2 && counts.partitions_moved > tellings, "{counts:?}");
 }
 
 #[test]
