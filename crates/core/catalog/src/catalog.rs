@@ -22,10 +22,10 @@ use crate::Place;
 use crate::backlog::Backlog;
 use crate::broker::Roles;
 use crate::holds::{Holds, TransactionalInputs};
-use crate::numbering::Numbering;
 use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
+use crate::topics::numbering::Numbering;
 use crate::unarchived::Revival;
 use crate::{ArchiveSegmentNumber, BrokerInfo, Move, Retention, Revocations, ShardInfo, Topic};
 

@@ -1,4 +1,4 @@
-//! What the catalog stores for `hold_commands`, `transactional_inputs` and `first_commits`.
+//! What the catalog stores for `disaster::holds`, `transactional_inputs` and `first_commits`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use weir_types::{BootId, BrokerId};
 
 use crate::catalog::ArchiveEnd;
-use crate::revival::VERSIONS_SKIPPED;
+use crate::disaster::revival::VERSIONS_SKIPPED;
 use crate::{Catalog, Command, REPLICAS, Rejection};
 
 /// For a cluster that is founded or restored.

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use weir_types::{Moment, PartitionId};
 
+use crate::groups::stored_group::Group;
 use crate::outbox::{Awaited, Outbox};
-use crate::stored_group::Group;
 use crate::version_6::HOLD_STEP;
 use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, UnansweredSweep, limits};
 

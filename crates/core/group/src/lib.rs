@@ -10,10 +10,10 @@
 //! only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
-//! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
+//! in the `coordinator::queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
 //! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
 //! `unanswered` until its client is known not to repeat it, and what it took among the `deleted_offsets`,
-//! for `undelete`. A transaction's offsets are `pending` until it ends. A `rewind` takes a stopped group back.
+//! for `groups::undelete`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -24,7 +24,6 @@ mod commit;
 mod consumer;
 mod consumer_heartbeat;
 mod coordinator;
-mod correlation_ids;
 mod delay;
 mod deleted_offsets;
 mod expiry;
@@ -37,21 +36,15 @@ mod live;
 mod metadata_pace;
 mod outbox;
 mod partition_set;
-mod pending;
-mod queue;
 mod reply;
 mod request;
-mod rewind;
-mod rotation;
 mod rules;
 mod shares;
 mod split;
 mod stored_consumers;
-mod stored_group;
 mod subscription;
 mod topic_id_fence;
 mod unanswered;
-mod undelete;
 mod version_6;
 
 pub use assignor::{AssignmentJob, Targets};
@@ -61,7 +54,6 @@ pub use change::{
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::{Coordinator, Unrest};
-pub use correlation_ids::CorrelationIds;
 pub use deleted_offsets::{DeletedOffsets, DeletionId};
 pub use expiry::ExpiryRules;
 pub use format::offsets::{from_proto as unpack_offsets, to_proto as pack_offsets};
@@ -76,6 +68,7 @@ pub use shares::Shares;
 pub use split::{Split, shard_of};
 pub use stored_consumers::{Consumer, ConsumersChange, Subscription};
 pub use topic_id_fence::KnownTopics;
+pub use unanswered::correlation_ids::CorrelationIds;
 pub use unanswered::{
     ANSWERED_AT_ONCE, Deleter, Deletion, NotNow, REPEATS_WITHIN, Unanswered, UnansweredSweep,
 };

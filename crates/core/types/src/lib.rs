@@ -5,67 +5,56 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arrival_time;
-mod bad_batch;
 mod batch;
-mod builder;
 mod checksum;
 pub mod codec;
 mod cold_records;
-mod compression;
 mod flow;
 pub mod format;
 mod histogram;
 mod ids;
 mod keyed_map;
 mod limit;
-mod linked;
 mod log_digest;
-mod lz4;
-mod marker;
 mod prefetch;
 mod producer_id;
-mod reading;
-mod record;
 pub mod sample;
 mod since;
-mod sparse_batch;
-mod stripped;
 mod time;
 pub mod timing;
 mod transaction;
 mod user_key;
-mod validation;
 pub mod varint;
 mod version;
 mod via;
 
 pub use arrival_time::ArrivalTime;
-pub use bad_batch::BadBatch;
+pub use batch::bad_batch::BadBatch;
+pub use batch::builder::BatchBuilder;
+pub use batch::compression::{Compression, Effort};
+pub use batch::linked::MOST_LINKED_OFFSETS;
+pub use batch::marker::{MarkerTag, marker_before};
+pub use batch::record::{Record, RecordTime};
+pub use batch::sparse::SparseBatch;
+pub use batch::stripped::{HEADER_BYTES, Header, Stripped};
+pub use batch::validation::BatchRules;
 pub use batch::{Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, stamp};
-pub use builder::BatchBuilder;
 pub use checksum::{Crc32c, crc32c};
 pub use cold_records::{ColdRecords, Span};
-pub use compression::{Compression, Effort};
 pub use flow::Flow;
 pub use histogram::Histogram;
 pub use ids::*;
 pub use keyed_map::KeyedMap;
 pub use limit::{Demand, Limit};
-pub use linked::MOST_LINKED_OFFSETS;
 pub use log_digest::LogDigest;
-pub use marker::{MarkerTag, marker_before};
 pub use prefetch::{prefetch, prefetch_after, prefetch_at, prefetch_start, prefetch_whole};
 pub use producer_id::Pipelining;
-pub use record::{Record, RecordTime};
 pub use since::Since;
-pub use sparse_batch::SparseBatch;
-pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use transaction::{
     Aborted, Decision, LogEnd, ProducerEpoch, TransactionProtocol, TransactionRefusal, Transactor,
 };
 pub use user_key::UserKey;
-pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE, TooOld};
 pub use via::Via;
 

@@ -31,15 +31,15 @@ use weir_kafka::{
 use weir_node::{AccessRules, Event};
 
 use crate::client_threads::{Dealer, LoggedIn, report};
-use crate::connection_counts::{ConnectionCounts, Counted};
-use crate::connection_slots::{ConnectionSlots, Login};
+use crate::connections::counts::{ConnectionCounts, Counted};
+use crate::connections::lost::{ConnectionNotes, Ends};
+use crate::connections::slots::{ConnectionSlots, Login};
+use crate::connections::{descriptors, silent_leaders, silent_peers};
 use crate::last_heard::LastHeard;
-use crate::lost_connections::{ConnectionNotes, Ends};
 use crate::node_handle::NodeHandle;
 use crate::security::{Certified, ClientTls};
 use crate::socket::{Socket, Tcp};
 use crate::versions::{ClientSocket, LastRead};
-use crate::{descriptors, silent_leaders, silent_peers};
 
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.

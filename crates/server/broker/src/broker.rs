@@ -26,21 +26,21 @@ use crate::accepting::{Acceptor, Port};
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
-use crate::connection_counts::ConnectionCounts;
-use crate::descriptors::{for_clients, for_gets, threads_within_limit};
+use crate::connections::counts::ConnectionCounts;
+use crate::connections::descriptors::{for_clients, for_gets, threads_within_limit};
+use crate::connections::lost::ConnectionNotes;
 use crate::driver::{Driver, Outlets};
-use crate::entry_ticks::EntryTicks;
 use crate::log_thread::LogThread;
-use crate::lost_connections::ConnectionNotes;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
-use crate::pools::Pools;
 use crate::security::{
     ClientTls, Expiries, hold_readiness, keep_passwords_open, keep_rules_recent,
 };
 use crate::settings::KafkaListener;
-use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
+use crate::threads::entry_ticks::EntryTicks;
+use crate::threads::pools::Pools;
+use crate::threads::shard_threads::ShardThreads;
 use crate::{Settings, accounting, admin, founding, maintenance, observe, stopping, threads};
 
 /// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
@@ -202,15 +202,16 @@ impl<'a> Broker<'a> {
             nap: settings.tuning.client_nap,
             ticks: self.ticks.clone(),
         };
-        pools
-            .background
-            .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
+        pools.background.spawn(crate::alarms::waiting_users::report(
+            node.clone(),
+            threads.wire.waiting_users.clone(),
+        ));
         if settings.producers.transactions != Some(false) {
-            pools.background.spawn(crate::open_transactions::report(node.clone()));
+            pools.background.spawn(crate::alarms::open_transactions::report(node.clone()));
         }
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
-        let gauges = crate::saturation::Gauges {
+        let gauges = crate::alarms::saturation::Gauges {
             node: node.clone(),
             threads: threads.clone(),
             cold: self.cold.clone(),
@@ -363,7 +364,11 @@ impl<'a> Broker<'a> {
         let background = &self.pools.background;
         let inflating = self.pools.inflating.handle().clone();
         let this = maintenance::ThisBroker::new(self.node.clone(), inflating.clone());
-        background.spawn(crate::cold_alarm::run(this, self.bucket.clone(), self.cold.clone()));
+        background.spawn(crate::alarms::cold_alarm::run(
+            this,
+            self.bucket.clone(),
+            self.cold.clone(),
+        ));
         let (node, note) = (self.node.clone(), founding::GrowthNote::of(self.settings));
         background.spawn(async move {
             // Without a vouch, that takes the archive's word.

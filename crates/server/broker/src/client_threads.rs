@@ -18,18 +18,18 @@ use tokio::task::spawn_local;
 use weir_cold::ColdReader;
 use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, ThreadWish, Wire, WireConfig};
 
-use crate::awake_time::AwakeTime;
-use crate::connection_counts::Counted;
-use crate::connection_slots::ConnectionSlot;
-use crate::entry_ticks::EntryTicks;
-use crate::lost_connections::Ends;
+use crate::connections::counts::Counted;
+use crate::connections::lost::Ends;
+use crate::connections::slots::ConnectionSlot;
+use crate::dating::short_pauses::{ShortPauses, Watch};
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
-use crate::poll_coalescing::PollCoalescing;
-use crate::short_pauses::{ShortPauses, Watch};
 use crate::socket::Socket;
 use crate::threads;
-use crate::threads_in_use::ThreadsInUse;
+use crate::threads::awake_time::AwakeTime;
+use crate::threads::entry_ticks::EntryTicks;
+use crate::threads::in_use::ThreadsInUse;
+use crate::threads::poll_coalescing::PollCoalescing;
 
 /// When processors are short, acknowledgements go first.
 const OTHERS_NICER: i32 = 3;
@@ -48,7 +48,7 @@ pub(crate) struct ClientThreads {
 pub(crate) struct LoggedIn {
     pub arrival: Arrival<Socket>,
     pub from: SocketAddr,
-    /// See [`crate::lost_connections`].
+    /// See [`crate::connections::lost`].
     pub ends: Option<Arc<Ends>>,
     pub slot: ConnectionSlot,
     pub counted: Counted,

@@ -14,12 +14,12 @@ use weir_types::{Moment, ShardId};
 use weir_wal::LogReader;
 
 use crate::clock;
-use crate::entry_ticks::EntryTicks;
 use crate::log_thread::Flushes;
 use crate::node_handle::{Inbox, Input, NodeHandle};
 use crate::peers::Links;
-use crate::run_queue::after_the_tasks_that_are_ready;
-use crate::shard_threads::ShardThreads;
+use crate::threads::entry_ticks::EntryTicks;
+use crate::threads::run_queue::after_the_tasks_that_are_ready;
+use crate::threads::shard_threads::ShardThreads;
 
 /// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);

@@ -12,13 +12,14 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_leaders`, `silent_peers` |
-//! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `node_client` |
+//! | when a request came | `dating`, `versions` |
+//! | the machines, and how they are reached | `driver`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
-//! | what is nearly used up | `saturation`, `congestion`, `link_watch` |
+//! | what is nearly used up, or stuck | `alarms`, `congestion`, `link_watch` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
-//! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
-//! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
+//! | who gets in, and how many | `security`, `connections` |
+//! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `clock` |
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
@@ -27,63 +28,42 @@ mod accepting;
 mod accounting;
 mod admin;
 mod admin_port;
-mod awake_time;
+mod alarms;
 mod broker;
 mod client_threads;
 mod clock;
-mod cold_alarm;
-mod compaction;
 mod congestion;
-mod connection_counts;
-mod connection_slots;
+mod connections;
 mod costly_sum;
-mod descriptors;
+mod dating;
 mod driver;
-mod entry_ticks;
 mod founding;
 mod last_heard;
 mod link_watch;
 mod log_thread;
-mod lost_connections;
 mod mailbox;
 mod maintenance;
 mod node_client;
 mod node_handle;
 mod observe;
-mod open_transactions;
-mod orders;
-mod pauses;
 mod peers;
-mod poll_coalescing;
-mod pools;
 mod quick_writes;
 mod read_ahead;
-mod read_through;
-mod run_queue;
-mod saturation;
 mod security;
 mod settings;
-mod shard_threads;
-mod short_pauses;
-mod silent_leaders;
-mod silent_peers;
 mod socket;
 mod status;
-pub mod still_running;
 mod stopping;
 mod threads;
-mod threads_in_use;
 mod time_reached;
-mod too_old;
 mod versions;
-mod waiting_users;
 
 pub use admin::{AddShards, Drain, MovePartition, ResumeTransactions, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;
 pub use broker::run;
 pub use founding::{
     Founded, IfRunning, found, grow, holds_log, note_as_founded, open_to_read_out, restore,
-    restore_arrived,
+    restore_arrived, still_running,
 };
 pub use observe::{Busiest, Slowdown, Top, TopicUse, Use};
 pub use security::read_secret;

@@ -24,12 +24,13 @@ use weir_types::{
     RecordTime, Since, Timestamp,
 };
 
+use crate::clock;
+use crate::dating::pauses::PauseWatch;
+use crate::dating::read_through::ReadThrough;
+use crate::dating::short_pauses::ShortPauses;
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
-use crate::pauses::PauseWatch;
-use crate::read_through::ReadThrough;
-use crate::short_pauses::ShortPauses;
-use crate::{clock, poll_coalescing};
+use crate::threads::poll_coalescing;
 
 pub(crate) struct NodeClient {
     shared: Rc<Shared>,
@@ -180,7 +181,7 @@ impl Backend for NodeClient {
 
     fn silent_leader_is_replaced(&self, in_a_zone: bool) -> impl Future<Output = ()> + 'static {
         let replaced = &self.shared.node.silent_leader_replaced[usize::from(in_a_zone)];
-        crate::silent_leaders::next_replacement(replaced.subscribe())
+        crate::connections::silent_leaders::next_replacement(replaced.subscribe())
     }
 
     fn received(&self, not_before: Option<Instant>) -> Received {

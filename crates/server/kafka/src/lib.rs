@@ -4,19 +4,19 @@
 //! and refusals become error codes. Nothing that it remembers outlives the process.
 //!
 //! Start at [`log_in`], and then `connection`. A produce goes from there to `produce`; any other request
-//! goes through `routing` to a thread, and through `dispatch` to the module that answers it.
+//! goes through `dispatch::routing` to a thread, and through `dispatch` to the module that answers it.
 //!
 //! | subject | modules |
 //! |---|---|
 //! | one client's socket | `listener`, `connection`, `closed` |
-//! | who the client is | `login`, `guesses`, `security`, `tokens`, `reauthentication`, `pass`, `newer_rules` |
-//! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
-//! | bounds on memory | `budget`, `unsent` |
+//! | who the client is | `login`, `security`, `pass` |
+//! | what is remembered of a client | `client`, `received` |
+//! | bounds on memory | `budget` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetcher`, `fetch`, `offsets` |
-//! | the other requests | `api_versions`, `metadata`, `groups`, `transactions`, `admin`, `unsupported` |
+//! | the other requests | `api_versions`, `metadata`, `groups`, `transactions`, `admin`, `undelete` |
 //! | who uses what, and whose turn it is | `accounts` |
-//! | slow work | `routing`, `fairness` |
+//! | slow work | `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
 //! | what the operator sees | `meters`, `audit` |
@@ -24,13 +24,10 @@
 
 mod accounts;
 mod admin;
-mod answered;
 mod api;
 mod api_versions;
 pub mod audit;
-mod awaited;
 mod backend;
-mod behind_refusals;
 mod budget;
 mod call;
 mod client;
@@ -39,37 +36,28 @@ mod codec;
 mod codes;
 mod connection;
 mod current_view;
-mod dating;
 mod dispatch;
 mod fairness;
 mod fetch;
 mod fetcher;
 mod frame;
 mod groups;
-mod guesses;
-mod last_heard;
 mod leaders;
 mod listener;
 mod login;
 mod metadata;
 mod meters;
 mod names;
-mod newer_rules;
 mod offsets;
 mod pass;
 mod produce;
 mod producer_id;
 mod quirks;
-mod reauthentication;
 mod received;
 mod response;
-mod routing;
 mod security;
-mod tokens;
 mod transactions;
 mod undelete;
-mod unsent;
-mod unsupported;
 mod version_6;
 mod zones;
 
@@ -85,6 +73,7 @@ pub use accounts::{Accounts, Name, Usage};
 pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
 pub use connection::{Arrival, Role, ThreadWish};
+pub use dispatch::routing::{Forwarded, Routes};
 pub use fairness::{COLD_COPIES_PART, Fairness};
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
@@ -92,13 +81,12 @@ pub use groups::assignment::assigned_partitions;
 pub use listener::{Listener, Methods};
 pub use login::{log_in, log_in_by_certificate};
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
+pub use pass::tokens::{TimeOfDay, Tokens};
 pub use quirks::hang_ups::HangUps;
 pub use quirks::kafkajs::RecentRewinds;
 pub use quirks::stale_metadata::StaleMetadata;
 pub use received::Received;
-pub use routing::{Forwarded, Routes};
 pub use security::Security;
-pub use tokens::{TimeOfDay, Tokens};
 
 use budget::Budget;
 use connection::{HeavyTurns, ReadBuffer};

@@ -19,14 +19,14 @@ use weir_node::View;
 
 use crate::api::Api;
 use crate::api_versions::api_versions;
+use crate::client::last_heard::LastHeard;
 use crate::codes::Code;
 use crate::frame::Frame;
-use crate::last_heard::LastHeard;
 use crate::pass::Pass;
+use crate::pass::tokens::{OAUTHBEARER, TokenSession, lifetime_ms};
 use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
 use crate::security::failure;
-use crate::tokens::{OAUTHBEARER, TokenSession, lifetime_ms};
 use crate::{Arrival, Closed, ConnectionId, Listener, Methods, Security, audit};
 
 const LARGEST_FRAME: usize = 4 << 10;

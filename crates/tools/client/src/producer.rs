@@ -13,12 +13,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{EndTxnRequest, InitProducerIdRequest, ProduceRequest};
 
+use crate::admin::transactions::key;
 use crate::client::WORK_WITHIN_MS;
 use crate::compression::Compression;
 use crate::partition::by_topic;
 use crate::record::{Sequence, encode};
 use crate::refusal::{check, check_explained};
-use crate::transactions::key;
 use crate::{Client, Partition, Record};
 
 pub struct Producer<'a> {

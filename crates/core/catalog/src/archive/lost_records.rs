@@ -11,7 +11,7 @@ use weir_index::{Extent, Root, Seal};
 use weir_types::{Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
 
 use crate::Catalog;
-use crate::numbering::Hole;
+use crate::topics::numbering::Hole;
 
 impl Catalog {
     /// Gives these shards roots that have the same live records in other revisions of their objects.

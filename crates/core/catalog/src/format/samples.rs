@@ -15,10 +15,10 @@ use weir_types::*;
 use crate::backlog::{Applied, Backlog, Reveals, Share};
 use crate::broker::Roles;
 use crate::catalog::Writes;
-use crate::numbering::{Hole, Numbering};
 use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
+use crate::topics::numbering::{Hole, Numbering};
 use crate::unarchived::Revival;
 use crate::*;
 
@@ -483,7 +483,8 @@ fn used_names_keep_their_encoding() {
         (it.name_floor, it.lifecycle) = (name_floor, Lifecycle::deleted(version))
     });
     let (deletion, floor) = (TopicDeletion { version, topic: TOPIC }, Offset(900));
-    let used = crate::used_names::UsedName { floor, holder: Some(TOPIC), deleted_at: version };
+    let used =
+        crate::topics::used_names::UsedName { floor, holder: Some(TOPIC), deleted_at: version };
     topics.used_names.insert("scans", used);
     topics.used_names.awaited = [(deletion, Arc::new([SHARD].into()))].into_iter().collect();
     let catalog = Catalog { topics: Arc::new(topics), ..Catalog::found(FOUNDING) };

@@ -13,9 +13,9 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{LeaderEpoch, Offset, PartitionId, TopicId};
 
 use super::{require, rows};
-use crate::numbering::{Hole, Numbering};
+use crate::topics::numbering::{Hole, Numbering};
+use crate::topics::used_names::{UsedName, UsedNames};
 use crate::topics::{PurgedTopic, Topics};
-use crate::used_names::{UsedName, UsedNames};
 use crate::{EpochShift, Lifecycle, Move, Opening, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {

@@ -14,9 +14,9 @@ use weir_types::Moment;
 use super::Coordinator;
 use crate::classic::ClassicGroup;
 use crate::consumer::ConsumerGroup;
+use crate::groups::stored_group::Group;
 use crate::live::LiveGroup;
 use crate::stored_consumers::Consumers;
-use crate::stored_group::Group;
 use crate::{GroupMetadata, Groups, limits};
 
 /// A step of the walk ends with the group that brings it to this many members, and one for each group.

@@ -8,7 +8,9 @@ mod loading;
 mod members;
 mod offsets;
 mod places;
+pub mod queue;
 mod roll_call;
+pub mod rotation;
 mod schedule;
 mod version_6;
 
@@ -22,10 +24,10 @@ use self::roll_call::RollCalls;
 pub use self::roll_call::Unrest;
 use self::schedule::Schedule;
 use crate::classic::member_id::MemberIds;
+use crate::coordinator::queue::Queue;
 use crate::expiry::Expiry;
 use crate::live::{LiveGroup, LiveGroups};
 use crate::outbox::{Awaited, Outbox};
-use crate::queue::Queue;
 use crate::{
     ChangeId, ExpiryRules, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
     GroupReply, GroupRequest, Groups, KnownTopics, Reserved, Rules, Targets, inspection, limits,

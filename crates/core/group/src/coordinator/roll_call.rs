@@ -16,9 +16,9 @@ use weir_types::{Moment, Ticket};
 
 use super::Coordinator;
 use crate::delay::LEAST_DELAY;
+use crate::groups::stored_group::Group;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
-use crate::stored_group::Group;
 use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, limits};
 
 /// A live member has come by then, with the usual heartbeats. Only in unrest does a coordinator give one less.

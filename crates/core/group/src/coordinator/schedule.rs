@@ -9,8 +9,8 @@ use std::sync::Arc;
 use weir_types::Moment;
 
 use crate::assignor::AssignmentJob;
+use crate::coordinator::rotation::{Rotation, line_of};
 use crate::live::LiveGroups;
-use crate::rotation::{Rotation, line_of};
 use crate::{Groups, KnownTopics};
 
 #[derive(Default)]

@@ -19,7 +19,7 @@ use weir_types::format::{Decoded, Format, decode, encode, live, required};
 use weir_types::{ProducerEpoch, format_as_enum, format_as_inner};
 
 use crate::group_metadata::{Agreement, Profile};
-use crate::stored_group::Group;
+use crate::groups::stored_group::Group;
 use crate::topic_id_fence::TopicIdFence;
 use crate::*;
 

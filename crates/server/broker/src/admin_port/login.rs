@@ -24,7 +24,7 @@ use weir_kafka::audit::{self, Who};
 use weir_node::AccessRules;
 
 use super::{HEALTH, LARGEST_BODY, Visitor};
-use crate::connection_counts::ConnectionCounts;
+use crate::connections::counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 
 const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 pub(crate) use self::hosts::Hosts;
 pub use self::login::send_signed;
 pub(crate) use self::login::{Logins, Stranger};
-use crate::descriptors;
+use crate::connections::descriptors;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 

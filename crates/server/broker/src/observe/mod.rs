@@ -53,7 +53,7 @@ use self::slowdown::Slowdowns;
 use self::survey::Survey;
 pub use self::survey::{Top, TopicUse};
 use crate::admin_port::Stranger;
-use crate::connection_counts::ConnectionCounts;
+use crate::connections::counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 use crate::security::Expiries;
 use crate::send_signed;

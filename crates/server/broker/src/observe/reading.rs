@@ -18,7 +18,7 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 use super::Parts;
 use super::busiest::Busiest;
 use super::slowdown::Slowdown;
-use crate::connection_counts::ConnectionTotals;
+use crate::connections::counts::ConnectionTotals;
 
 pub(super) type Offsets = Vec<(PartitionId, Offset)>;
 

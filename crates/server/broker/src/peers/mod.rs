@@ -48,8 +48,8 @@ use self::greeting::Greeting;
 use self::lineage::Referee;
 use self::trust::Side;
 use crate::node_handle::NodeHandle;
-use crate::shard_threads::ShardThreads;
 use crate::socket::{self, Tcp};
+use crate::threads::shard_threads::ShardThreads;
 
 pub(crate) type QuotaReport = Vec<(weir_catalog::QuotaKey, f64)>;
 type Socket = socket::Socket<BufReader<Tcp>>;

@@ -20,7 +20,7 @@ use weir_kafka::audit;
 use super::Socket;
 use super::encryption::Encryption;
 use super::greeting::{self, in_time};
-use crate::descriptors::accept_unauthenticated;
+use crate::connections::descriptors::accept_unauthenticated;
 use crate::socket::Tcp;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);

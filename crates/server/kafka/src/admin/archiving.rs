@@ -16,8 +16,8 @@ use weir_types::ShardId;
 use super::LOOK_AGAIN_AFTER;
 use super::confirmation::Confirmation;
 use crate::api::Api;
-use crate::awaited::{Awaited, End, Goal, Wait};
 use crate::call::Call;
+use crate::client::awaited::{Awaited, End, Goal, Wait};
 use crate::response::Response;
 use crate::{Backend, Closed};
 

@@ -26,10 +26,10 @@ use weir_group::{
 use weir_node::{Reply, Request};
 
 use super::each;
-use crate::answered::{Answer, Answered, Deleted, Keeper};
 use crate::budget::Charge;
 use crate::call::Call;
 use crate::client::Client;
+use crate::client::answered::{Answer, Answered, Deleted, Keeper};
 use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.

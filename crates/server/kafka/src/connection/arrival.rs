@@ -17,7 +17,7 @@ use super::inbox::Inbox;
 use crate::accounts::Direction;
 use crate::api::Api;
 use crate::client::Client;
-use crate::last_heard::LastHeard;
+use crate::client::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
 use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};

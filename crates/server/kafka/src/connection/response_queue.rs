@@ -17,7 +17,7 @@ use tokio::time::{Sleep, sleep};
 use weir_types::prefetch;
 
 use crate::Backend;
-use crate::awaited::{End, Wait};
+use crate::client::awaited::{End, Wait};
 use crate::response::{Response, size};
 
 /// The most memory that an idle connection keeps for its next response.

@@ -23,8 +23,8 @@ use weir_group::{Deletion, GroupRefusal, GroupReply, GroupRequest};
 use crate::Backend;
 use crate::admin::confirmation::is_not_found;
 use crate::admin::repeated_deletions;
-use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
+use crate::client::answered::{Answer, Deleted, Keeper};
 use crate::codes::{self, Code};
 use crate::quirks::last_commits;
 

@@ -4,7 +4,7 @@ use weir_catalog::Catalog;
 use weir_kafka::{ClientTotals, Closed, ReaderRack, TopicTotals, audit};
 
 use super::exposition::Exposition;
-use crate::connection_counts::ConnectionTotals;
+use crate::connections::counts::ConnectionTotals;
 use crate::observe::Parts;
 
 /// No topic can be called this.
