@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster, scraped as the job "weir". Each runbook is a heading in
-# docs/operations.md. The ages assume the default seal.interval of 60 s.
+# docs/operations.md or docs/disasters.md. The ages assume the default seal.interval of 60 s.
 groups:
   - name: weir
     rules:
@@ -157,4 +157,4 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: The broker at {{ $labels.instance }} reports a trouble, which `weir status` explains.
-          runbook: Watching it
+          runbook: Runbooks

@@ -12,6 +12,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The workload and the latency target](job-and-target.md).
 - [Packages, a chart, and where the front runs](packages-and-the-front.md).
 - [Figures of earlier versions](figures-of-earlier-versions.md).
+- [The fleet, and larger clusters](the-fleet-and-larger-clusters.md). Runs on separate machines, a long run, and bad neighbours.
+- [The arithmetic of size and cost](sizing-and-cost.md).
 - [Libraries with advisories](libraries-with-advisories.md).
 - [The first design: a broker as one state machine on one thread](a-broker-as-a-state-machine.md). The leader's tail, confirmed reads, seeds and shard assignments.
 - [A state machine for each shard](a-state-machine-for-each-shard.md). What leaned on the one thread, credit for the log's space, and fetches that span shards.

@@ -72,3 +72,19 @@ The first look stays early, because the proof of a clean stop is claimed before 
 
 The 32 bytes of `archive/slots/0` were the only proof of ownership, so their loss stopped all sealing. Now every slot repeats the founding,
 and the last slot is the proof, which is a stronger one. A restore takes the founding from the second slot if it must, and the keeper writes the first again.
+
+## The cases in full
+
+*"this broker cannot seal… and leads nothing that another can".* Its bucket is empty, another cluster's, a copy, or out of its reach. Or something on the way, such as a proxy, fails its large PUTs alone.
+Nothing is lost: it still votes and keeps its replicas. Give it the others' `bucket.name`, `bucket.prefix`, `bucket.endpoint` and
+credentials, and restart it. Its `/readyz` fails meanwhile, so a rolling restart goes no further.
+A running broker that alone loses its way to the bucket says so and gives up its leads within half a minute. It needs no restart once the way is mended.
+
+If every broker says so, consumers can still read what is unsealed. Producers are refused if the trouble says *"takes no records"*: the bucket has
+answered, and is not the cluster's. If access is denied, or the bucket is absent, they carry on as when [it is down](../docs/operations.md#a-slow-bucket).
+
+To move a cluster to another bucket, stop every broker, copy every object, and start them all with the new settings.
+A rolling restart will not do: the first brokers to move are refused. While the old bucket is down nobody can refuse them, and once they are a majority of the
+catalog's voters the cluster has moved. The rest then seal nothing until they follow. If the copy lacks an object that was about to be sealed, the status names it, and sealing waits for it.
+
+A store that begins to ignore `If-None-Match` is noticed within about 30 s of a write. If a store does not repeat a PUT's CRC64 checksum, each PUT costs a small GET too. A token for the bucket that cannot be renewed is used until it expires.

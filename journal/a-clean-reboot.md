@@ -60,3 +60,21 @@ own random number would leave a file behind at every wipe. So the name takes in 
 Among nine brokers, 3 of 36 pairs held two of the catalog's three voters. With five voters no pair stops it, and no acknowledgement waits for the catalog, so the
 larger quorum costs producers nothing. A broker that lost power must hear from four voters and not two, but the catalog can more often do without it meanwhile.
 Five are worse than three if one rack would hold three of them, so such a cluster keeps three. This was reasoned, not measured.
+
+## The two proofs in full
+
+A broker that starts must prove that its disk is as it left it. Without a proof it is safe, but must hear from **all** the other
+replicas of each shard before it serves. With one, a majority will do. A single broker without a proof waits for the bucket, or for [a vouch](../docs/disasters.md#a-lost-majority). There are two proofs:
+
+- **A clean stop** leaves one in the bucket. That covers a reboot, a new container, and a disk that moves to another machine, if the bucket answers at the next start. Stop brokers with SIGTERM,
+  and allow them 10 s. The broker's last line says whether it left a proof.
+- **A crash** leaves the broker's *mark*, a small file in `/dev/shm`, which must outlive the process and must not outlive the machine.
+
+So a container needs no special mount to restart. To keep the second proof as well:
+
+- Run as a system user. systemd-logind empties an ordinary user's files out of `/dev/shm` at logout (`RemoveIPC`).
+  `DynamicUser` does the same at each stop. `PrivateTmp` is harmless, unless `log.mark_dir` is under `/tmp`.
+- A container's own `/dev/shm` dies with it, so add `-v /dev/shm:/dev/shm`. A Kubernetes pod keeps its own while its container is restarted.
+  Clusters can share a machine's: a mark is named for its broker, `data_dir` and bucket, so changing one of those loses it.
+- A `log.mark_dir` inside `data_dir` is refused. One elsewhere on a disk counts only with its witness in `/dev/shm`. Never restore a machine's memory from a snapshot. A rolled-back disk
+  would then pass for current. So can two disks of one shard that are rolled back at once.

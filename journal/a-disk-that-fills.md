@@ -46,3 +46,18 @@ On a short disk the log gives back what is over twice its need, but not when the
 its system calls without libc. Where user namespaces are forbidden the tests are skipped, and only the simulator covers this.
 
 The cost on the way to an acknowledgement is one more event for each write, with a few sums for each replica. It was not measured.
+
+## What the operator sees
+
+*"disk: it has 0 MiB free, so the log can take only…"* The disk is smaller than `log.capacity`, or something else has filled it. The log keeps the space that it has,
+but for a sixteenth if it can spare that, and the quotas shrink to fit. No broker stops, and one can be restarted. With the bucket up, producers may notice nothing.
+
+| short on | what happens |
+|---|---|
+| a minority of a shard's brokers | They transfer leadership, and fall behind whenever the log is larger than they can hold. |
+| a majority | [The log is full](../docs/operations.md#a-full-log) sooner. |
+| a broker that a replica is moving to | It gets no vote until it can hold what is unsealed. Ten seconds after the status names the disk, a repair or a drain tries another spare, if one is in a rack that is no more crowded. Otherwise it waits, as other moves do, which is a [known issue](../docs/known-issues.md). |
+
+While nothing is being sealed, a lost broker's replicas are rebuilt only on brokers that have room. A shard has the room of its smallest `log.capacity`. Brokers that share a disk should each have their part of it.
+
+`weir_disk_free_bytes` is what the file system has left, and `weir_log_attainable_bytes` is how large the log can get.

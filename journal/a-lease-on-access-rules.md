@@ -39,3 +39,21 @@ Nine stock clients each ran a producer and a consumer. All went on while one bro
 
 A secured cluster stops while both its catalog and its bucket are down. A broker that is out of touch makes up to 34 requests to the bucket every four seconds, and keeps a second catalog meanwhile.
 A scrape whose login a broker cannot judge gets the series that name nobody, and not a 401, because that is when the metrics are most needed.
+
+## The rules in full
+
+- Once it is acknowledged, a change is on a majority's disks. It holds on the broker that
+  acknowledged it at once, and on each other as soon as that one hears from the catalog's leader:
+  normally within milliseconds. A broker that hears of newer rules lets nobody log in or delete a group until it has them, and hangs up on open connections after 3 s if others reach the catalog.
+  It also hears whose rights were taken away, and holds those users' connections back at once, for 2 s, and then closes them. If it has missed over 4,096 revocations, or one of something that `User:*` or over 1,024 users were allowed, that is everybody but `admin`.
+  It then reads the users and ACLs from the bucket, and its open connections go on with what both its own rules and those allow. They wait up to 20 s for that, and are closed if the bucket is down.
+- A broker that does not hear the catalog's leader reads the users and ACLs from the bucket every few seconds. Passwords go by those, and a client may do what both those and the broker's own allow.
+  Such a broker can change no topic, user or ACL, since the catalog judges each change again as it applies it.
+- **A broker that has reached neither the catalog's leader nor the bucket for 30 s closes its Kafka ports,** and a broker that starts opens them only once it has reached one. Clients take it for down, and go to another. If every broker closes, kcat exits, and consumers of KafkaJS and kafka-python can end with an error.
+  So a revocation that has succeeded holds at every broker within 35 s, whatever is cut. Time for which a broker is paused does not count.
+- A revocation succeeds only once the bucket has it, or every broker has. While the bucket and a broker are both down, it gets REQUEST_TIMED_OUT, and so does a repeat of it, although it is in force at the brokers that are up.
+- It holds for open connections, from their next request. A fetch that is already waiting is authorized again before it is answered.
+- Deleting a user's last password closes its connections at their next request, or within about two seconds. Changing a
+  password leaves them open. The user's ACLs stay until they are removed.
+- A restore brings back users and ACLs as of the archive's end. If the bucket was failing before the
+  disaster, check that your last revocations are there.

@@ -51,3 +51,7 @@ One function in `node/version_4.rs` lets such a disk see that it was outgrown, s
 ## What stays
 
 A single broker without a proof still [waits for the bucket](bugs/an-old-disk-that-heard-nobody.md#why-it-has-to-wait). Its disk is the same, byte for byte, as a copy from before `weir grow`, or from before the last seals.
+
+## What `weir grow` keeps
+
+Every record, offset, producer and user is kept, and there is no hole. The cluster begins a new generation, so any earlier copy of the first disk is of no more use. `weir dev --brokers 3` takes the steps by itself for a folder that has a single broker.

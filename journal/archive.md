@@ -50,3 +50,17 @@ tests passed without it, which is how its test came to be written.
 A snapshot is written every 512 slots, and two are kept with all slots since the older, so one damaged
 snapshot costs only time. The price of the second row is that each restore leaves the old generation's
 last thousand or so slots in the bucket for good.
+
+## The folders of the bucket
+
+| under | is | goes |
+|---|---|---|
+| `objects/` | records, checkpoints and the index. Each key names its cluster. | as above |
+| `prefixes/` | what [compaction](../docs/design/compaction.md) has left of records | `backup.window` after a later round has replaced it |
+| `archive/` | the catalog | behind two snapshots that are older than `backup.window`. The first segment is written again if it is lost. The few tiny objects that a restore leaves under `intents/` and `notices/` stay, and so does one under `home/` that names the bucket. |
+| `horizons/` | up to 18 dated copies of the catalog, which say what may be deleted once they are `backup.window` old | when the next is that old |
+| `markers/` | one for each broker, to show the others which bucket it has; while some upload fails, also a trial object of that size | at that broker's next start; a trial at once, or else after the last |
+| `stops/` | each broker's [proof of a clean stop](../docs/operations.md#restarts-and-reboots), and its claim: four tiny objects at most | at that broker's later stops. A generation's last ones stay after a restore. |
+| `heartbeats/` | the time, from each broker every minute, so that `weir restore` can tell that the cluster ran lately | after 15 minutes |
+| `roll-call/` | `weir restore`'s question whether the cluster runs, which each broker looks for every 4 s, and the answers | when it has its answer |
+| `probe` | a test of create-only PUTs | never |

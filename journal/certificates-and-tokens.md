@@ -71,3 +71,13 @@ Keys are not stored on disk. While the provider is down, clients get no new toke
 The independent tester of logins found that a broker judged tokens and certificates by its own clock. One that was ten minutes ahead refused every token of five minutes as expired, and a Java client takes a refusal as final. One that was behind refused new tokens, and took expired ones.
 Such a broker now goes by the agreed time. Hanging up on its clients instead would have cut them off from the shards that it leads. The time for records would not do either, since it is held ahead after a step back.
 A session's end is kept on the monotonic clock, so a request reads no time of day.
+
+## The finer rules
+
+A broker whose clock is a minute or more from [the time that most brokers show](../docs/design/clocks.md) judges certificates and tokens by that time.
+
+A subject is written as in RFC 2253. An ACL can name a user of over 255 bytes from cluster version 7. A broker does not start with a mapping rule that it cannot honour. A certificate in `ca` signs for others only if it says `CA:TRUE`, and its key usage allows signing certificates. A file of which any item cannot be read is refused whole. Revocation lists are matched to their authority by name, and the newest counts.
+
+A token's `nbf` may be 30 s ahead. A client whose token is refused is told why. While the provider is unreachable, a client whose key is unknown is disconnected, and tries again.
+
+Brokers find the provider's keys by OpenID Connect discovery, or at `oauth.jwks_url`. They fetch them every five minutes, and also when a token fits no known key, so the provider may rotate keys at any time.

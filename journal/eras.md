@@ -35,3 +35,12 @@ A claim from a copy is no longer replayed. So a bucket of version 4 that has los
 **What is left.** The lost cluster's deletions may still reach the copy after the restore, if replication is not stopped. They are at least a [backup window](the-backup-window.md) old.
 
 **Tests.** `crates/storage/archive/tests/archive/eras.rs`.
+
+## What `--sole-writer` and `--skip-missing` do
+
+With `--sole-writer`, the restore also watches the copy for at least 5 s, and refuses if it sees a change, but it cannot see every one.
+
+With `--skip-missing`, the restore goes back to just before the first segment of the archive that is missing. Any other missing object costs only its own records. The restore lists their offsets, and consumers step over them.
+A shard that lacks its newest checkpoint takes its groups' offsets from another one. It also reads about the last ten minutes of its records, which can take two minutes, so run the restore near the bucket.
+
+The status warns when an era has room for fewer than three more restores or revivals.

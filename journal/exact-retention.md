@@ -25,3 +25,20 @@ reading, and reproduced in a test. Never expiring such records would break erasu
 So the broker writes its clock into the header's highest timestamp, which it corrects anyway, and an undated record has its batch's.
 
 **Checked** against a search of every record, for 8,000 random pairs of limits and starts, half of them with timestamps out of order.
+
+## The limits in full
+
+| by | to | when |
+|---|---|---|
+| DeleteRecords | the offset given, [unless a group may have to read those records again](../docs/transactions.md#after-a-restore-or-a-revival) | before the answer |
+| `retention.ms` | the first batch that has a record which is young enough | about every `tuning.chore_interval`, or every thousandth of the retention if that is longer |
+| `retention.bytes` | the fewest batches that make up that many sealed bytes | about every `tuning.chore_interval` |
+
+A deleted topic stays in the bucket [for a day, or until it is purged](../docs/undelete.md).
+
+Only sealed records go, so one that expires sooner waits for its seal: about `seal.interval`, in an idle partition too.
+
+To put a log start inside an extent, Weir has to read that extent from the bucket. The cluster spends at most 8 MiB and 32 GETs a second on this, and
+partitions take turns. One that is waiting starts at its extent's edge, up to 1 MiB early. At 90 days 4,000 partitions need half a GET
+a second. If all are due at once, a round takes two minutes with small extents and five with peak's. Finding the extent takes
+up to three index reads for each limit, 16 at a time, and none for the newest 64 ranges. Nothing is read while nothing is due.

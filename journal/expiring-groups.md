@@ -36,3 +36,11 @@ It is the rule by which network switches share their buffers. Several users who 
 
 **A wrong guess.** The simulator's oracle first reported two offsets that expired early. They had not: its brokers' clocks run up to 1.3 times fast, and jump. It now allows for both.
 With an expiry planted that is early by one offset, 21 of 40 seeds failed.
+
+## The room for groups
+
+**Groups near their limit** are a trouble, which names the shard and the user. Services that make up a new group id at each start
+get there, because an idle group keeps its offsets until they are deleted. `weir status` shows the room that they take, and `/v1/status` has `group_bytes` and `group_bytes_limit` for each shard.
+An offset takes 32 bytes and its metadata, so a shard takes new groups until one user's have about a million. Delete such groups with `weir group delete`,
+or set `groups.retention` on every broker, having read [what that can skip](../docs/promises.md#p7-a-committed-group-offset-never-moves-backward).
+Below 1.5 GiB of log for each replica, the limit also rises with `log.capacity`. `weir add-shards` makes room for new groups too.

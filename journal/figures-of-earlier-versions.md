@@ -1,6 +1,117 @@
 # Figures of earlier versions
 
-These runs are of cluster versions 1 to 6, and of an early build of 7. [The page on performance](../docs/performance.md) has today's, and the conditions.
+These runs are of cluster versions 1 to 6, and of earlier builds of 7. [The page on performance](../docs/performance.md) has today's.
+
+## Commit 86a7691b against cluster version 6
+
+Commit `86a7691b` ran in turn with `a3d1acb5`, three times each, on a machine of 32 EPYC cores. Both were plain release builds, under the newer commit's generator and scripts.
+Runs measured 10 to 25 s over loopback, with files in memory. [Conditions](#conditions-of-these-runs) describes the model of a cloud that all but `peak` and `half-replay` run in.
+Every record was read back and checked, and no run had an error. The host took away under half a core, except in the new build's third round of `half-replay`, where it took 8.
+
+A cell has the rounds in order. The ratio is of the medians, and is bold where the new build is worse. `production-in-zones` ran only on the new build, and its ratios are to the old build's `production`.
+
+| scenario | figure | `a3d1acb5` | `86a7691b` | ratio |
+|---|---|---|---|---|
+| `production` | ack p50, ms | 12.1, 11.0, 11.0 | 12.8, 11.8, 11.4 | **1.07** |
+| | ack p99, ms | 27.5, 22.4, 22.1 | 26.8, 22.6, 20.8 | **1.01** |
+| | end-to-end p99, ms | 37.7, 31.3, 30.1 | 35.1, 30.9, 29.6 | 0.99 |
+| | cores | 18.08, 18.08, 18.25 | 17.46, 17.29, 16.63 | 0.96 |
+| | mean commit, ms | 3.94, 3.82, 3.77 | 4.48, 4.26, 4.25 | **1.12** |
+| | peers' bytes between zones, for each byte | 0.82, 0.82, 0.82 | 0.83, 0.82, 0.83 | **1.01** |
+| | generator's lag p99, ms | 9.2, 6.9, 6.7 | 7.8, 5.7, 4.9 | 0.83 |
+| `production-in-zones` | ack p50, ms | | 16.2, 14.2, 13.9 | **1.29** |
+| | ack p99, ms | | 34.3, 26.0, 24.9 | **1.16** |
+| | end-to-end p99, ms | | 56.3, 37.3, 34.0 | **1.19** |
+| | cores | | 19.28, 18.40, 18.15 | **1.02** |
+| | all bytes between zones, for each byte | about 1.75 | 0.87, 0.87, 0.88 | about 0.5 |
+| | generator's lag p99, ms | | 10.0, 6.0, 5.4 | 0.87 |
+| `one-shard` | ack p50, ms | 9.5, 8.2, 8.7 | 8.9, 9.2, 8.9 | **1.02** |
+| | ack p99, ms | 15.3, 12.6, 13.5 | 13.4, 13.8, 13.5 | 1.00 |
+| | cores | 7.08, 6.62, 7.05 | 6.71, 7.02, 6.67 | 0.95 |
+| | mean commit, ms | 4.10, 3.44, 3.72 | 3.03, 3.08, 2.96 | 0.81 |
+| `light` | ack p99, ms | 9.6, 9.6, 9.7 | 9.5, 9.5, 9.5 | 0.99 |
+| | cores | 2.16, 2.16, 2.24 | 2.25, 2.26, 2.17 | **1.04** |
+| | mean commit, ms | 2.53, 2.54, 2.57 | 2.57, 2.57, 2.55 | **1.01** |
+| `peak` | ack p50, ms | 6.3, 6.2, 7.0 | 7.7, 7.8, 7.2 | **1.22** |
+| | ack p99, ms | 11.0, 10.9, 12.3 | 15.0, 14.0, 13.0 | **1.27** |
+| | end-to-end p99, ms | 16.7, 16.8, 17.7 | 21.5, 20.5, 19.0 | **1.22** |
+| | cores | 15.11, 14.51, 15.56 | 14.84, 15.53, 14.30 | 0.98 |
+| | cores that the host took | 0.03, 0.10, 0.08 | 0.44, 0.18, 0.09 | |
+| `wide` | ack p99, ms | 13.8, 14.5, 14.0 | 13.9, 13.8, 13.8 | 0.99 |
+| | end-to-end p99, ms | 27.9, 31.2, 29.8 | 24.8, 21.3, 21.2 | 0.71 |
+| | cores | 17.70, 18.35, 18.44 | 10.03, 9.29, 9.42 | 0.51 |
+| `half-replay` | ack p99, ms | 106.0, 59.7, 42.2 | 17.5, 16.7, 141.1 | 0.29 |
+| | end-to-end p99, ms | 341, 682, 184 | 26, 25, 203 | 0.07 |
+| | MB/s replayed | 1,660, 1,660, 1,717 | 1,513, 1,527, 854 | **0.91** |
+| | the slowest group's pace | 0.53, 0.56, 0.64 | 0.55, 0.56, 0.10 | **0.98** |
+| | cores | 19.55, 19.34, 18.90 | 17.48, 17.14, 12.06 | 0.89 |
+| | generator's lag p99, ms | 14.2, 15.9, 9.2 | 1.6, 1.5, 24.2 | 0.11 |
+
+**`peak` is slower than on version 6 in every round.** It is also slower than at `a777ca0a`, which [had 11.2 ms on 12.5 cores](figures-of-earlier-versions.md#an-early-build-of-cluster-version-7). The host may explain a part of that, and we have not found the cause.
+The count of producers' bytes failed in `production`, so the 1.75 adds [an earlier count](producing-in-ones-own-zone.md#what-it-came-to) of them to the peers' 0.82.
+
+Three scenarios were last run at `a777ca0a`, in the same way, on a quiet host. That commit overlapped the log's writes, which Weir [no longer does](writes-in-flight.md#timed-by-itself-and-removed).
+
+| scenario | figure | `a3d1acb5` | `a777ca0a` | ratio |
+|---|---|---|---|---|
+| `peak-on-disk` | ack p50, ms | 8.3, 9.4, 8.6 | 8.7, 10.2, 9.6 | **1.12** |
+| | ack p99, ms | 46.4, 40.4, 40.2 | 17.1, 20.0, 17.9 | 0.44 |
+| | cores | 15.07, 15.09, 15.10 | 15.60, 15.23, 15.34 | **1.02** |
+| `peak-beside-quiet` | ack p99, ms | 31.2, 167.6, 202.8 | 18.6, 15.6, 14.9 | 0.09 |
+| | cores | 19.38, 20.70, 20.01 | 18.50, 17.08, 17.06 | 0.85 |
+| | generator's lag p99, ms | 2.5, 4.9, 4.1 | 1.7, 1.2, 1.1 | 0.29 |
+| `peak-gigabyte` | MB/s acknowledged, of 999 | 891, 1,002, 1,002 | 984, 1,001, 1,001 | 1.00 |
+| | ack p99, ms | 3,809, 87.3, 93.0 | 1,333, 58.2, 53.8 | 0.63 |
+| | end-to-end p99, ms | 4,256, 3,791, 3,602 | 5,526, 1,823, 2,169 | 0.57 |
+| | cores | 18.92, 18.58, 18.59 | 19.80, 19.21, 19.39 | **1.04** |
+| | generator's lag p99, ms | 13.4, 4.9, 4.6 | 9.7, 5.6, 6.5 | **1.33** |
+
+In both tables, where no lag is given, the generator sent at most 1.5 ms late at p99. Its lag counts as latency, so the runs with a long lag partly measure a crowded machine.
+In the first round of `peak-gigabyte`, sealing fell behind on both builds, and we did not find why. In the new build's first round of `peak-beside-quiet`, the p99 was 146 to 209 ms throughout the warm-up.
+
+```sh
+TMPDIR=/dev/shm scripts/figures --weir BINARY production production-in-zones one-shard light peak wide half-replay
+TMPDIR=/dev/shm scripts/figures --weir BINARY peak-beside-quiet peak-gigabyte
+TMPDIR=/var/tmp scripts/figures --weir BINARY peak-on-disk
+```
+
+### The targets
+
+These runs met one of their targets, and only for producers that name their zone. A bare ratio is to `a3d1acb5`.
+
+| figure | target | result | |
+|---|---|---|---|
+| `production`: ack p99 | 1.15 times `light`'s | 2.4 times | missed |
+| MB/s a broker core | 2 | 1.05 | missed |
+| bytes between zones | 0.55 | about 1 | missed |
+| the same, if producers name their zone | 0.55 | about 0.5, of an estimate | met |
+| `one-shard`: ack p99 | 0.7 | 1.00 | missed |
+| `light`: mean commit | 0.8 | 1.01 | missed |
+| `peak`: MB/s a broker core | 2, with no worse a p99 | 1.02, with a p99 of 1.27 | missed |
+| `half-replay`: ack p99 | 1.25 times that without replay | 1.6 to 1.8 times, in the median second | missed |
+| the slowest group's pace | 0.95 | 0.55 | missed |
+| cores for each GB/s of replay | a third | not measured apart; all cores fell by 11%, and the replay by 9% | missed |
+| `peak-on-disk`, at `a777ca0a`: ack p99 | 0.3 in every round | 0.37, 0.50, 0.45 | missed |
+| `peak-beside-quiet`, at `a777ca0a`: ack p99; cores | 1.25 and 1.1 times `peak`'s | 1.39 and 1.37 times | missed |
+| `peak-gigabyte`, at `a777ca0a`: ack p99 | 0.25 | 0.63 | missed |
+| end-to-end p99 | within 50 ms of the ack's | 1.8 to 4.2 s more | missed |
+
+The other targets were not part of these runs. Their results are of other commits, in the journal's entries on [sealing](sealing-a-whole-company.md), [replay](replay-at-a-companys-size.md) and [a shard's thread](a-shard-that-only-orders.md).
+The bucket has a p99 of 2 s, except in the first row and where a row says otherwise.
+
+| figure | target | result | |
+|---|---|---|---|
+| `one-shard`: the highest rate at a p99 of 15 ms | 2.5 | not searched for; twice the rate gave 29 ms in one run | missed |
+| the share of 1 GB/s that is sealed, on 2,500 topics | 150% | 147 to 150%, and 151 to 156% at a steady 2 s | about met, for a shard and the catalog apart |
+| `peak` for a minute with logs of 4 GB: ack p99 | 1.1 times a healthy bucket's | 1.06 times; [version 6 took up to 3.6 s](bugs/what-the-looks-cost-over-a-slow-bucket.md) | met in one pair of runs |
+| a bucket that takes half of the load: longest gap | 3 s | [2.0, 6.0 and 9.9 s](taking-turns-behind-a-narrow-bucket.md), if the bucket serves all PUTs evenly | missed |
+| no sealing after a new leader of a catalog with 90 days | 2 s | 0.8 s, in one run with about half of that index | not shown |
+| replay of 2,500 topics, for each leader | 700 MB/s | 460 and 487 on a busy machine, and 892 in simulated time | missed |
+| one quiet partition, at a steady 2 s | 5 MB/s | 3.8 over its first 30 s in one run, and 5.2 in simulated time | met only in simulated time |
+| erasing one of 2,500 topics: bytes copied for each | 2 | 0 in [regrouped history](rewriting-history-by-topic.md#what-it-came-to), built in memory | met |
+| deleting one topic: index that is read | twice its own | 1.0 to 1.3 times there | met |
+| replay of 2,500 topics, regrouped | 700 MB/s | 1,115, 1,175 and 1,044, on 200 topics with such extents | met |
+| one quiet partition at a steady 2 s, regrouped | 5 MB/s | 7.05 over its first 30 s, in one run | met |
 
 ## An early build of cluster version 7
 
@@ -58,7 +169,7 @@ Each run measured 12 s after 5 (`lone`: 5 after 2), and every record was read ba
 | `peak-jump`, from a twentieth to three times `peak` | ack p99, ms | 132 (93 to 257) | 64 (49 to 70) | 0.49 | 1, met |
 | `peak-kill`, of the busiest broker | longest gap, ms | 196 (149 to 420) | 175 (151 to 183) | 0.89 | 1, met |
 
-Each build's own `weir dev` chose its limits on threads. The brokers that [lead](../docs/operations.md#few-leaders) need more memory than before: the largest took 1.1 GB at `peak` against 0.7, and 1.9 GB with events against 0.8.
+Each build's own `weir dev` chose its limits on threads. The brokers that [lead](../docs/operations.md#uneven-load) need more memory than before: the largest took 1.1 GB at `peak` against 0.7, and 1.9 GB with events against 0.8.
 A load that outgrows a leader's link costs [about two slow seconds](../journal/gathering-leads.md) before the leads have spread.
 
 ```sh
@@ -69,9 +180,9 @@ TMPDIR=/dev/shm scripts/figures --weir BINARY peak peak-events peak-keyed   # an
 
 **The rest of this page is older than the code.** It has the runs with logs on a disk, and those beside Kafka. There, full `peak` had a p99 of 22 ms on a Xeon, and overloaded the one disk of a busy EPYC.
 
-The runs are short and the machines are shared, so read the [conditions](../docs/performance.md#conditions) before quoting them. The Xeon's are of commit `d95940b`.
+The runs are short and the machines are shared, so read the [conditions](#conditions-of-these-runs) before quoting them. The Xeon's are of commit `d95940b`.
 The EPYC's are of `f323c5d`, a few fixes earlier: to the bound on producers, the reuse of topics' names, and `weir verify`.
-[fleet.md](../docs/fleet.md) has the fleet, larger clusters and separate machines, and [history.md](../docs/history.md) the bucket.
+[the-fleet-and-larger-clusters.md](the-fleet-and-larger-clusters.md) has the fleet, larger clusters and separate machines, and [history.md](../docs/history.md) the bucket.
 
 ### Against the first targets
 
@@ -134,7 +245,7 @@ Nine brokers, 300 MB/s, alternating with the tag [`baseline`](../journal/baselin
 | [producers with keys](../journal/producers-with-keys.md), each writing to all 4,000 partitions | 21, 14, 13 | 628, 4,379, 40 | 777, 5,505, 53 | 672, 4,543, 51 | 14.2, 12.5, 14.7 | 1,250, 1,019, 858 | 933, 6,534, 73 |
 
 Weir takes 3.9 times the floor's p99 and 3.4 times its CPU. Against `baseline`, p99 is 18% lower for 8% more CPU. With keys, batches hold one record, so there is
-more to write, and sealing fell behind in all three runs. With the slow bucket it was still falling behind in two; [longer runs](../docs/history.md#figures) show it keeping up.
+more to write, and sealing fell behind in all three runs. With the slow bucket it was still falling behind in two; [longer runs](#history-in-the-bucket) show it keeping up.
 
 At `e0d5dd3`, on a quieter host, Weir gave 12.5, 13.1 and 10.9 against `baseline`'s 20.4, 21.6 and 23.7. To see whether the difference was ours, we ran that broker (as of `705fe3e`) in turn with this one:
 
@@ -225,3 +336,110 @@ three brokers on the EPYC. They time themselves, for 8 s after 5. Their records 
 ### A leader that is slow
 
 A leader that is slow, and not dead, [is replaced too](../journal/judging-by-harm.md), if it stands out from the other machines' noise. On a quiet cluster the slowest acknowledgement then took 0.1 to 0.7 s, and up to about 1 s for Java and librdkafka.
+
+## Through the front
+
+These are the longest waits for an acknowledgement through [the front](../docs/install.md#the-front), in seconds, in one run of `scripts/stock-failures --front` on a crowded machine. Every record was read back once.
+
+| | Java | librdkafka | franz-go |
+|---|---|---|---|
+| a machine goes silent | 1.4 | 1.5 | 4.9 |
+| a zone goes silent | 1.6 | 1.7 | 6.2 |
+| a broker is killed | 0.9 | 0.4 | 6.6 |
+
+## Trade-offs
+
+Each was built both ways and run on `peak`, `bulk` and `replay`, at reduced rates.
+
+| kept | against | which | in history at |
+|---|---|---|---|
+| one log for each broker | one for each shard | [wrote three times as often, for 20% more CPU](storage-trade-offs.md) | `5a046d6` |
+| direct writes | buffered | drew | `980f9cc` |
+| sealing from memory | reading the range back | saved no memory, and read every byte again | `2398fa0` |
+| ranges of 256 MiB | 16 and 64 MiB | took less memory, for more PUTs and index | `seal.size` |
+| dedicated client threads | a work-stealing runtime | [took 6 to 48% more CPU](threads-for-clients.md) | `d4dab58` |
+
+## History in the bucket
+
+These are single runs against the local bucket, on a 32-core machine that was running two to five times as many threads.
+That does not affect the counts, but the speeds are on the low side. All are of `6cdd8af5` or earlier commits, which were not recorded.
+
+| | wanted | measured |
+|---|---|---|
+| the catalog at 90 days and 4,000 partitions | under 100 MB | 25 MB encoded, 68 MB in memory |
+| a broker's start on it, until Metadata lists every partition | under 5 s | 0.26 to 0.51 s in four starts, within 190 MB, when it was encoded in 40 MB. Now its history decodes in 0.17 s, on a busy machine |
+| any offset, time or size | 3 index reads | 3, each of one page. A page of 63 extents is 4,704 bytes and decodes in 17 µs |
+| deletion at 100 objects a second, twice peak's, with 20 s of retention | flat | 330 to 530 MB held from 40 s to 240 s, of 2,600 written |
+| the same with 10 s | flat | 230 to 410 MB, of 1,700 |
+| maintenance alone at 90 a second, with 60 s of retention and a slow bucket | flat | at most 169 s of objects, for 18 simulated minutes |
+| sealing to a slow bucket, a range every 2 s on each shard | keeps up | at most 140 MB unsealed in the first 45 s, and 142 in the next; 2,250 written |
+| the same, every 9 s | keeps up | 66 MB, then 68; 490 written |
+| draining after 30 s without a bucket | 3 times ingest | 4.2 times, or 3.2 net of what arrived meanwhile |
+| the backlog of that outage, two minutes later, with 1.3 times the requests that the load needs | halved | 65 MiB became 26, and in a later run 67 became 7; 8 are usual ([more](sealing-under-a-throttle.md)) |
+| one partition's replay at 50 ms | 100 MB/s | 271 from the reader; 158 through a broker, with its producer running |
+| whole topics, at peak's range size | 2,000 GETs per GB; 1.2 bytes per byte | 512; 1.02 |
+| 200 paced readers | the same | 800; 1.15 |
+| a broker's growth under 200 replaying groups | within `cold.memory` | 90 MB of 128, 294 of 400, 771 of 1,074; but 41 of 32 |
+| `replay` x0.33 on three brokers: the slowest group's share of its pace | 0.9 | 1.00 in three runs |
+| the same: ack p99 of the median second, against calm | 1.25x | 1.04, 1.08, 1.04 |
+| the same, run again: ack p99 of the whole replay, against calm | 1.25x | 2.8, 2.8, 2.1: **missed** ([more](recovery-that-does-not-feed-on-itself.md#what-it-came-to)) |
+| `replay` x0.06 with `cold.memory=256MiB`: the slowest group's pace | 0.9 | 0.99, 1.00, 0.99 ([more](replays-in-a-crowd.md)) |
+| 200 groups seek 100 partitions by time, in a history ten times `cold.memory` | 10 s, no error | no error; 0.4 to 1.0 s with 256 MiB, and 3.0 to 3.4 s with 32 ([more](concurrent-searches-by-time.md)) |
+
+The start was timed once, by hand: one broker, its log in memory, and a `weir found` patched to plant that history in the first checkpoint.
+Its shards had no logs to match, so the time leaves out their recovery.
+
+A slow bucket takes 0.5 s at p50 and 2 s at p99. Its effect on acknowledgements is in [performance.md](../docs/performance.md).
+Of `cold.memory`, a sixteenth pays for copies, up to an eighth for connections, and two fifths of the rest for the allocator. Real S3 was never tried.
+
+The figures for deletion are from when a range kept 64 topics apart however quickly it filled, so that run now makes fewer objects.
+They are also from before `backup.window`, so the bucket now holds that window's records as well.
+
+```sh
+cargo build --release
+cargo test -p weir-bucket --release ninety_days -- --nocapture
+cargo run --release -p weir-cold --example replay -- partition topics crowd
+scripts/bench --brokers 3 --shards 10 --set seal.size=4MiB \
+  peak --scale 0.025 --duration 240s --set topics.config.retention.ms=20000
+scripts/bench --brokers 3 --set seal.size=16MiB --faults '{"latency_ms": {"p50": 500, "p99": 2000}}' \
+  peak --scale 0.06 --duration 90s     # and 0.013, for a range every 9 s
+```
+
+## Conditions of these runs
+
+- One virtual machine of 32 processors holds brokers, generator and bucket. The network is loopback.
+- Both hosts have other tenants. During full `peak` the EPYC's took 0.1 to 7 of its processors away. The Xeon reports no such loss, but its disk's speed varies.
+  Single differences under a factor of two mean little.
+- One disk takes all replicas and the bucket: 2.2 GB/s of fsynced overwrites, but often only 490 MB/s once about 14 GB of fresh blocks are
+  written ([the cliff](overload.md)). So most runs measure 12 s after 5 (`bulk` at 400 MB/s and more: 8 after 2; the floor: 6 after 2).
+  `log.capacity` is 4 GB, so ranges are about 56 MB at nine brokers, not 256 MiB.
+- Sealing ran throughout. At full `peak` on the Xeon, the most that was unsealed in each half of a run was 1,342 then 1,004 MB, 954 then 1,013, and 959 then 822; in the minute, 938 then 910.
+- The [workloads](../workloads) are open loop, idempotent, `acks=all`, with random data and three replicas. Latency runs from the intended
+  send time, so it includes linger. The bucket answers in 50 ms at p50 and 200 at p99. MB are 10⁶ bytes of keys and values.
+- `lone` is the one closed loop: its producer sends a record when the last is acknowledged. With `--set warmup_share=0.05`, any load jumps twentyfold when the warm-up ends.
+- `--set data=events` puts one JSON scan of a parcel in each record, every field drawn afresh. With the generator's 16 bytes of stamp, which count
+  as data, a record is 164 bytes on average. The rate in records stays, so `peak` with events is 328 MB/s.
+- `production`, `one-shard`, `light` and `wide` run in a model of a cloud: three racks, a sync of 0.7 ms on a disk of 1 GB/s, and a round trip of 1 ms between racks. Clients are not delayed.
+  [`production`](../workloads/production.toml) is half of `peak` as a company would send it, with TLS and SCRAM. `one-shard` is a shard's share of 1 GB/s, and `light` is 10 MB/s.
+  [`wide`](../workloads/wide.toml) is 39 MB/s on 40,000 partitions. In `production-in-zones`, producers [write in their own zones](../docs/design/proxying.md).
+- Kafka 4.4 is tuned as in [`scripts/kafka`](../scripts/kafka), with no fsync and no tiering, and **its files in memory**, to spare it the cliff. One cluster
+  ran `bulk` (12 s after 40) and then `peak` (12 s after 30), so that its JVMs were warm.
+
+### To reproduce
+
+```sh
+cargo build --release --bin weir
+git worktree add ../baseline 623b8b2 && (cd ../baseline && cargo build --release --bin weir)
+
+# Three times over. Kafka needs Java, Maven and 50 GB in /dev/shm; "stock" needs pip's confluent-kafka; "cut-off" needs root.
+scripts/figures --weir ../baseline/target/release/weir half-bulk half-peak peak kafka
+scripts/figures production one-shard light
+scripts/stock-failures roll zone-kill silent   # as Java, librdkafka and franz-go see them
+scripts/figures peak half-peak half-bulk floor quarter-peak quarter-replay stock bulk-400 bulk-500
+scripts/figures peak-{one-dead,slow-disk,slow-bucket,kill,pause,stall-disk,cut-off,roll,pinned,keyed}
+TMPDIR=/dev/shm scripts/recovery roll   # or outage, backlog, failover, rebuild, repair
+TMPDIR=/dev/shm scripts/sealing {shard,rows}:{tail,steady} narrow:3200 new-leader
+scripts/figures peak-minute peak-times-{1,2}-one-disk peak-times-{1,2,2.25,4}   # the last four take 60 GB of /dev/shm
+
+scripts/bench --set log.capacity=1GB --bucket-in /dev/shm --at 20:kill peak --warmup 5s --duration 30s --plot peak.svg
+```

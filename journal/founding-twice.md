@@ -39,3 +39,12 @@ the first pod cannot be ready without a majority either. So pods start in parall
 Kubernetes asks a startup probe until it has succeeded once, and the readiness probe from then on.
 
 There is no liveness probe. A start can take many minutes, and a restart would begin it again.
+
+## What a second `weir found` does
+
+| run again | it | exit status |
+|---|---|---|
+| on the disk that was founded or restored | changes nothing, and needs no bucket | 0 |
+| after it was interrupted | finishes, with the first try's `--brokers` and `--shards` if that had claimed the bucket | 0 |
+| on another disk, or an emptied one | says that the bucket is in use, and founds nothing | 1, or 0 with `--if-unused` |
+| on a prefix that has stray objects under `archive/` or `objects/`, but no cluster | names one, and founds nothing | 1 |

@@ -126,3 +126,26 @@ These are still open:
 - When a load outgrows a host, two thirds of its partitions change leaders at the worst moment. On thin links that is about two bad seconds, which nine leaders would not have had.
 - The loss of a host pauses three shards, for the same one election.
 - A load that was too much is tried again after an hour, then after two, and so on up to 16. Each try that fails costs those two seconds again.
+
+## The thresholds in full
+
+From six brokers on, about a third of them lead all the shards, and the others only follow. Clients then send far fewer requests, so the same load takes less processor time and waits less.
+These *hosts* are at least three, and there is one in each rack. A new cluster starts that way.
+
+A host gives its shards back to their usual leaders, and logs why, as soon as one of these has lasted:
+
+| on the host | for |
+|---|---|
+| Entries for two peers queue for its link. Uploads then give way too, until a log is 40% full. | 25 ms |
+| Batches or writes wait 60 ms longer than they would at another broker. | 0.35 s |
+| They wait 15 ms longer. | 1.4 s |
+| A thread for clients never sleeps. | 1.2 s |
+| Half of the connections that it can have are taken. | 0.7 s |
+| Sealing is behind although the bucket answers, or consumers replay over half of `cold.memory` in a second. | 0.7 s |
+| It [limps](../docs/design/failover.md#a-broker-that-limps). | no time |
+
+That copies nothing, so all the brokers' capacity is there within a second. The host takes the shards again once their load has been a third lower for `balance.after`.
+If the load stays, it tries again after twelve times as long. Each time that it has to give them back, both waits double, up to 16 times. A host that was restarted waits for `balance.after`.
+
+- The loss of a host pauses three shards for one election, where the loss of any broker would otherwise pause one. The loss of another broker pauses none.
+- A host sends up to three times as much as the average broker. Where bandwidth is a credit that runs out, or every change of leader is costly, as [with KafkaJS](../docs/clients.md#kafkajs), set `balance.gather = false`.

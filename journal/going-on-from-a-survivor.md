@@ -94,3 +94,31 @@ and the oracle was taught to forgive it. That was wrong: the survivor had the re
 
 By Raft's log matching the answer is now exact. A log that has that entry is committed up to it, and one that has another there holds nothing later that was ever
 acknowledged. The same position lets a replica take the bucket's checkpoint in place of a damaged entry that is sealed, which used to cost a survivor all that followed.
+
+## The plan that a dry run prints
+
+The command has one `--plan` for each log, such as `shard=4/incarnation=0/from=2/keeps=7.905/lacks=0/gone=0,1`.
+
+| part of a plan | meaning |
+|---|---|
+| `incarnation` | The incarnation that is given up, so the command revives the log only once. |
+| `from` | The survivor. If a better copy has turned up since the dry run, the revival goes on from that one. |
+| `keeps` | The term and index of the survivor's last entry. For the catalog, it is 0 and the version of the survivor's copy. |
+| `lacks` | How many of the entries that the last leader reported the survivor does not have. |
+| `gone` | The brokers that are down, and are given up with whatever they hold. |
+| `despite` | The brokers whose better copies you have passed over with `--from`. |
+
+The command is refused only if more would now be lost: another broker is down, or the survivor has less or lacks more. It first waits 10 s, in case a broker is only restarting.
+
+| | keeps | gives up |
+|---|---|---|
+| `--catalog` | the newest copy on any broker, if one can be read, the archive, and every shard's log | changes to users, ACLs, settings and unused topics that are in none of those. Repeat your last ones. |
+| `--shard` | what is sealed, and all that the best surviving replica has | records and group offsets that only the lost replicas had |
+
+A revived shard's partitions continue 2³² offsets further on, so that no offset is used twice. The survivor's very last records may be found
+just after that hole, where a consumer reads them a second time. The shard serves again once the survivor has uploaded its log.
+
+A revival may be interrupted, and run again. One whose log finds a leader meanwhile is called off, and so is one whose survivor is restarted. If it had
+already claimed the archive, the catalog revives itself, with every change that it has made since. If a broker is missing, it waits, and the status says what to do.
+
+`weir vouch` is refused for an empty disk and for a damaged log. In a cluster of several brokers, it is also refused for a disk that names no other voter. After an interrupted `weir grow`, it is refused until the bucket has shown how far the growth came.

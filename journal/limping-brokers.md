@@ -132,3 +132,18 @@ Four such two-minute runs at once starved the machine, so that a healthy second'
 - A broker that limps from its start, and leads clearly more than its peers and over 5 MB/s, passes for overloaded.
 - One seed of 2,200 found a voter of the catalog that never catches up after its disk was slow. The catalog was five times its log's quota, and was checkpointed again before each copy had arrived.
 - Probes do not cross the threads that serve clients, nor a network that only clients use.
+
+## What the status says
+
+The status says `broker N limps`, and where its time goes. Its peers find it clearly slower than each other, so they have taken over what it led. Clients need nothing from you.
+
+| it says | look at |
+|---|---|
+| it keeps pausing | other processes on its machine, a limit on its container's CPU, or steal time |
+| its writes are slow | its disk, and any limit on the volume's operations or bandwidth |
+| its large messages are late or lost | its link's bandwidth, and the MTU along the way |
+| its answers are late or lost | delay, loss or congestion on its link |
+
+It leads again by itself, once it has stayed well for as long as it limped. Each relapse makes that four times as long, up to ten minutes,
+unless the broker that stands in for it is struggling. So a machine that is too weak for a leader's load soon leads seldom. If it limps for `repair.after`,
+its replicas are rebuilt on other brokers. If it is meant to be far from the others, raise `tuning.tolerated_delay` on every broker.

@@ -1,6 +1,6 @@
 # Long runs that failed
 
-`scripts/endurance` [has since been passed](../docs/fleet.md#a-long-run). These attempts led to [other verdicts on limping brokers](limping-brokers.md), [short logs](keeping-the-log-short.md) and
+`scripts/endurance` [has since been passed](the-fleet-and-larger-clusters.md#a-long-run). These attempts led to [other verdicts on limping brokers](limping-brokers.md), [short logs](keeping-the-log-short.md) and
 [giving memory back](replays-in-a-crowd.md).
 
 These runs had nine brokers of 8 cores with logs of 16 GB, six machines for the bucket and eight for the load. The rate was half of `peak`, 150 MB/s, since trials at 0.6 and 0.75 were not steady.

@@ -41,3 +41,42 @@ no history kept. Under load, a shard with 4 s of records unsealed said 29 s. Lat
 - The first version counted the hole of 2³² after a restore as lag. Writing the runbook brought that to mind.
 - The guide's upgrade looped over `weir status`, and printed connection errors at every step. Hence `weir status --wait`.
 - Working out the sizes showed that the default 64 GB lasts 3½ minutes without the bucket at peak. The example configuration has 400 GB.
+
+## What the figures count
+
+**Bytes** are those of whole batches, as clients send and receive them. So a topic that one group reads has fetched as much as was produced.
+
+**Times** are inside the broker, without the network or the client's queue.
+
+- `weir_ack_seconds` runs from a request's arrival in the socket, and leaves out a quota's hold. Requests that are read together count from the newest. Its parts count each batch with the wait of the oldest in its entry, so they read a little high.
+- `weir_request_seconds` includes the wait that a Fetch, JoinGroup or SyncGroup is meant to have.
+- Weir spreads an upload over seconds on purpose, so `weir_bucket_request_seconds` times it from its last byte.
+- The highest bucket of every histogram is 5 s, so no quantile reads higher.
+
+**Failed logins** with the reason `socket` are connections that hung up first, as a load balancer's checks do. **Denials** count what a user asked for by name, and not
+what a list left out.
+
+**Labels are bounded.** None names a partition, or a topic that does not exist.
+
+| label | on one broker |
+|---|---|
+| `topic` | The first 1,000 that it serves, or for sizes the 1,000 largest. The rest are summed as `(other)`. A deleted topic makes room. |
+| `group` | The 1,000 furthest behind, of those that it coordinates. |
+| `user`, `client_id` | The 100 busiest of each. Where nobody logs in, a client id stands for the user. A client id is forgotten after a minute without a connection. |
+| `api`, `error`, `reason` | Fixed lists. |
+
+Only the catalog's leader reports `weir_bucket_stored_bytes` and `weir_topic_sealed_bytes`.
+
+*Held by quotas*, in `weir top`, is the time for which brokers have held a user's requests. A client that waits by itself when it is *told to wait* is seldom held. While acknowledgements are slow, the broker logs the cause every 30 s as "producers are slowed".
+
+A broker also logs each trouble once when it begins and once when it
+ends. Otherwise it logs only its start, its stop, and each vote, change of role or membership, and snapshot, with its reason.
+Repeated messages about damage are thinned out, and messages are dropped while nobody reads them. `WEIR_LOG=debug` says more. To explain an election, merge the brokers' lines for that log:
+
+```text
+broker 1  asks for pre-votes: its leader, broker 0, has gone silent   log=shard-2.0 term=4
+broker 1  campaigns: a majority granted its pre-vote                  log=shard-2.0 term=5
+broker 2  votes for broker 1                                          log=shard-2.0 term=5
+broker 1  is elected, with a log through entry 8122                   log=shard-2.0 term=5
+broker 0  steps down: broker 1 has a higher term                      log=shard-2.0 term=5
+```

@@ -106,3 +106,14 @@ No batch was refused, and every sampled retry, after 2 and after 9 minutes, got 
 
 The ledger counts attempts, the leader remembers what it refused without logging it, and the connection remembers what never reached the leader.
 The ledger could judge alone only by asking for every gap to be retried. A true gap would then not get error 45 at once, which is promised. So the three stay.
+
+## The limits in full
+
+Each shard has a table with a row for every pair of idempotent producer and partition.
+A row stays for at least `producers.retry_window` after its last batch. The users that the status names have their share of a table, so their
+producers wait before they write to a partition for the first time. After many changes of leader in ten minutes, their other producers can wait too. Nothing is lost, and other users carry on.
+
+A table has room for about 3,000 rows for each MiB of `memory`, or 700 for each MB of `log.capacity` if that is less, divided by the broker's replicas.
+With the defaults and three replicas, that is 8 million. One user gets up to three quarters of it, and several get less each.
+
+Clients behind one proxy share an address, so give them logins. A move, a restore or a lower `memory` can leave a table over its limit, and then every new producer waits until rows have aged.

@@ -29,3 +29,33 @@ By default HAProxy takes a server out once its name has not resolved for 30 s. A
 
 **What it does not cure.** A front accepts a connection and then closes it, where a dead broker would refuse it. KafkaJS's consumer then used up its five retries at its frozen coordinator, started again, and waited for its own old member to expire.
 That took 51 s in the one run that we traced. franz-go still reads Metadata only once in 5 s.
+
+## What the chart relies on, and what was tried
+
+The chart's pods meet the `restricted` standard.
+
+| it relies on | so that |
+|---|---|
+| `weir found --if-unused` before each start of `weir-0` | The first start founds the cluster. With a new volume, `weir-0` joins it like any other broker. |
+| pods that start in parallel | None is ready until its peers run, so one at a time they would wait for ever. |
+| [`/readyz?cluster`](../docs/operations.md#a-rolling-restart), until a new pod is first ready | A rollout stops the next broker only when every replica is in sync. It halts while any other broker is down. |
+| `/readyz` from then on, and a budget of one disruption | An eviction stops a broker only when all the others are in sync. |
+
+The front asks each broker twice a second whether it runs. TLS and logins pass through untouched. If a front crashes, its machine's clients lose their connections, and retry until it is started again. If it freezes, they wait.
+
+`scripts/release` makes a Debian package, a tarball, an image and a Helm chart, which a tagged release has ready made.
+
+A test reads the commands out of this guide and runs them, from the first to the last, with TLS and logins (`tests/operating/test_guide.py`). Its machines are
+folders and loopback addresses, with small logs. `weir bucket` stands in for S3, and short scripts for `scripts/release`, `apt-get`, `runuser` and `systemctl`.
+Other tests install the real package, and run a load from it, from the tarball and from the image's files. A real API server and scheduler of Kubernetes 1.34 take the chart and place its pods.
+One more test starts processes as the chart says, rolls them, and replaces the volume of `weir-0`.
+
+An earlier version of the guide was also run on nine namespaces of one machine, each with its own network, `/etc` and `/dev/shm`, and a stand-in for an instance's role.
+
+**Not tried:**
+- Amazon S3 itself, and so the bucket policy; the only store not ours that the tests use is moto. Nor credentials from a web identity, ECS or EKS.
+- systemd. `systemd-analyze verify` has read the unit, but it has never run.
+- Docker, a Kubernetes node that runs the pods, and the Prometheus operator. The workflow that publishes a release has not run.
+- Versioning, replication and VPC endpoints. What is said of them is from what we know of S3.
+- Grafana. The dashboard's queries run in a real Prometheus, and `promtool` tests the alert rules on made-up series.
+- Real zones and cloud disks. The sizes and costs above are arithmetic.

@@ -74,3 +74,22 @@ mechanisms, which no real user has. A decoy can change when its model comes or g
 
 Fourteen days' warning would make a certificate that lives for a day a trouble for ever, and `weir status --wait` would never return. So
 it is fourteen days or a quarter of its life, whichever is less.
+
+## The rules in full
+
+With a secret, every connection between brokers is TLS 1.3. Both ends prove that they hold a key that is derived from the secret,
+so there is no certificate to manage. Then they check each other's cluster id. Whoever relays the handshake can neither read nor
+add a byte. An unauthenticated caller sees the public half of that key, which is one more reason for a random secret, and is cut off within a second.
+
+On the admin port, the secret never crosses the network. A request is answered with 401 and a challenge, and is sent again with an HMAC of the challenge and itself. That is good for one change, once, or for
+looking at one page for up to two minutes.
+
+A broker whose users and ACLs may be old takes no password but `admin`'s. It answers a scrape that has a login as if it had none.
+
+The admin port's certificate is that of `[tls]`, or else of the first listener that has one. It refuses with 403 what another site's page could make an operator's browser send:
+
+- `Host` must be an IP address, `localhost`, the machine's name or its aliases in `/etc/hosts`, a name that the broker advertises,
+  or one in the setting `admin_hosts`. Any port will do, so forwarding works. Only the two probes take any host.
+- `Origin`, if there is one, must be that same host and port. So a proxy must pass `Host` on unchanged.
+
+A client is told only of addresses on the listener by which it came. Through a listener that its leader lacks, a partition reports LISTENER_NOT_FOUND.

@@ -92,7 +92,7 @@ It lasts about as long as the cold cache takes to fill, so we suspect that the c
 | `replay` x0.06 with `cold.memory=256MiB`: the slowest group's pace | 0.37, 0.54, 0.38 | 0.99, 1.00, 0.99 | 0.9 |
 | 200 groups seek, with `cold.memory=32MiB`, on a larger machine | 181, 174 and 170 failed | none failed; 2.6, 2.2, 2.0 s | 10 s |
 
-[The half hour on separate machines](../docs/fleet.md#a-long-run) is with the other runs of that kind.
+[The half hour on separate machines](the-fleet-and-larger-clusters.md#a-long-run) is with the other runs of that kind.
 
 ## Wrong guesses
 

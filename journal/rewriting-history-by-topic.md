@@ -163,3 +163,19 @@ In a simulated run, 116 steps were recorded while a pass of erasure stood still,
 - **One topic's many quiet partitions are not regrouped,** if the topic has objects of its own.
 - **Beyond 4,096 topics in a shard, the smallest go on sharing,** in objects of 2 MiB.
 - **A partition's 64 extents stay 64 rows.** To join them would cut the index about thirtyfold, but unpacks and packs every byte.
+
+## The rules in full
+
+A small topic has a little in every range. So its replay would take a GET for each range, and to erase it would copy all its neighbours.
+From cluster version 7 the brokers therefore rewrite every 64 ranges of a shard, and give each of the 4,096 largest topics objects of its own. That includes history from before the upgrade.
+They do so only where at least 32 topics share objects, are not compacted, and have a day left to live.
+A broker also passes over ranges whose index would take more than a quarter of its `memory`. By default that is about 40,000 busy partitions on one shard.
+
+Each byte is then downloaded and uploaded once more, and is stored twice for `backup.window` and one search for orphans. [The journal](rewriting-history-by-topic.md#what-it-adds) has the cost in dollars.
+A broker copies as fast as would clear its backlog in 200 s, within `regrouping.bandwidth`, and waits while sealing is behind. `weir_regrouping_behind_bytes` shows that backlog.
+If one of the 64 ranges has a damaged or missing shared object, the status names it once, and they all stay as they are.
+Erasure goes first, and can hold regrouping up. Records that are released after they were copied leave that copy only once regrouping has passed their ranges.
+
+Expiry frees a regrouped object whole if its records span less than `backup.window`. Otherwise erasure may copy its newer part as the start passes through it.
+
+Every 64 ranges take a PUT and about six GETs for each topic.

@@ -1,6 +1,6 @@
 # Scaling to floods, a thousand consumers and ten times the load
 
-[docs/fleet.md](../docs/fleet.md) has the results. The changes below were measured on one busy machine. What eight separate machines then showed is recorded here too.
+[the-fleet-and-larger-clusters.md](the-fleet-and-larger-clusters.md) has the results. The changes below were measured on one busy machine. What eight separate machines then showed is recorded here too.
 [Pacing uploads](pacing-uploads.md) and [Catching up](catching-up.md) tell what was done about it.
 
 ## A turn that did not end

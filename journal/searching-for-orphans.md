@@ -16,3 +16,9 @@ The position goes into the catalog every 10 s. A bucket of under 1,000 objects s
 
 A test in virtual time, with 240,000 keys and 300 ms a request, holds the rate above the 4,100 a second that make a pass shorter than a day. Its keys
 need no reads of the index. Nothing was run at full size.
+
+## Its pace
+
+An upload that is never recorded is an *orphan*, and so is an object that erasure or regrouping has replaced. The catalog's leader lists the bucket for them without end, about 16,000 keys at a step,
+with a second's rest between steps. In virtual time, at 300 ms a request, that is over 4,100 keys a second, so under a day for the 350 million objects of
+2.3 PB. Reads of the index are not in that figure; they should add about eight GETs a step. A new leader goes on from the last one's position.

@@ -69,3 +69,25 @@ a topic is remembered by the connection.
 runs, at a tenth of `peak` on three brokers, were on a machine with four times more runnable threads
 than cores, so their timings say nothing. They did show that every record is read back with TLS on
 both ports, through a rolling restart too.
+
+## Logins and secrets in full
+
+Until it has logged in, a connection may send only four ApiVersions and SASL's requests, in frames of
+4 KiB at most, or 64 KiB for a token. It has 10 s for TLS and 10 s more for SASL. Anything else closes it.
+
+A wrong password is answered after 100 ms. One address may try ten passwords a second for one user at each broker, after a burst of 50. Beyond that each attempt is answered only after 3 s, whether the password is right or wrong.
+Nobody is ever locked out, and the delay does not hold for an address from which that user has logged in since the broker started. A guesser behind the same proxy is thus not limited.
+
+SCRAM shows a user's salt and iterations before any proof. For a name that does not exist, Weir makes up a salt with the
+length, alphabet and iterations of some real user's. A user whose salt is unlike nearly all the others' still stands out, so
+set every password with the same tool. A made-up salt outlives a change of the secret, except the first one in a cluster that had users before cluster version 6.
+
+A producer id belongs to the user that asked for it. A batch that another user sends under it is stored under an id of that user's own,
+so it can neither take up the first one's sequence numbers nor fence it. That holds for ids from before cluster version 4 too.
+
+Passwords are never stored. SCRAM's stored key and server key would let a thief guess passwords
+offline and pose as a broker, so they are encrypted with the cluster's secret (ChaCha20-Poly1305)
+before they enter the catalog. The brokers' disks and the bucket hold only that, with user names,
+salts and ACLs in the clear. A failed login is logged with its address and no user name.
+
+While the secret is being changed, a broker accepts both, from peers and from commands, and encrypts every stored password under both. The archive keeps passwords under the old secret until its next snapshots replace it. Space around the contents of the secret's and `admin`'s files is ignored. `weir dev` remembers the settings that secure it until `.weir` is removed.

@@ -32,3 +32,27 @@ Deletion sent 100 keys and then paused; it now sends a second's worth, and the r
 
 **Still weak.** The small partitions of one topic share, though `retention.bytes` trims each at its own pace.
 [docs/history.md](../docs/history.md) has the figure.
+
+## The rules in full
+
+An object is deleted once every record in it is below its partition's start, at up to 1,000 objects a second for every five shards.
+Every deletion first waits for `backup.window`, and up to an eighth of that more, so that a copy of the bucket which is being made stays whole.
+That is two hours by default, and five minutes in `weir dev`. No client can read the records meanwhile.
+
+Records share an object only if they are likely to be released together. In each range:
+
+| | shares objects with |
+|---|---|
+| a partition with 4 MiB | nothing |
+| the other partitions of a topic with 4 MiB | each other |
+| any other topic | such topics with the same retention settings, up to 8 MiB; beyond 64 different settings, those with a `retention.ms` within a factor of two |
+
+A range that took 8 s or `seal.interval` to fill also keeps apart its 64 largest topics, and each partition that is a 32nd of it and 256 KiB.
+One that lasted `seal.interval` keeps apart the 512 largest topics that have a `retention.ms`.
+
+If an object holds both released and live records, the catalog's leader copies the live ones into a new object, and the old one becomes [an orphan](searching-for-orphans.md#its-pace). This is called *erasure*.
+Such records leave the bucket after two backup windows and one search for orphans, plus the time that the copying takes. Erasure copies at most 32 MiB or 32 objects a second.
+It begins at cluster version 6, and then also erases what earlier versions left.
+
+From cluster version 7 that includes the records just below a start which lies inside an extent or a batch. If the start has left that extent a backup window later, nothing is copied for its sake.
+Steady expiry therefore copies nothing, unless a thousandth of the retention is about as long as the window. It then copies up to one range of each shard whenever the starts move, which is under 1% of what is written at 90 days.

@@ -131,3 +131,30 @@ Shards that version 1 placed are not placed again.
   And with several shards to a broker, leads chased every burst of 10 s; each broker's own excess must now last, and twice as long for each recent transfer.
 
 Not run: separate machines, stock clients, and the power loss itself.
+
+## The thresholds in full
+
+The cluster evens out the bytes that are produced to each broker. A shard that is on a host counts for its usual leader. A broker carries too much at 1.25 times the mean. It is *behind* while its mean acknowledgement takes over 150 ms.
+
+| when a broker | for | it gives away |
+|---|---|---|
+| carries too much | 4 s, doubled each time that leads have lately moved, but not in the first five minutes that another is away | leads of shards, to their followers |
+| is behind, and carries more than most | 2 s | leads; or else its busiest partitions, after 8 s unless it carries 1.5 times the mean |
+| is behind, and one of its shards carries 1.75 times the mean | no time | its busiest partitions |
+| carries too much in the first five minutes that another is away | 20 s | its busiest partitions |
+| carries too much | `balance.after` | its busiest partitions |
+
+A transfer of leadership costs milliseconds, or behind a full link as long as its queue takes to drain. A partition that moves is paused for a few tenths of a second. The first three rows wait while most brokers take over 50 ms.
+While most are behind, nothing moves: add brokers, and shards for them. Neither wait applies while a broker copes with under half the mean, as a new one does.
+A broker above 1.5 times the mean is not found to limp for a full link, if its partitions can be shared out.
+
+Leads can be shared out only if a broker has several. `weir add-shards --total 18` gives nine brokers two each, and after `balance.after` the new shards fill from the old.
+A lost broker's load is then evened out in about 12 s rather than 30, and no partition is paused. That is [a trade-off](spreading-a-lost-brokers-load.md):
+it takes about 17% more CPU, the loss of 18 of the 36 pairs of brokers stops a shard where 9 did, and shards cannot be removed again. More than 512 replicas for each broker are refused.
+
+It makes a shard for each broker, which costs least. If the brokers will be more than half full, give `--shards 18`, so that
+[a lost one's load is shared](../docs/operations.md#uneven-load) sooner. If you give `--shards`, make it a multiple of the brokers: with nine brokers and ten
+shards, one broker leads two, and carries 1.8 times the mean until partitions have been moved. Shards that are added later take
+partitions, and their share of new consumer groups. A group that exists stays where it is.
+
+New partitions go to added shards too, except those of a recreated topic. These take the shards that the deleted topic's had, even if they are added later.

@@ -29,3 +29,7 @@ Three secured brokers carried a fiftieth of `peak` on one shard, for 10 s, in a 
 | a flood, audited | 14.0, 17.0, 14.4, 15.5 | 5.9 to 6.3 | 21, which took 3 kB |
 
 Each flood also had about 3,400 failed logins. The runs differ more among themselves than between the rows.
+
+## The length of an entry
+
+An entry's details are cut off at 8 KiB.

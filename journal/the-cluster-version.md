@@ -27,3 +27,30 @@ is a field there, and is durable no later than the first entry that needs it.
 
 **Testing refusals needs an older build,** and at first there was none. `tuning.newest_version` makes a build act as one. The real upgrade builds the oldest
 supported commit from git's history.
+
+## What this build refuses
+
+| a build meets | what it does |
+|---|---|
+| a data folder of a cluster version at which it does not run | It says so and exits. It writes nothing to the log. |
+| a data folder in which a log starts from before version 6 | It names that log and exits. It writes nothing to the log. |
+| a bucket of either kind, in `weir restore` or `weir verify` | It says so and exits. It writes nothing to the bucket. |
+| a peer in a later cluster version | It says so and exits. It takes nothing from that peer. |
+| a cluster that is too old, while its own disk is empty | It says so and exits. |
+| a peer's copy of a log that starts from before version 6 | It says so and exits. It applies none of that log. |
+| a checkpoint from before version 6 in the bucket, while its own log is damaged | It keeps its log. |
+| an archive without a snapshot of version 6, in `weir upgrade finish` | It refuses until the catalog's leader has taken one. A cluster that was founded before version 6 therefore needs its bucket to finish. |
+
+### Tests
+
+- `tests/upgrading/test_oldest.py` rolls a real cluster of a3d1acb5 to this build under load, rolls one broker back and forward again,
+  finishes the upgrade, and restores from the mixed bucket.
+- `tests/upgrading/test_fixtures.py` serves and restores the bucket and the data folders that each version left in `fixtures/`.
+  It takes those of versions 1 to 5 through the steps above, with the real releases, and holds the refusal before each step.
+- `tests/upgrading/test_versions.py` holds the refusals of an older build. It uses `tuning.newest_version`, which makes this build act as one.
+- `crates/core/proto/tests/schema.rs` and each crate's samples fail when an encoding changes without a new version.
+
+A log is applied to its last checkpoint, and this build does not have the rules of versions 1 to 5. So every shard, the catalog and the archive
+must have a checkpoint that was taken at version 6. An idle one keeps its old checkpoint, because a3d1acb5 takes none when it finishes an upgrade.
+
+At a3d1acb5, the catalog's log takes a snapshot after 16 MiB of commands, and the archive after 512 segments. A cluster that seals on every shard and changes its catalog all the time needs no help with either. After this build's `weir upgrade finish`, every shard seals, and the catalog's log and the archive each take a snapshot, so that the next release needs no steps of its own. With no new formats, that command succeeds and changes nothing.

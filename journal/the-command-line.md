@@ -49,3 +49,28 @@ certificate is trusted, and then checks its names. webpki has checked its dates 
 
 It still exits with 0: scripts run it to *see* what is wrong, and a report that was given has not failed. `--check` exits with 1, and so does `--wait` when its `--timeout` is up.
 So that whoever writes a script learns of that, the plain command ends by naming `--check` whenever something is wrong.
+
+## Beside rpk's commands
+
+| to | with Weir | as with rpk |
+|---|---|---|
+| create a topic | `weir topic create scans --partitions 100 --set retention.ms=86400000` | `topic create` |
+| list topics | `weir topic list` | `topic list` |
+| see a topic's settings, leaders and offsets | `weir topic describe scans` | `topic describe -a` |
+| change settings, or add partitions | `weir topic alter scans --partitions 200 --unset retention.ms` | `topic alter-config`, `topic add-partitions` |
+| delete old records | `weir topic trim scans --before 30d` | `topic trim-prefix` |
+| delete a topic | `weir topic delete scans` | `topic delete` |
+| [bring back](../docs/undelete.md) a deleted topic or group | `weir topic undelete scans`, `weir group undelete billing` | |
+| make a deletion final | `weir topic purge scans`, `weir group purge billing` | |
+| write records | `weir produce scans --key-separator : < scans.txt` | `topic produce` |
+| read records | `weir consume scans --from 2h --follow` | `topic consume` |
+| list groups | `weir group list` | `group list` |
+| see members, and each partition's lag | `weir group describe billing` | `group describe` |
+| skip records | `weir group advance billing --to end` | `group seek` |
+| [read records again](../docs/groups.md#rewinding) | `weir group rewind billing --to 2h` | `group seek` |
+| let commits lower a group's offsets | `weir group alter billing --allow-rewind` | |
+| start a group over | `weir group delete billing --topic scans` | `group offset-delete` |
+| see or abort a [transaction](../docs/transactions.md) | `weir transaction list --open`, `weir transaction abort billing-1` | `cluster txn list` |
+| add a user | `weir user create van-17 < password` | `security user create` |
+| allow something | `weir acl create van-17 --operation write --topic scans` | `security acl create` |
+| complete commands in a shell | `weir completions bash`, or `zsh`, `fish` and others | `generate shell-completion` |

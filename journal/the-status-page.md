@@ -52,3 +52,28 @@ focus in a filter, any selection, and a click that straddles the redraw. All sta
 ## Beside Redpanda Console
 This is from its documented features; it was not run. Console browses records, and edits topics, offsets and ACLs. This page does neither. Its login needs only Describe on the cluster,
 and its password crosses plain HTTP, so those are left to the command line. In return it needs no second service, and says what is wrong and what to do.
+
+## Its addresses and limits
+
+The box at the top says in words what is wrong, and says once what many shards share. `/v1/status` has those sentences as `summary`, and each by itself as `troubles`.
+
+| address | shows |
+|---|---|
+| `/#/` | throughput, the time to acknowledge, brokers, shards and the bucket |
+| `/#/topics`, `/#/groups` | all of them, to filter and sort |
+| `/#/topic/scans` | its rates, partitions, readers and settings |
+| `/#/topic/scans/3` | a partition's offsets and replicas, and each group's place in it |
+| `/#/group/billing` | its lag, its members, and who reads which partition |
+| `/#/broker/2` | its requests, connections and disk, and what it has turned away |
+| `/#/shard/4` | its log, and its busiest partitions |
+| `/#/bucket` | its size, compression, requests, latency and errors |
+
+Press `/` to search. Every word, up to eight, must be in the name, so `scans /17` finds partition 17 of the topics with "scans" in theirs. The address
+holds the filter, the order and the page of each table, so a bookmark brings back what you saw.
+
+- The plots begin when you open the page, and go back five minutes at most.
+- The page changes nothing and shows no record, since its login need not be allowed to read any. `weir consume` shows records.
+- The bucket's size is an estimate. It is the size of the sealed batches times the newest ranges' compression, without the index, checkpoints and orphans.
+- Lag counts the partitions for which the group has committed, as `weir_group_lag` does. [`weir group describe`](../docs/commands.md#lag) adds those that a member holds without a commit. While a leader is missing, the page says "at least".
+
+`/v1/transactions/in-doubt` reads every shard's last checkpoint from the bucket. `/v1/transactions/unsealed` gives the same from one broker's replicas, which also know what is not yet sealed. `weir revive` asks every broker for it.

@@ -11,7 +11,7 @@ Ninety days of the example are 8.7 million ranges, and at most 510 million objec
 |---|---|---|
 | a HEAD for each object | 510 million | $200, and 28 hours at 5,000 a second |
 | a LIST for each range's upload | 8.7 million | $44, and nearly three hours at 256 at once and 300 ms |
-| the search for orphans, which lists everything | 510,000 | It goes 16 directories at a time, in one sequence, for [about a day](../docs/history.md#orphans). And it finds what is listed and not named, which is the wrong way round. |
+| the search for orphans, which lists everything | 510,000 | It goes 16 directories at a time, in one sequence, for [about a day](searching-for-orphans.md#its-pace). And it finds what is listed and not named, which is the wrong way round. |
 | listing beside each index object of level 1 | 2.2 million | Its 64 ranges have about 200 keys in each directory, so four fifths of each page are waste. |
 | **listing beside each one of level 2** | 545,000 | |
 
@@ -61,3 +61,21 @@ So the index alone takes 23 minutes if those overlap, and 36 if processor and re
 A topic still needs the whole index read, since an index object has every topic's pages. The search for orphans adds up to a day to the whole check.
 
 **Not measured:** S3's real latency, and memory, which we reckon at 16 MB for each worker. One machine cannot read every byte in less than weeks. Several can, with a span of time each.
+
+## The flags in full
+
+`weir verify` says if the archive's spare snapshot is missing, but does not fail for that, since a sound copy can lack it.
+
+| with | it checks | at 2.3 PB it takes |
+|---|---|---|
+| `--index-only` | that the archive and the index can be read, no offset is missing, and every object is listed with its size | 25 to 40 minutes |
+| `--sample 0.01%` | the same, and every byte of that share of the objects, drawn anew each time | 2 to 4 minutes more |
+| `--topic scans`, for a fortieth of the bytes | every byte of the objects that hold it | 8 to 15 hours |
+| `--since 1d`; also `--until` | every byte of the objects from that time | 4 to 7 hours |
+| none of those | every byte, and which objects are orphans | 14 to 24 days |
+
+The flags combine. The times are for [the example](../docs/sizing.md), on one machine with 8 cores and 10 Gbit/s, and the first two with `--parallel 256`.
+They are [arithmetic on measured rates](verifying-petabytes.md#how-long-it-takes): no bucket of that size has been checked.
+Run a long one on a machine that is no broker, since it takes every core. With `--progress-file`, the same command goes on where it was stopped,
+and after a problem it looks again only at what was wrong. It does not go back to a part that it found sound, so remove the file to begin afresh.
+`--until` goes by the first record of each stretch of a partition, so a record that came late may count for a later span. Spans that meet leave nothing out.

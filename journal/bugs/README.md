@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each: how it showed, what caused it, how it was fixed, and which test shows it. [The changes of cluster versions 1 to 6](changes-of-versions-1-to-6.md) are listed in one place.
+One entry for each: how it showed, what caused it, how it was fixed, and which test shows it. The changes of [cluster versions 1 to 6](changes-of-versions-1-to-6.md), and of [version 7](changes-of-version-7.md), are listed in full.
 
 - [A backlog under a quota was never acknowledged](a-backlog-under-a-quota.md).
 - [A broker that died after its greeting](a-broker-that-died-after-its-greeting.md).

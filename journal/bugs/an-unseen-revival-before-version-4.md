@@ -11,7 +11,7 @@ The first made the holes in the restore's snapshot alone. Without that snapshot 
 The second acted seven disasters out: the restore archived a claim and a resumption for each, and then its last claim. That needs no new format. Three older builds read such an archive, and restored from it and ran on it.
 But seven of the eight holes were then there before `weir resume`, after every such restore, even if nothing was missing. So the latest offset lay seven times 2³² past the last record, against C5 of tests/PROMISES.md.
 
-That cost records. [The steps for a cluster that was restored from](../../docs/operations.md#a-cluster-that-was-restored-from) read the old cluster from the new one's latest offset, and then stop it.
+That cost records. [The steps for a cluster that was restored from](../../docs/disasters.md#a-cluster-that-was-restored-from) read the old cluster from the new one's latest offset, and then stop it.
 In a run, the old cluster had 182 records, of which 100 were sealed. `weir consume --from`, with an offset past those holes, printed none of the other 82, and succeeded. On the new cluster `--from -5` printed nothing either, so the true end was hard to find.
 Whoever sends again from a partition's latest offset would be misled in the same way.
 

@@ -105,7 +105,7 @@ This version only fixes bugs. Some of the fixes wait for `weir upgrade finish`.
 - A catalog's revival dropped a change that its survivor had applied shortly before a crash. [A narrower case](../../docs/known-issues.md#a-record-is-missing-or-is-stored-twice) is left.
 - The status advised reviving the source of a move in doubt before its target, which failed.
 - A restore from a copy dropped groups' offsets if a deletion, growth or revival came during the copy.
-- A restore that was tried on a backup hid all that was copied there later. The next one now [asks which history is meant](../../docs/operations.md#a-restore-from-a-copy), and `--from-era` says.
+- A restore that was tried on a backup hid all that was copied there later. The next one now [asks which history is meant](../../docs/disasters.md#a-restore-from-a-copy), and `--from-era` says.
 - An empty broker could join a rehearsal that had the same era as the real restore.
 - A restore from a copy could give up groups' offsets if its `backup.window` was shorter than the lost cluster's.
 - A restored cluster purged and expired groups before `weir resume`.
@@ -177,7 +177,7 @@ This version closes ways to lose records, or to store them twice.
 ### Faster
 
 - A broker's shards share their writes to the log and to each peer, and each replica checksums a record once. `tuning.entry_pace` is now 1 ms, from 900 µs.
-- From six brokers on, [about a third of them lead every shard](../../docs/operations.md#few-leaders) for as long as they keep up. Clients then send fewer and larger requests.
+- From six brokers on, [about a third of them lead every shard](../../docs/operations.md#uneven-load) for as long as they keep up. Clients then send fewer and larger requests.
 - A broker with only a few busy consumers answers them at once, where each record used to wait 4 ms on average. One user's many consumers no longer slow another's.
 - One user's replay no longer waits for the bucket's index behind another user's hundreds.
 - A quiet partition is replayed from the bucket up to eight times as fast. For that a broker may open 384 more connections to the bucket.

@@ -12,6 +12,6 @@ which is less than the balancer rests after a step. So each transfer was forgott
 **Cost.** With a short `balance.after`, a broker that keeps up can wait as long as by default before it sheds leads, which is 68 s at most. Partitions move as soon as before,
 so a burst that outlasts `balance.after` now often moves partitions, which pauses them, where a transfer used to come first. In the planner's test, with partitions allowed to move,
 that was so in 26 of 27 bursts of 10 s at a `balance.after` of 2 s, against none before, and in 21 of 27 bursts of a minute at 10 s, against 6.
-[The figures for hot spots that move](../../docs/fleet.md#hot-spots-that-move) were measured before this.
+[The figures for hot spots that move](../the-fleet-and-larger-clusters.md#hot-spots-that-move) were measured before this.
 
 The wait does not grow just after a broker is lost, since its load is no burst. [It does five minutes later](bursts-while-a-broker-stays-down.md).

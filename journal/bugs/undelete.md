@@ -50,3 +50,96 @@ and Kafka's protocol gives it no version or time.
 
 A broker could keep such records for a day. To give them back it would have to lower a log start, which clients, the ledger, the cold reader and a restore from a copy all take to rise only.
 Delaying the shorter retention by a day instead would break the common way to empty a topic, which is to shorten its retention for a few minutes. Neither was built.
+
+## The rules in full
+
+The brokers' setting [`undelete.window`](../../docs/settings.md#undelete) changes the day. It is measured by the time on which most brokers' clocks agree, so one wrong clock purges nothing.
+A single broker has no other clock to ask. It purges by the time only while its bucket answers, since S3 refuses a clock that is 15 minutes off.
+The time for which most brokers were stopped counts only after they have run for an hour. If most clocks have ever stepped back, purges are late by that step.
+
+### While a topic is deleted
+
+A consumer that heard "no offset" would skip its backlog once the topic was back. So a group that has members is still told its offset, if it asks for the topic by name.
+If the group has no members, as when its consumers use `assign`, they are told to ask again.
+The code is UNSTABLE_OFFSET_COMMIT (88) for clients that wait for stable offsets, and COORDINATOR_LOAD_IN_PROGRESS (14) for the others.
+Most clients hold up the other partitions of the same request too. The wait ends when the topic is brought back or purged, or a new one takes its name.
+So if a consumer uses `assign` on a topic that you have deleted on purpose, take the topic off its list, or purge it.
+
+### What comes back
+
+**A topic** comes back with every acknowledged record at its offset, its settings and its groups' offsets.
+It comes back only once every shard has logged its deletion. Under its own name it keeps its id. Under another name it gets a new id, so that clients of the old name do not follow it there.
+Its records are sealed into the bucket like any others, so a deleted topic outlives restarts, revivals and a restore as well as a live one does.
+Its retention and compaction go on while it is deleted.
+
+It needs a name that no other topic has had since, or that has never had a record. The other topic's consumers have positions above this one's records, and would skip them.
+So bring it back with `--as` and a new name. To take such a name all the same, stop every consumer that has used it, and give `--consumers-stopped`.
+
+Running consumers carry on from their positions. If the cluster was restored, or its catalog revived, while the topic was deleted, each member is put out of its group or given its partitions anew.
+
+A member that loses its partitions goes on from the group's offsets, or **from the log start where the group has none.** So a consumer at `latest` can be sent the whole history of a partition in which it has never committed.
+Weir cannot know where it was, and any later offset could skip records.
+
+A consumer with `group.protocol=consumer` gives up a deleted topic's partitions, and is given them anew when the topic is back.
+Its commits there are taken until it has given them up, as in any rebalance. So it reads nothing again if it commits on revocation, as automatic commits do.
+
+A classic member that was given the topic's partitions while it was deleted is put out once too, because its client may have given up on them.
+
+Where topics are created on first use, a producer may have taken the name at once. Either bring the old topic back under another name, or stop the producers and the consumers,
+delete the new topic, and bring both back with `--id` and `--consumers-stopped`, each under the name that you want.
+
+Idempotent producers carry on from whatever sequence number they have reached, and a retry of an earlier batch is still stored only once.
+
+**A group** gets back the offsets that one DeleteGroups or OffsetDelete took. DeleteGroups also takes its offsets in deleted topics, which then return only with the group.
+Where it has committed since, it keeps the higher of the two.
+Consumers that are running keep their positions, so restart them if they should go on from there.
+An OffsetDelete of more than 4,096 partitions counts as several deletions.
+
+**These do not come back:**
+
+- Records that DeleteRecords, `weir topic trim`, retention or compaction removed.
+- A group that `groups.retention` removed.
+- Anything that was deleted before cluster version 5.
+
+### Who may
+
+| command | needs |
+|---|---|
+| `list --deleted` | Describe on the topic or group. Others are left out of the list. |
+| `topic undelete` | Delete on the old name, and Create on the name that it gets |
+| `topic undelete --as` | Read on the old name too, since the new name's ACLs then decide who reads it |
+| `group undelete` | Delete and Read on the group |
+| `purge` | Delete on the topic or group |
+
+Rights that are granted after a deletion do not reach what was deleted. So once a user's ACLs change, or those of `User:*`, that user can no longer list, bring back or purge anything that was deleted before.
+A super user always can. Only a super user can for what was deleted before a restore or a revival of the catalog, or before the last 4,096 changes of users and ACLs, and for groups that were deleted at cluster version 5.
+
+A topic that is back can be read by whoever has rights to its name. If that name has passed to another team, use `--as`.
+
+### Purging
+
+A purge takes effect as soon as the topic's shards have logged its deletion, and cannot be undone. The topic's bytes then [leave the bucket](../../docs/history.md#when-the-bytes-go) as expired records do: after `backup.window`, or twice that if it shares objects with other topics.
+
+Deleted topics and groups count toward no limit of the live ones. They have limits of their own, and beyond those they are purged early.
+The user who has most loses the oldest, so one user's deletions do not push out another's few.
+
+| | is kept up to |
+|---|---|
+| topics | 10,000 topics and 200,000 partitions, besides the last one deleted. If any broker's `log.capacity` is under 256 MiB, it is less in proportion. |
+| deleted groups and offsets | 80,000 deletions in each shard, in the room that its live groups leave |
+
+A group's offsets in a deleted topic stay for as long as the topic does, and count against the room of the group's owner. To free that room, purge the topic.
+
+### For other tools
+
+Kafka's protocol has no such request. `weir` sends a DeleteTopics that names no topic, with JSON in its tagged field 120.
+The answer has the same field, with `error_code`, `error_message`, and the lists `topics` and `groups`.
+
+| JSON | goes to |
+|---|---|
+| `"list_topics"` | any broker |
+| `{"undelete_topic": {"id": 7, "name": "scans"}}`, with `"consumers_stopped": true` if they are | any broker |
+| `{"purge_topic": {"id": 7}}` | any broker |
+| `"list_groups"` | every broker. Together their `listed_shards` must cover `shard_count`. |
+| `{"undelete_group": {"id": 7, "name": "billing"}}` | the group's coordinator |
+| `{"purge_group": {"id": 7, "name": "billing"}}` | the group's coordinator |

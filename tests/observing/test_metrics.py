@@ -61,7 +61,8 @@ def test_the_alert_rules_and_the_guide_name_only_metrics_that_exist(shared_clust
 
 
 def test_every_alert_names_a_runbook_that_exists():
-    headings = re.findall(r"^#+ (.*)", (ROOT / "docs/operations.md").read_text(), re.MULTILINE)
+    runbooks = (ROOT / "docs/operations.md").read_text() + (ROOT / "docs/disasters.md").read_text()
+    headings = re.findall(r"^#+ (.*)", runbooks, re.MULTILINE)
     assert set(re.findall(r"runbook: (.*)", ALERTS.read_text())) <= set(headings)
 
 

@@ -1,7 +1,8 @@
-"""Follows docs/operations.md from its first command to its last, as its text says to.
+"""Runs every command of the manual's pages on installing, operating and disasters, as their text says to.
 
 The commands are read out of the guide. This file says on which machine each is run, what has
-happened before, and what must come of it. A section that it does not know runs on weir-0.
+happened before, and what must come of it. The sections run in the order of their methods here.
+One that has no method runs last, on weir-0.
 """
 
 import json
@@ -20,6 +21,7 @@ from kits.settling import fill_log, is_whole, settle
 from machines import Machine, Site, write_script
 from traffic import Topic
 
+PAGES = ["install.md", "operations.md", "disasters.md"]
 NOT_INSTALLED = ("skopeo ",)
 # test_packages.py tries the real one. This package is only the unit.
 RELEASE = f"""mkdir -p target/release target/dist && printf '#!/bin/sh\\nexec {WEIR} "$@"\\n' > target/release/weir
@@ -43,7 +45,7 @@ STAND_INS = {
 
 
 def commands_by_section():
-    text = (ROOT / "docs/operations.md").read_text()
+    text = "".join((ROOT / "docs" / page).read_text() for page in PAGES)
     sections = {}
     for found in re.finditer(r"^#+ ([^\n]+)$|^ *```(\w+)\n(.*?)^ *```", text, re.MULTILINE | re.DOTALL):
         if found[1]:
@@ -141,7 +143,7 @@ class Operator:
         self.wait_sealed()
         assert "Checked 1 record (" in self.first.run(verify)
 
-    def runbooks(self, exports):
+    def before_you_begin(self, exports):
         self.exports = exports
         for machine in self.brokers.values():
             machine.run(exports)
@@ -231,6 +233,9 @@ class Operator:
         # Up to each partition's end, which is past a hole with no record after it.
         self.all_is_well()
 
+    def a_restore_from_a_copy(self, rehearse):
+        self.first.run(rehearse)
+
     def a_rolling_restart(self, restart):
         for machine in self.brokers.values():
             assert machine.run(restart).endswith("All is well.\n")
@@ -249,9 +254,10 @@ def test_the_guide_can_be_followed_from_its_first_command_to_its_last(tmp_path):
     assert {"install", "a_restore", "an_upgrade"} <= set(sections)
     with Site(tmp_path) as site:
         operator = Operator(site)
-        for title, commands in sections.items():
+        known = [title for title in vars(Operator) if title in sections]
+        for title in known + [title for title in sections if title not in known]:
             print("==>", title)
-            getattr(operator, title, operator.another_section)(*commands)
+            getattr(operator, title, operator.another_section)(*sections[title])
         operator.all_is_well()
         assert "is ignored" not in operator.first.log()
 

@@ -1,4 +1,4 @@
-"""docs/operations.md, A restore from a copy: which history is taken from a backup that has several eras."""
+"""docs/disasters.md, A restore from a copy: which history is taken from a backup that has several eras."""
 
 import json
 import shutil

@@ -335,7 +335,7 @@ def test_the_runbook_keeps_what_was_acknowledged_though_another_disk_goes_furthe
 
     for name, broker in ("first", deposed), ("second", others[0]):
         (tmp_path / f"{name}.json").write_text(weir("read-out", "--from=1", f"--config={cluster.dir}/broker-{broker.id}.toml"))
-    (merge,) = re.findall(r"keep the records of both: `(.+?)`", (ROOT / "docs/operations.md").read_text())
+    (merge,) = re.findall(r"keep the records of both: `(.+?)`", (ROOT / "docs/disasters.md").read_text())
     kept = subprocess.check_output(merge, shell=True, cwd=tmp_path, text=True)
     assert "acknowledged" in [json.loads(line)["value"] for line in kept.splitlines()]
 
@@ -688,7 +688,7 @@ def test_a_check_goes_on_after_a_stop_and_reads_again_only_what_was_wrong(start_
 
 
 def test_what_is_read_from_the_old_cluster_makes_a_transaction_whole_that_a_restore_aborts(start_cluster):
-    """By the steps in docs/operations.md, but that the old cluster is read before it is restored from."""
+    """By the steps in docs/disasters.md, but that the old cluster is read before it is restored from."""
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK | {"producers.transactions": "true", "seal.interval": "1h"})
     topic, at = Topic(cluster, partitions=1), f"--dir={cluster.dir}"
     producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": "bank", "transaction.timeout.ms": 900_000})

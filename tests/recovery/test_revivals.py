@@ -368,7 +368,7 @@ def test_one_command_from_a_broker_with_a_new_disk_revives_the_catalog_though_it
 
 # --- Replicas that were given up acknowledge nothing once they can know it (P1).
 #
-# "Never lose data that was confirmed as saved." docs/operations.md: "A lost broker may come back
+# "Never lose data that was confirmed as saved." docs/disasters.md: "A lost broker may come back
 # later, even with its old disk."
 
 SERIAL = 1 << 40

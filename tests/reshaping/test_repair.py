@@ -105,7 +105,7 @@ def test_a_cluster_that_lost_half_of_its_brokers_is_repaired_onto_new_ones(start
         lost.kill()
         lost.wipe()
 
-    # operations.md, "A lost majority": revive the shards that had two replicas on those disks.
+    # disasters.md, "A lost majority": revive the shards that had two replicas on those disks.
     is_lost = lambda shard: {2, 3} <= set(shard["replicas"])
     lost = [str(shard["id"]) for shard in first.status()["shards"] if is_lost(shard)]
     cluster.wait_for_all(lambda seen: len(seen["advice"]) == len(lost), "the advice to revive")

@@ -28,7 +28,7 @@ from storm import storm
 # Unsealed records are the ones that the node searches.
 SETTINGS = {"log.capacity": "512MiB", "seal.interval": "10m"}
 MB = 1 << 20
-# Of the bounds in docs/security.md, those that one user can reach with so few connections: 128 each
+# Of the bounds in README.md, those that one user can reach with so few connections: 128 each
 # for its batch and for a search in the bucket, 64 of unread answers and 64 of the admin port's. The rest
 # is for one decoded request, its unsealed records and its groups.
 MOST_GROWTH_MB = 640

@@ -157,7 +157,7 @@ mod tests {
 
     use super::*;
 
-    /// Both are as docs/operations.md makes them: self-signed, for `*.example.internal`.
+    /// Both are as docs/install.md makes them: self-signed, for `*.example.internal`.
     const CERTIFICATES: &[u8] = include_bytes!("../tests/self_signed.pem");
     const A_DAY_OF_THEIR_LIFE: Duration = Duration::from_secs(1_798_920_000);
     const A_YEAR: Duration = Duration::from_secs(366 * 86_400);

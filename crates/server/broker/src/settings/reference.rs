@@ -18,11 +18,8 @@ A broker reads its TOML file, then `WEIR_*` variables, then `--set KEY=VALUE`; t
 The variable for `log.capacity` is `WEIR_LOG_CAPACITY`. Sizes are written like `64GB` or `256MiB`, and
 times like `500ms` or `5m`. An address is `HOST:PORT`, with no protocol before it. A change takes effect when the broker next starts.
 
-Topics have [Kafka's own settings](topics.md), changed with Kafka's tools: `retention.ms` (90 days by default),
-`retention.bytes`, `max.message.bytes` and `message.timestamp.type`. A batch is refused with INVALID_TIMESTAMP if one of its
-records is dated more than `message.timestamp.after.max.ms` (an hour) ahead of the broker's clock, or more than
-`message.timestamp.before.max.ms` (no limit) behind it. Neither applies under `LogAppendTime`.
-The broker judges by [the time on which most clocks agree](design/clocks.md), so one wrong clock moves neither limit.
+Topics have [Kafka's own settings](topics.md). Below, a *range* is the part of a shard's log that is uploaded at once,
+a *cold read* is a fetch from the bucket, and a broker *limps* if it is [much slower than its peers](operations.md#slow-acknowledgements).
 ";
 const TABLE_HEAD: &str = "\n| key | default | meaning |\n|---|---|---|\n";
 

@@ -8,8 +8,8 @@ The figures are from [up to 27 brokers on machines of their own](#on-separate-ma
 The bucket answers in 50 ms at p50 and 200 ms at p99. Latency includes the producers' linger of 5 ms. *Lag* is how late the generator itself
 sent, at p99. Runs measure 2 to 60 s, and are single unless a range is given.
 
-**These figures are older than the code.** All are of `6cdd8af5` or earlier commits, and so from before [the fixes of cluster version 4](../journal/bugs/what-the-fixes-cost.md).
-Only the long run's exact commit was recorded. [The journal](../journal/where-the-time-goes.md) has newer runs of the main job, which `scripts/apart/machine.py` repeats on machines of yours.
+**These figures are older than the code.** All are of `6cdd8af5` or earlier commits, and so from before [the fixes of cluster version 4](bugs/what-the-fixes-cost.md).
+Only the long run's exact commit was recorded. [The journal](where-the-time-goes.md) has newer runs of the main job, which `scripts/apart/machine.py` repeats on machines of yours.
 
 **Not measured:** `fleet` at its full rate, which the network between those machines does not carry.
 
@@ -17,12 +17,12 @@ Only the long run's exact commit was recorded. [The journal](../journal/where-th
 |---|---|---|
 | `fleet`: ack p99 within 2x of `peak`'s, end to end within 50 ms | [on nine machines](#nine-brokers), at a tenth: 25 to 44 ms against 19 to 22, and 46 to 62 end to end. At a third, where the network is full: 123 to 225 against 36 to 44, and 229 to 324 | partly at a tenth, **missed** above |
 | whole again within 30 s of losing a machine at peak | 12 s and 22 s, [on nine machines](#a-machine-is-lost) under full load, with `repair.after=3s` | met |
-| an idle connection takes 16 KB at most | [3.8 KB](../journal/scale.md), besides the kernel's socket | met |
+| an idle connection takes 16 KB at most | [3.8 KB](scale.md), besides the kernel's socket | met |
 | idle partitions and parked fetches take next to no CPU | 44,000 partitions, 0.003 of a core a broker; 1,200 fetches, 0.07 | partly |
 | reconnects, rebalances and Metadata do not stall acks | p99 8 to 14 ms, against 10 | met |
 | one bad client does not hurt the others | a flood puts 1 MB ahead of the others, down from 10; p99 13 to 20 ms against 9, in single runs; 25 against 10 beside a client that never reads | partly |
-| producer ids stay bounded | Each shard's [table of producers](operations.md#too-many-producers) is bounded by `memory`. In these runs it had [500,000 rows](../journal/producers-with-keys.md) at most. | met |
-| no broker above 1.3x the mean | 1.10 to 1.21, from as much as 2.6; `peak` [starts at 1.36](../journal/admission-control.md#the-first-minutes-balance), until `balance.after` has passed | met once balanced, at a fiftieth of the rate |
+| producer ids stay bounded | Each shard's [table of producers](../docs/operations.md#too-many-producers) is bounded by `memory`. In these runs it had [500,000 rows](producers-with-keys.md) at most. | met |
+| no broker above 1.3x the mean | 1.10 to 1.21, from as much as 2.6; `peak` [starts at 1.36](admission-control.md#the-first-minutes-balance), until `balance.after` has passed | met once balanced, at a fiftieth of the rate |
 | CPU a record within 20% on 3, 9 and 27 brokers | 10.8 to 12.6 µs, on separate machines | met |
 
 ## On separate machines
@@ -48,7 +48,7 @@ A *tenth* or a *third* of a workload has that share of the rate and of the hubs,
 | | acked MB/s | runs | ack p50, ms | ack p99 | end to end p99 | brokers' cores |
 |---|---|---|---|---|---|---|
 | `peak` | 300 | 5 | 30 to 35 | **85 to 156** | 115 to 200 | 13 |
-| before [uploads were paced](../journal/pacing-uploads.md) | 300 | 3 | 29 to 33 | 139 to 162 | 260 to 354 | 11 to 12 |
+| before [uploads were paced](pacing-uploads.md) | 300 | 3 | 29 to 33 | 139 to 162 | 260 to 354 | 11 to 12 |
 | on Kafka | 300 | 1 | 484 | 1,348 | 1,316 | 32 |
 | a tenth of `peak` | 30 | 2 | 9 | 19 to 22 | 30 | 9 |
 | a tenth of `fleet` | 30 | 5 | 11 to 13 | **25 to 44** | **46 to 62** | 10 |
@@ -75,7 +75,7 @@ All of `fleet`'s clients from five machines did not keep up at all, with a p99 o
 | 27 | 243 | 0.70, 0.72, 0.76 | 11.7, 12.0, 12.6 | 22, 20, 16 | 525, 72, 66 |
 
 Six machines generate all three, so they are nine times as busy in the last row. In the run with 525 ms, three brokers took in up to twice the bytes that they should have. That looks like the
-resending that [was cured since](../journal/catching-up.md), but it did not recur, even before the cure.
+resending that [was cured since](catching-up.md), but it did not recur, even before the cure.
 
 ### A machine is lost
 
@@ -88,7 +88,7 @@ Nine brokers at full `peak`, with `repair.after=3s`. One is cut off from everyth
 
 A survivor then leads two shards and sends 300 MB/s, which is all that its link carries. So in the second run, even after the 22 s, one replica or another fell out of sync for a second or so, several times.
 
-Repair took over 30 s at first, because a replica that was behind was sent its entries many times over. [The journal](../journal/catching-up.md) has the cure.
+Repair took over 30 s at first, because a replica that was behind was sent its entries many times over. [The journal](catching-up.md) has the cure.
 
 ### A long run
 
@@ -113,7 +113,7 @@ All 2.95 billion reads matched, and no client was given an error. Over the whole
 - **Neither calm was undisturbed.** A broker was found to limp about fifteen times in the run, with no fault injected, and leads moved. That may have raised the memory in both.
 - No higher rate was tried for so long.
 
-[Two earlier runs failed](../journal/long-runs-that-failed.md).
+[Two earlier runs failed](long-runs-that-failed.md).
 
 ## On one machine
 
@@ -134,7 +134,7 @@ scripts/bench --brokers 1 --set log.capacity=2GB fleet --scale 0.111 --set produ
 |---|---|---|---|---|---|---|---|
 | `peak`, the same share | 5.2 ms | 9.1 ms | 8.8 ms | 15 ms | 272 | 1.2 | 0.3 ms |
 | `fleet`, two runs | 6.1 to 6.2 | 13.6 to 14.0 | 21 | 38 to 39 | 48,000 | 2.4 | 0.3 |
-| `fleet` on another day, before [fetch ticks](../journal/the-cost-of-fetches.md) | 4.9 | 8.2 | 20 | 36 | 49,000 | 2.6 | 0.3 |
+| `fleet` on another day, before [fetch ticks](the-cost-of-fetches.md) | 4.9 | 8.2 | 20 | 36 | 49,000 | 2.6 | 0.3 |
 | the same with them, one quiet run | 4.7 | 7.5 | 21 | 38 | 37,500 | 2.4 | 0.3 |
 
 All 40,300 producers and 1,200 groups were also run against nine brokers, from five generators, at 3% of the rate. The brokers
@@ -168,12 +168,12 @@ Three brokers carry a fiftieth of `peak` while `tests/neighbours.py` attacks one
 | records of 1 MB, without pause | 370 MB/s | 9.6 | **23** | 0.9 |
 | the same on four connections | 430 MB/s | 12 | **69** | 0.6 |
 
-Those are from before [fair shares](design/fairness.md). Now light users go first, and heavy ones put only about 2 ms of work ahead of them. `weir bench neighbours` measures that.
+Those are from before [fair shares](../docs/design/fairness.md). Now light users go first, and heavy ones put only about 2 ms of work ahead of them. `weir bench neighbours` measures that.
 
 At the limit of open files, less a reserve for the log, the peers, the bucket and logins, a new client takes the place of the connection that has
-been idle longest, and `weir status` says so. Stock clients open [several connections](operations.md#size-and-cost) for each that they produce on, and it is
+been idle longest, and `weir status` says so. Stock clients open [several connections](../docs/sizing.md) for each that they produce on, and it is
 the spare ones that go. `tests/operating/test_bad_input.py` holds that, and the bounds on connections and producers.
-[Security](security.md#what-a-client-can-cost) has the bounds for a neighbour who means harm, and what one costs the others.
+[Security](../docs/security.md#what-a-client-can-cost) has the bounds for a neighbour who means harm, and what one costs the others.
 
 ### A broker that goes silent
 
@@ -186,7 +186,7 @@ replicas in sync again 4.8 s after the freeze. Its three shards had only 1 to 2 
 Nine brokers and ten shards carry a fiftieth of `peak`, with Zipf 1.0, so the hottest partition alone is a broker's fair share. The ranks are shuffled again each
 minute. `balance.after` is 10 s, and `balance.above` 100 KB.
 
-The table was written down at `78b82c8a`, and has not been measured again. Since `cbd59953`, [leads wait longer before they move](../journal/bugs/leads-that-chased-every-burst.md) at so short a
+The table was written down at `78b82c8a`, and has not been measured again. Since `cbd59953`, [leads wait longer before they move](bugs/leads-that-chased-every-burst.md) at so short a
 `balance.after`, and partitions move more often in their place. So the times and the counts of moves may differ now.
 
 | minute | the busiest broker, over the mean | under 1.3 after | at the end | rounds of moves | longest gap |
@@ -196,7 +196,7 @@ The table was written down at `78b82c8a`, and has not been measured again. Since
 | 3 | 2.61 | 45 s | 1.21 | 7 | 464 ms |
 
 Of 358 moves, one took a partition that had already moved under the same traffic, on to a third shard. In the first two minutes moves stopped once the load was even; in the third they
-had not yet. With the default `balance.after`, a hot spot that lasts under five minutes moves no partition, [unless its broker falls behind](operations.md#uneven-load).
+had not yet. With the default `balance.after`, a hot spot that lasts under five minutes moves no partition, [unless its broker falls behind](../docs/operations.md#uneven-load).
 
 ### More brokers
 
