@@ -4,35 +4,59 @@ Why Weir is as it is. Each entry gives a problem, the options with their numbers
 options were measured and which only reasoned about. Entries tell what was true when they were written;
 [ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now, and [the known issues](../docs/known-issues.md) which bugs are open. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
 
-If you read only five, read [the workload](job-and-target.md), [the first design](a-broker-as-a-state-machine.md), [large ranges](big-ranges.md),
-[rejoining](rejoining.md) and [the simulator](simulator.md).
+The key decisions come first, and the others follow by subject. The entries on single bugs are in [bugs/](bugs/README.md).
+
+## The key decisions
+
+- [The workload and the latency target](job-and-target.md).
+- [The first design: a broker as one state machine on one thread](a-broker-as-a-state-machine.md). The leader's tail, confirmed reads, seeds and shard assignments.
+- [A state machine for each shard](a-state-machine-for-each-shard.md). What leaned on the one thread, credit for the log's space, and fetches that span shards.
+- [Choosing raft-rs, and how little of it is used](raft-library.md).
+- [Rejoining Raft with an old or empty disk](rejoining.md).
+- [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
+- [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
+- [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
+- [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
+- [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
+- [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
+- [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
+- [Restoring from the bucket without reusing an offset](restore.md). Skipping what the archive never heard of.
+- [Rewriting history by topic](rewriting-history-by-topic.md). Objects that are named before they are read, what they cost, and the way back for a copy that lags.
+- [Compacting a tiered partition: a prefix with revisions](compacted-prefixes.md). No leases, one rule for deletion, and what it meets.
+- [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
+- [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
+- [A name never reuses an offset](a-name-never-reuses-an-offset.md). One rule in place of the guards around recreated topics.
+- [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
+- [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
+- [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
+- [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
+- [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
+- [Copying another cluster at its own offsets](linking.md). Batches that span their gaps, and a link without state.
+- [The cluster version](the-cluster-version.md). It spreads with every message, as a term does.
+- [Where the time goes in the main job, on separate machines](where-the-time-goes.md). The table of phases beside the hardware's limits, what breaks first, and 9 brokers against 27.
+- [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
+- [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
+- [Checking the promises from outside, with real clients and faults](chaos.md).
 
 ## The shape
 
-- [The workload and the latency target](job-and-target.md).
 - [Packages, a chart, and where the front runs](packages-and-the-front.md).
 - [Figures of earlier versions](figures-of-earlier-versions.md).
 - [The fleet, and larger clusters](the-fleet-and-larger-clusters.md). Runs on separate machines, a long run, and bad neighbours.
 - [The arithmetic of size and cost](sizing-and-cost.md).
 - [Libraries with advisories](libraries-with-advisories.md).
-- [The first design: a broker as one state machine on one thread](a-broker-as-a-state-machine.md). The leader's tail, confirmed reads, seeds and shard assignments.
-- [A state machine for each shard](a-state-machine-for-each-shard.md). What leaned on the one thread, credit for the log's space, and fetches that span shards.
 - [Spreading a broker's shards over several threads](threads-for-shards.md). Sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
 - [Keeping I/O libraries out of the core's crates](a-core-that-links-no-io.md). Splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
 
 ## Replication and the disk
 
-- [Choosing raft-rs, and how little of it is used](raft-library.md).
 - [Splitting the Raft replica into three layers](the-parts-of-a-replica.md).
-- [Rejoining Raft with an old or empty disk](rejoining.md).
 - [Fencing a replaced disk](fencing-a-replaced-disk.md). Disk ids that spread with every message, and two live processes with one id.
 - [Proving after a clean reboot that a disk is current](a-clean-reboot.md). A proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
 - [A single broker, or three voters](a-single-broker-or-three-voters.md). Why three voters alone do not stop a fork, and growth as a new generation on the same logs.
 - [Catching up a follower without delaying acknowledgements](catching-up.md). How a laggard was sent its log ten times over, and bad disks timed.
-- [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.
 - [Handing a lead back over a full link](handing-back-over-a-full-link.md). A transfer waits while entries are still being committed.
-- [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
 - [Restarts and backlogs on a disk of limited bandwidth](recovery-that-does-not-feed-on-itself.md). Why they never ended, and one setting for memory.
 - [Keeping the log short for a replica that must catch up](keeping-the-log-short.md). A laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.
 - [Long runs that failed](long-runs-that-failed.md). A storm of verdicts, a restart that took minutes, and memory that stayed.
@@ -43,7 +67,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 ## Speed
 
 - [The first version's performance, before any tuning](baseline.md). Beside Kafka, and how little tuning added.
-- [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [A produce that stays in the processor's cache](a-produce-that-stays-in-the-cache.md). Misses and not instructions; phases, threads and naps that lost.
 - [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
@@ -51,7 +74,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.
 - [Counting a broker's wake-ups](wake-ups.md). What wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
 - [Making a Raft entry cheap](writing-without-a-hand-off.md). One tick for all shards, a shard thread that writes quick disks itself, one checksum for each byte, and spreading on queueing.
-- [Where the time goes in the main job, on separate machines](where-the-time-goes.md). The table of phases beside the hardware's limits, what breaks first, and 9 brokers against 27.
 - [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md). A timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
@@ -67,26 +89,19 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 ## The bucket
 
 - [Retention for records with no usable date](records-with-no-usable-date.md).
-- [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
 - [Seeking into history, with big ranges](seeking-into-history.md). Why a replay began late with big ranges.
 - [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.
 - [The format of objects, with checksums in the index](object-format.md).
 - [Packing extents: a fifth of the bytes in the bucket](packing-extents.md).
 - [Fewer PUTs with a small log](fewer-puts.md). A miss: larger ranges and narrower topics both spend slack.
 - [Which topics share an object in the bucket](sharing-objects.md). A deleted topic that never left, and what it costs to let it.
-- [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
-- [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
 - [Serving many searches by time at once](concurrent-searches-by-time.md). Why nearly all of 200 groups got an error, and a line that costs less the longer it is.
 - [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
 - [Replay at a company's size: more GETs, wider windows and cheaper bytes](replay-at-a-companys-size.md). The cost was walking headers, and not copies.
-- [Rewriting history by topic](rewriting-history-by-topic.md). Objects that are named before they are read, what they cost, and the way back for a copy that lags.
 - [Replay beside the main job](replay-beside-the-main-job.md). The cost was in spreading the leads.
-- [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
-- [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
 - [Timestamps from the future: one wrong clock stopped deletion](timestamps-from-the-future.md).
-- [Restoring from the bucket without reusing an offset](restore.md). Skipping what the archive never heard of.
 - [Reviving a shard or the catalog from a surviving replica](going-on-from-a-survivor.md). With advice in the status, which the simulator follows.
 - [Refusing to restore over a running cluster](restoring-over-a-running-cluster.md). A roll call through the bucket, and what time a shard came back to.
 - [Eras](eras.md). Why the operator numbers each restore from a copy, and why there are fifteen.
@@ -104,7 +119,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [What to answer when a fetch's records are not ready](a-fetch-whose-records-are-not-ready.md).
 - [Answers that differed from Kafka's](answers-held-against-kafka.md). Text that is not UTF-8, the end of an epoch, and lag over a hole.
 - [Serving Kafka's protocol: pipelining, decoding by hand, and memory](the-kafka-protocol.md).
-- [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
 - [Where a follower's readers lose their time](where-a-followers-readers-lose-time.md). Verdicts, the wait before asking the leader, two cures that gained nothing, and the targets.
 - [Readers that come to a follower which has not kept their records](readers-that-come-to-a-cold-follower.md). Why a zone fell 6 s behind, and serving new readers from the recent entries.
 - [Consumer groups: what goes through the log](groups.md).
@@ -117,7 +131,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Placing consumer groups on shards that are added](groups-on-added-shards.md). New groups spread, and none moves.
 - [Bounding what a consumer group's request can cost](costly-group-requests.md). Bounds, and turns for the requests that walk a group.
 - [Keeping a recreated topic apart from the deleted one](recreated-topics.md). How it got the old one's offsets, and why a deleted topic's name is held back.
-- [A name never reuses an offset](a-name-never-reuses-an-offset.md). One rule in place of the guards around recreated topics.
 - [Duplicates from an out-of-order error after a refused batch](gaps-after-a-refusal.md).
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
@@ -130,8 +143,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [A busy load is no flood](a-busy-load-is-no-flood.md). Beside a light producer, slow commits narrowed the window until a steady load queued.
 - [A shard's thread that only orders](a-shard-that-only-orders.md). Client threads compress, and followers inflate in a job.
 - [What it costs to apply and to seal a batch](the-cost-of-applying.md). Locked instructions, stalled loads and prefetching; why records are still compressed twice.
-- [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
-- [Transactions on shared logs](transactions.md). Fencing without a table, markers as batches, aborts in the index, and offsets after a restore.
 - [No write outlives its abort](no-write-outlives-its-abort.md). A new epoch for librdkafka, the last abort in each enlistment, and strict numbers for KafkaJS.
 - [Fewer exceptions in the rules for sequences](fewer-exceptions-for-sequences.md). What KafkaJS may reuse, and attempts on one connection.
 - [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
@@ -139,8 +150,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
-- [Compacting a tiered partition: a prefix with revisions](compacted-prefixes.md). No leases, one rule for deletion, and what it meets.
-- [Copying another cluster at its own offsets](linking.md). Batches that span their gaps, and a link without state.
 - [Choosing and rewriting the records that compaction keeps](cleaning-records.md). The key map, transactions, and why the last record stays.
 - [What testing with stock clients found](stock-clients.md).
 
@@ -155,8 +164,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Short of processors](short-of-processors.md). Acknowledgements are timed from the socket, and what did not cause the wait.
 - [Restarts that stock clients do not notice](restarts-that-clients-do-not-notice.md). A stopping leader stays for franz-go.
 - [Thin links](thin-links.md). Uploads give way to entries, and a host with a full link spreads its leads.
-- [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
-- [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
@@ -165,7 +172,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Subscriptions that stand, and three trials that gained nothing](standing-subscriptions.md). What tail fetches cost with tens of thousands of partitions.
 - [A reader at its limit, and what a tail fetch costs](a-reader-at-its-limit.md). Why readers fell seconds behind at 1 GB/s.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
-- [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
 - [Counting Kafka's quotas for the whole cluster](quotas-for-the-cluster.md). Every broker keeps the whole balance.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.
@@ -174,7 +180,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Logins and ACLs, with one secret for the cluster](security.md). A login comes before the request loop.
 - [Changing the cluster's secret](changing-the-secret.md). Two rolling restarts, and passwords that are encrypted under both secrets meanwhile.
 - [Protobuf formats, apart from the live types](tagged-formats.md). Why `.proto` files, and what they cost.
-- [The cluster version](the-cluster-version.md). It spreads with every message, as a term does.
 - [The command line: topics, groups, users and records without Java](the-command-line.md). Kafka's protocol, which client, and where it differs from rpk.
 - [Making `weir found` safe to run again, as Kubernetes needs](founding-twice.md). A note on the disk, an emptied broker 0, and a StatefulSet.
 - [Verifying a bucket of petabytes](verifying-petabytes.md). Listings in place of reads, pieces for workers, and progress that survives folds.
@@ -191,8 +196,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 ## Testing and measuring
 
-- [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
-- [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
 - [Running the Kafka layer in the simulator](simulating-the-kafka-layer.md). Real frames over sockets that stall and break, and the connection as a state machine.
 - [Reading what people type](reading-what-people-type.md). One crate for durations, addresses and text, and signals in a container.
 - [What the oracles excused](what-the-oracles-excused.md). Tolerances that hid bugs, and what is left of them.
@@ -203,7 +206,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Mutation testing of Raft, rejoining, the log, placement and the ledger](mutation-testing.md). 4,358 mutants, the guards that no test would have missed, and why the rest may live.
 - [Fuzzing the decoders](fuzzing.md).
 - [Testing the whole on real processes](real-process-tests.md). What the binary showed that no crate had.
-- [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
 - [One check of the promises](one-check-of-the-promises.md). Two checks became one stage with two loads.
 - [Checks of the promises](checks-of-the-promises.md). What each check found.
@@ -214,10 +216,6 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The load generator](load-generator.md). Two million checked records a second.
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).
-
-## Bugs
-
-Each bug has [an entry of its own](bugs/README.md).
 
 ## Old words for Raft and the disk
 

@@ -1,6 +1,6 @@
 # Choosing and rewriting the records that compaction keeps
 
-[The design page](../docs/design/compaction.md) says what was built. The options here were reasoned about. Only the chosen ones were built.
+`cleaner/lib.rs` says what was built. The options here were reasoned about. Only the chosen ones were built.
 
 ## The key map
 

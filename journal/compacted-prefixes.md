@@ -2,7 +2,7 @@
 
 A compacted topic kept everything. A table of 100,000 keys was restored from 15 million records, and no value could be erased.
 Sealed objects are shared by many partitions and never change, so Kafka's way, which rewrites segments in place, was not open.
-[The design page](../docs/design/compaction.md) says what was built. This entry says why. Unless a number is given, an option was only reasoned about.
+`archive/compaction/mod.rs` says what was built. This entry says why. Unless a number is given, an option was only reasoned about.
 
 ## The choices
 

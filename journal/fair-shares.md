@@ -3,7 +3,7 @@
 **Problem.** [Admission control](admission-control.md) held back connections with over 256 KiB unanswered. It missed a flood over many connections, and did nothing about the log's room.
 `weir bench neighbours` showed it: beside a flood of tiny records, a light producer's ack p99 went from 2.6 ms to 579, on a busy machine.
 
-The target is a light producer's p99 within 1.5 times its own, or 5 ms more, while the heavy user keeps 90% of its rate. [The design page](../docs/design/fairness.md) has the rules.
+The target is a light producer's p99 within 1.5 times its own, or 5 ms more, while the heavy user keeps 90% of its rate. [The rules](#the-rules-that-were-kept) are below.
 
 ## Options
 
@@ -53,3 +53,16 @@ Beside the backfill it had 8.8 and 15.1 ms, and beside tiny records 10.0 and 14.
   A shorter window costs the flood its rate. Ending a turn after the entry that holds a light batch is the next thing to try.
 - **A flood gives way only to light producers of its own broker.** One that leads elsewhere still finds up to 4 MiB ahead of it at a shared follower.
 - **The bounds on memory and on slow requests keep their own tables,** since they go by address where nobody logs in. A client that could choose its key would escape them.
+
+## The rules that were kept
+
+A heavy user's batches *give way* if their broker has had a light producer within the last minute. Writing and reading are judged apart, and a batch counts for 400 bytes more than its size.
+
+| what is short | rule | where |
+|---|---|---|
+| a client thread | All connections that give way share one turn of 300 µs between two looks at the sockets. So do heavy readers. | `kafka/connection/heavy_turns.rs` |
+| the next entry | The light line goes first. Heavy lines take turns, and get equal shares. | `shard/fair_queue.rs` |
+| the shard's thread, the links and the disks | Flows that give way share a *window* of bytes in flight. It is as large as keeps a commit within 0.7 to 2 ms of one that goes alone, or within 4 ms for the first 3 s of a queue. | `shard/window.rs` |
+| the log's room, and so the bucket's rate | Light and heavy are slowed apart. Everybody stops when the log is 88% full. Flows that give way stop at 85% while light users are writing, and else at 87.5%. | `shard/proposal_queue.rs`, `shard/room.rs` |
+| the log's room, against groups | Once the log is 70% full, a shard's commits and other changes to groups are slowed, down to 1% of the log's quota in each second. | `shard/room.rs` |
+| the proposal queue's memory | Its last eighth is for the light. | `shard/proposal_queue.rs` |

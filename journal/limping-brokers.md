@@ -4,7 +4,7 @@ A dead leader cost 100 ms. A slow one cost seconds, for as long as it was slow, 
 disk were noticed. On nine separate machines that, and not the steady state, set the p99: a broker whose host took its processor kept its shard for a
 whole run, and one whose large packets were dropped acknowledged nothing for 100 s, since its heartbeats passed.
 
-`scripts/limp` causes each such fault under load, and prints what the clients felt. [The page on failover](../docs/design/failover.md#a-broker-that-limps) has the design.
+`scripts/limp` causes each such fault under load, and prints what the clients felt. `health/lib.rs` has the design.
 This entry tells of the first two versions. [The present one](judging-by-harm.md) has no waits after false alarms, and has the current figures.
 
 ## Who should judge

@@ -9,7 +9,8 @@ varied there by a fifth or more. So only counts and large differences mean much,
 ## The pace follows the number of busy consumers
 
 A fetch is counted while it waits, if its consumer got its last records within 64 ms. By Little's law, a pace in proportion to that count bounds the rate of fetches.
-The count is the whole broker's, and each user is paced as if all had as many as it has ([the table](../docs/design/reading.md#the-pace-of-fetches)).
+The count is the whole broker's, and each user is paced as if all had as many as it has.
+By default, up to 3 busy consumers have no pace. It is 2 to 8 ms for 4 to 28 of them, 8 ms up to 200, and 8 to 32 ms from there to 800. Up to 8 ms, every 32 partitions of a fetch count as one more consumer.
 
 | | before | after |
 |---|---|---|

@@ -7,12 +7,12 @@ Replication then sends the same records twice more, but compressed. With readers
 
 | option | what it saves | why not, or why |
 |---|---|---|
-| Java's `partitioner.rack.aware` | all, for records without keys | It is one client's, and cannot help keys. It is documented. |
+| Java's `partitioner.rack.aware` | all, for records without keys | It is one client's, and cannot help keys. It is documented, and sent 99% of its bytes within its rack in one run. |
 | Forwarding from one broker, an earlier trial | nothing | It compressed nothing, and its broker had no replica to read from. |
 | The follower makes whole entries, and the leader proposes them as they are | the leader's inflating | The leader would no longer judge single batches for room, rows and fair shares. |
 | **The follower sends blocks, and the leader queues their batches** | all | Built. Nothing behind the leader's queue has changed, and nor has Raft. |
 
-[The design page](../docs/design/proxying.md) says how it works.
+`shard-machine/proxy/mod.rs` says how it works.
 
 ## What it came to
 

@@ -143,6 +143,11 @@ Overlapping requests showed no gain. End to end exceeded the ack by 17 ms at p50
 That is 1.8 times the rate for an ack p99 of about 20 ms, and at least 1.6 wherever the line is drawn below 35. It is also all that there is to gain: the leader's link carried nine copies of each byte, and now carries five.
 In single runs on links of 50 MB/s, up to 10% crossed zones once the leader's link was full.
 
+```sh
+scripts/bench --brokers 3 --shards 1 --racks 3 --links 100 --set seal.size=16MB \
+  workloads/hot.toml --scale 1.6 --set consumers.tail.client_rack=true
+```
+
 ## Can the checks fail?
 
 Half of the simulator's seeds have a consumer that asks any replica, whatever the views say. In 2,200 seeds, followers served it 41,000 times, and none was stale. Three bugs were planted:
@@ -158,3 +163,13 @@ Half of the simulator's seeds have a consumer that asks any replica, whatever th
 - That followers would cost processors. They saved 8%: a consumer fetches from three brokers in place of nine, so there were 60% fewer requests. On the second set of machines they saved nothing.
 - That a cheaper confirmation would make readers faster than at the leader. At the median they were 3 ms slower or more.
 - That a limping broker's quarantine would suit readers as it does leads.
+
+## Stock clients
+
+Records were held up for this long in single runs of `tests/clients/test_racks.py`. sarama waits 2 s after any error. kafka-python and aiokafka were not measured.
+
+| client | its follower is cut off | its follower dies |
+|---|---|---|
+| Java, librdkafka | 0.4 s | 0.1 s |
+| franz-go | 0.4 s | 0.3 s |
+| sarama | 2.5 s | 2.1 s |

@@ -19,7 +19,7 @@ One replica is a third of W, so at three for one a reader needed W to stay level
 
 ## What was chosen
 
-[The page on backlogs](../docs/design/backlogs.md#catching-up) has the design. [Reading the log behind its writes](reading-behind-the-writes.md) is an entry of its own.
+[The table at the end](#where-each-reader-gets-its-entries) has the design. [Reading the log behind its writes](reading-behind-the-writes.md) is an entry of its own.
 
 **A backlog: upload out of turn.** All of these but the last were only reasoned about.
 
@@ -108,3 +108,15 @@ It lasts about as long as the cold cache takes to fill, so we suspect that the c
 - A start reads [all that is live](keeping-the-log-short.md#what-a-start-reads): half of the time after a crash, and minutes with a full log of 400 GB.
 - Each unsealed range has its checkpoint in memory, outside the budget. With half a million producers that is about 10 MB a range.
 - A consumer deep in a backlog has a whole range read back, for however few partitions.
+
+## Where each reader gets its entries
+
+New entries are never read back. The work that is left therefore only shrinks, however slow the disk is.
+
+| who is behind | new entries come from | old entries come from | where |
+|---|---|---|---|
+| a restarted replica's state machine | its cache | the scan at the start, which keeps the newest entries. Beyond those it reads the log, and skips to each sealed checkpoint. | `wal/recovery/survey.rs`, `shard-machine/replica/lost_checkpoint.rs` |
+| a follower | its leader's cache, which keeps what any follower lacks | its leader's disk, or a checkpoint | `raft/raft_core/loading.rs` |
+| the sealer | the tail. A range in memory is uploaded out of turn, but recorded in order. | ranges that are read back, oldest first | `shard/sealer/mod.rs` |
+| a follower's new consumers | the entries that it applied last | ranges that are read back, in at most half of the disk's time | `shard/tail/recent.rs`, `shard/tail/follower/missing.rs` |
+| a new leader's consumers | the entries that it applied last as a follower | ranges that are read back, by turns with the sealer's | `shard/tail/recent.rs`, `shard/tail/wanted.rs` |

@@ -4,7 +4,7 @@
 So its replay cost a GET for each 107 kB, and to erase it copied 332 bytes for each of its own. To delete it read the whole index.
 [Replay in place](replay-at-a-companys-size.md) takes 6,500 GETs a second for 700 MB/s, and S3 promises 5,500 for a prefix.
 
-The cure is called *regrouping*, and [the design page](../docs/design/sealing.md#regrouping) says how it works. Its unit is one index object of the lowest level: 64 ranges, which are 17 GB and fill in 155 s.
+The cure is called *regrouping*, and `archive/regrouping.rs` says how it works. Its unit is one index object of the lowest level: 64 ranges, which are 17 GB and fill in 155 s.
 
 ## What was decided
 

@@ -10,7 +10,7 @@ Only the last was built. The others were reasoned about.
 - *Ends that the client threads can read.* A fetch would still go through every partition, and would still need the shard to confirm its leader.
 - *A first round that only says which partitions changed.* Every record would cost a second trip to the shard, and a second confirmation.
 - *A subscription for all of a session's partitions.* At `peak` three partitions in four change within a pace, so they would be taken back and added again all the time.
-- **A subscription for those that had no news in six fetches.** Busy partitions take the old path. The six was not tuned. [docs/design/reading.md](../docs/design/reading.md#subscriptions) has the rules.
+- **A subscription for those that had no news in six fetches.** Busy partitions take the old path. The six was not tuned. `kafka/fetcher/quiet.rs` has the rules.
 
 A missed change would stall a consumer. So only batches are followed partition by partition. An assignment that names any partition, and any change of the topics, has the shard look at the whole subscription.
 A debug build also compares every look with a full scan.

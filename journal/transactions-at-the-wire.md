@@ -1,6 +1,6 @@
 # Transactions at the wire
 
-[The design](../docs/design/transactions.md) has the protocol, and [another entry](transactions.md) the choices in the core. This one has the model, the Kafka layer and the checks.
+`transaction/lib.rs` has the protocol, and [another entry](transactions.md) the choices in the core. This one has the model, the Kafka layer and the checks.
 
 ## The model
 

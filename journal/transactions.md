@@ -1,6 +1,6 @@
 # Transactions on shared logs
 
-Exactly-once applications stopped at once on Weir. [The design page](../docs/design/transactions.md) says what was built, and [another entry](transactions-at-the-wire.md) has the model and the Kafka layer.
+Exactly-once applications stopped at once on Weir. `transaction/lib.rs` says what was built, and [another entry](transactions-at-the-wire.md) has the model and the Kafka layer.
 This one has the choices in the core. Only the last section was measured. The rest was reasoned about, and then checked by the model and the simulator.
 
 ## Who fences a zombie

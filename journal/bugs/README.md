@@ -2,6 +2,9 @@
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it. The changes of [cluster versions 1 to 6](changes-of-versions-1-to-6.md), and of [version 7](changes-of-version-7.md), are listed in full.
 
+The key decisions that came from bugs are [dating by the clock](date-by-the-clock-and-expire-late.md), [a restore that guesses nothing](a-restore-guesses-nothing.md), [erasure by revisions](erasure-by-revisions.md) and [a quota that only delays](a-quota-that-only-delays.md).
+[The journal's index](../README.md) has the others.
+
 - [A backlog under a quota was never acknowledged](a-backlog-under-a-quota.md).
 - [A broker that died after its greeting](a-broker-that-died-after-its-greeting.md).
 - [A pause of one broker ended a Kafka Streams application](a-commit-after-the-timeout.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Commands carried no condition. The late one belongs to another request than the one that was answered, so no memory of ids can know that it is spent.
 
-**Fix.** A command carries the version that its broker had when the request came, and the catalog rejects it if its subject has changed since ([the rules](../../docs/design/catalog-changes.md#a-change-that-comes-late)). One that finds things already so counts as a change.
+**Fix.** A command carries the version that its broker had when the request came, and the catalog rejects it if its subject has changed since (`kafka/received.rs` has the rules). One that finds things already so counts as a change.
 One short list of recent changes serves every kind of subject, deleted ones too. Adding ACLs conflicts only with removing them, so the items of one request do not reject each other.
 Before cluster version 4 the leader drops a forwarded command that a conflicting one has overtaken, and a broker refuses a change that it did not begin promptly. Neither needs a new format.
 

@@ -7,7 +7,7 @@
 **Fix.** The seals arrive, so the lead has no reason to leave. A proposal that has to be sent again also goes [through a third broker](commits-across-a-cut-link.md), if heartbeats still pass between the two.
 The catalog's leader drops repeats as it always did, so nothing is applied twice.
 
-A client's change takes that way only after 2.5 s. By then a link that is really cut has shown as one, and the change is refused as before. It is [judged by its date](../../docs/design/catalog-changes.md#a-change-that-comes-late) whichever way it came.
+A client's change takes that way only after 2.5 s. By then a link that is really cut has shown as one, and the change is refused as before. It is [judged by its date](a-late-change-that-undid-a-later-one.md) whichever way it came.
 
 **Test.** `test_leads_come_to_rest_while_one_link_loses_large_packets`.
 

@@ -162,7 +162,7 @@ This version closes ways to lose records, or to store them twice.
 
 ### Added
 
-- One user's flood now adds only milliseconds to another's acknowledgements. [Light users go first](../../docs/design/fairness.md), and get the last of a full log. `weir bench neighbours` measures it.
+- One user's flood now adds only milliseconds to another's acknowledgements. [Light users go first](../fair-shares.md), and get the last of a full log. `weir bench neighbours` measures it.
 - [Kafka's client quotas](../../docs/quotas.md) work, through Kafka's tools and `weir quota`. They count for the whole cluster.
 - `weir top`, the status page and the metrics show [who uses what](../../docs/quotas.md#who-uses-what). `weir status` says when acknowledgements are slow, and why.
 - `weir topic undelete` and `weir group undelete` bring back what was deleted. `list --deleted` shows it, and `purge` makes the deletion final. `undelete.window` says how long it is kept.

@@ -13,7 +13,7 @@
 There were two causes. The time was worked out afresh from the clocks that were heard, so two that disagreed could only be guessed between.
 And one decision, whether to believe a step back, settled both dating and expiry. The third and fourth faults are the same input, and need opposite answers to it.
 
-**The rule** is in [the design](../../docs/design/clocks.md). Brokers remember the last agreed time and pass it on. Dates follow a step back, and expiry subtracts it.
+**The rule** is in `node/clocks/mod.rs`. Brokers remember the last agreed time and pass it on. Dates follow a step back, and expiry subtracts it.
 One inequality carries the proof: no date is earlier than the time reached less the noted step, and expiry is never later than that.
 
 **Options.** Only the chosen one was built.

@@ -7,7 +7,7 @@
 **Cause.** Small topics share objects, and an object was deleted only when all its records were released. Three attempts to give every topic its own objects had failed.
 
 **Fix.** Since cluster version 6 the catalog's leader copies the live extents into a new object, writes the index above it anew, and has the catalog replace that root.
-The search for orphans deletes the old objects a backup window later. [The design page](../../docs/design/sealing.md#erasure) has the steps.
+The search for orphans deletes the old objects a backup window later. `archive/maintenance/erasure.rs` has the steps.
 
 ## The designs that were weighed
 
