@@ -183,7 +183,7 @@ def misnumber(router, stop):
             for probe in router.probes[stored["broker"]], router.any():
                 if stop.wait(0.1):
                     return
-                # A client in a zone is told of a gap only at its third attempt (docs/racks.md).
+                # A client in a zone is told of a gap only at its third attempt (tests/PROMISES.md).
                 for _ in range(3 if router.target.puts_clients_in_a_zone else 1):
                     probe.produce(partition, bad, given["id"], sequence + 1000, epoch=1, op="gap")
                 probe.produce(partition, bad, given["id"], sequence + 1, epoch=0, op="zombie")

@@ -148,7 +148,7 @@ def test_a_connection_on_which_nothing_arrives_is_replaced(start_cluster, ports)
         assert is_served, f"no broker has dialled again in 90 s: {cluster.status()['troubles']}"
 
 
-# --- docs/design/failover.md, "A link that stays cut", for links that carry heartbeats and lose all that is large.
+# --- A link that stays cut (`machine/links.rs`), for links that carry heartbeats and lose all that is large.
 
 
 class SmallPackets(Network):

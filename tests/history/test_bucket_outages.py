@@ -1,6 +1,6 @@
 """The bucket is out of reach, silent or throttled.
 
-docs/design/sealing.md, "Whose bucket it is": a broker that is denied, or alone in not reaching the bucket,
+`node/bucket_check`: a broker that is denied, or alone in not reaching the bucket,
 leads "only a log that no other broker can lead". So one such broker stops nobody's sealing (P8).
 """
 

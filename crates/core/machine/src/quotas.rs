@@ -14,6 +14,9 @@
 //! because only that shows that it has heard.
 //!
 //! Invariant: the credits that may be in use add up to no more than the log has room for.
+//!
+//! The catalog has a tenth of the room for entries, and at most 1 GiB. The shards' replicas share the rest evenly,
+//! less what any of them holds beyond its share.
 
 use std::collections::BTreeMap;
 

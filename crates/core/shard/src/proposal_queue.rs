@@ -5,7 +5,7 @@
 //! while some wait for a row in the producers' table.
 //!
 //! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
-//! and of the log's room (kafka/README.md). No heavy batch overtakes a light one, which may be from the same
+//! and of the log's room. No heavy batch overtakes a light one, which may be from the same
 //! connection.
 
 pub(crate) mod blocks;

@@ -1,4 +1,4 @@
-//! What producers, groups, shards and the index all say of transactions (docs/design/transactions.md).
+//! What producers, groups, shards and the index all say of transactions.
 
 use std::sync::Arc;
 

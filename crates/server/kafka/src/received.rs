@@ -2,6 +2,18 @@
 //!
 //! A client that gets no answer has its change made elsewhere, and may then undo it. So a request that
 //! has had to wait is judged by the catalog as it was when the request came, and not as it is now.
+//!
+//! These rules keep such a request from taking effect late:
+//!
+//! 1. It is dated with the version of the catalog that its broker had when it arrived (`dating`).
+//! 2. Its command carries that version, and the catalog rejects it if its *subject* has changed since. That is a
+//!    topic's name or settings, a user, a user's ACLs, a broker's role or a partition's place.
+//! 3. The broker retries a rejected change on the newer catalog only if the request is *prompt*: it is under a
+//!    second old, or its connection's changes are succeeding steadily (`admin/submit`).
+//! 4. A proposal lasts only as long as its client waits, and is never made twice.
+//! 5. The `weir` command names the version that it looked at, so its retries are checked too.
+//!
+//! Groups have no version, so a group is deleted only while the request is prompt.
 
 use std::time::Duration;
 

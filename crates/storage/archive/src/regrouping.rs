@@ -1,8 +1,13 @@
 //! Regrouping: every broker rewrites the shared objects of its share of the shards, so that each topic's history
-//! lies in objects of its own (docs/design/sealing.md#regrouping).
+//! lies in objects of its own.
 //!
 //! Invariant: a step is made from an archived catalog, and nothing here matters until the catalog has accepted
 //! it. So it may be dropped at any await, and two brokers that disagree on whose shard it is only waste work.
+//!
+//! A step copies the extents under one index object of the lowest level, revises the index above them, and
+//! proposes `Erase`. It shares its numbers with erasure, so only one of two steps that race is recorded. The search
+//! for orphans then deletes the shared objects. If replication goes on after a restore, only the restored
+//! cluster's own regrouping saves its records from the lost cluster's deletion of those objects.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;

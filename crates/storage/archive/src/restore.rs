@@ -1,4 +1,8 @@
 //! The two ways in which a cluster comes to own a bucket: it finds it unused, or restores from it.
+//!
+//! A restore replays the archive, writes its *intent* to take the next segment, and then *claims* that segment.
+//! The claim begins a new generation, and stops the old one from sealing. A cluster that starts and finds an intent
+//! fills that segment itself, so the claim of an abandoned restore cannot land later.
 
 use std::time::Duration;
 

@@ -2,6 +2,9 @@
 //!
 //! Two things can be full. The link carries bytes, so a *window* bounds the bytes on their way, as in
 //! TCP. The bucket counts requests, so their number starts low and grows while it refuses none.
+//!
+//! At most 1,152 run at once. There are fewer with under 720 MiB of memory or under 24,576 open files, and behind a
+//! proxy, where a connection takes eight times the memory.
 
 use std::time::Duration;
 

@@ -10,6 +10,9 @@
 //! Of the segments, three are for relocation to work in, and 2 in 15 of the rest are the slack that
 //! lets it always gain ground. What remains is *usable*: at full size, three quarters of the capacity
 //! for entries, and a sixteenth for checkpoints.
+//!
+//! The log takes `log.capacity`, or else what the disk has, less a sixteenth (at most 1 GiB) for other programs. On a
+//! short disk it gives back what it no longer needs.
 
 use weir_log::Space;
 

@@ -2,6 +2,15 @@
 //!
 //! Invariant: machines share no memory that changes. A driver may run them on any threads and in any
 //! order, if it keeps to the four rules of [`Machine`].
+//!
+//! | from | to | what |
+//! |---|---|---|
+//! | the node | every thread | the view. It may lag, so it never proves that a broker leads. |
+//! | the node | a shard | credit for space in the log, the outcome of its proposals, and the operator's commands |
+//! | a shard | the node | its status, proposals for the catalog, and requests for credit |
+//! | a shard | a shard | where a partition ends, to check a group's commit |
+//! | a router | a shard | produces, fetches, lookups and groups' requests |
+//! | a router | the node | commands for the catalog, and requests for a producer id |
 
 use std::sync::Arc;
 use std::time::Duration;

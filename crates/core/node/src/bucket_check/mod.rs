@@ -9,6 +9,16 @@
 //! Invariant (I13): a broker uploads, offers a seal or runs maintenance only while it is confirmed,
 //! and has found those markers.
 //! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
+//!
+//! A seal drops a range from every disk, so a broker that sealed into the wrong bucket would lose records. Such a
+//! broker still votes, and stores what its leaders send.
+//!
+//! | the broker is | it seals | it leads | as leader, it takes records |
+//! |---|---|---|---|
+//! | confirmed | yes | yes | yes |
+//! | unconfirmed, as when it starts while the bucket is down | no | yes | yes |
+//! | denied, standing aside, or found wrong after it was confirmed | no | only a log that no other can lead | yes |
+//! | started with another bucket | no | only such a log, so that unsealed records can be read | no |
 
 mod answering;
 mod claims;

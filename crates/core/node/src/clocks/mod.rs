@@ -12,6 +12,22 @@
 //!   clock does not outlive the process, so a stop counts as such a step.
 //!
 //! A stop hides a step back, unless the bucket has a clock of its own. So to be behind that counts as a step too.
+//!
+//! Each broker has one *vote*. S3 refuses a request that is signed 15 minutes off, so the bucket is a witness:
+//!
+//! | the bucket | the broker votes for |
+//! |---|---|
+//! | accepts its clock | that clock |
+//! | refuses it | the last accepted time, carried on, or nothing if the clock has not stepped since |
+//! | has not answered | the later of its clock and the last accepted time |
+//!
+//! If most votes lie within a minute of the middle one, that is the agreed time. A broker must hear one peer at
+//! least, unless it is the only one. Without an agreed time, producers' own dates are judged by the broker's
+//! clock, and a refusal is retriable. The time reached is noted once a second in the file `time`.
+//!
+//! Expiry goes by the earlier of the middle vote and the time reached, less the step back. No record is dated
+//! before the time reached, less that step. The catalog keeps the largest step for good, since nobody can tell a
+//! correction from a mistake. At cluster version 6 it notes none, and dates follow a step back after an hour.
 
 mod own;
 #[cfg(test)]

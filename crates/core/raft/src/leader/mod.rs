@@ -1,4 +1,7 @@
 //! Leading: taking proposals, and all that a leader does by itself. It is made afresh each term.
+//!
+//! It steps down if it no longer hears a majority, or commits nothing for 4 to 6 s. If the entry that is stuck is its
+//! first, it stays for as long as no other replica could be elected.
 
 mod follower;
 mod followers;

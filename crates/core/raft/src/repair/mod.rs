@@ -7,6 +7,14 @@
 //!
 //! Invariant: a damaged entry is never skipped. It leaves the log only as any entry does, or if too
 //! few voters hold it for it to have been committed.
+//!
+//! | case | what happens |
+//! |---|---|
+//! | The checkpoint is damaged. | A running replica writes it again. After a restart it comes from a peer, or a shard's from the bucket. |
+//! | The entry is sealed, but not yet dropped here. | The bucket's checkpoint takes its place, unless a peer is quicker. |
+//! | No majority ever had the entry. | The next leader overwrites it. If none can be elected, the replica drops it and rejoins. |
+//! | No disk has a good copy, but a replica has applied it. | A shard's leader seals at once, and takes no write until then. The catalog takes a checkpoint. |
+//! | No disk or memory has it. | The log stops there, and says so. |
 
 mod donor;
 mod search;

@@ -3,6 +3,12 @@
 //! A partition is frozen for as long as one range takes to upload. To keep that range small, all
 //! before it is sealed first. The mover keeps nothing that matters: the shard's log and the catalog
 //! say how far each move has come, so a new leader carries on from there.
+//!
+//! The target's log keeps the hand-over and the source's last seal until they are archived, in case the catalog is
+//! lost. A source's revival may then wait for its target's, and such waits must not form a chain. So a move is
+//! *queued* while another has yet to bring a partition to its source, or to take one from its target. At cluster
+//! version 6 it waits for the archive instead. So does one with several chunks of producers, because the target
+//! could give back only the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

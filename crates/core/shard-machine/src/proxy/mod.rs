@@ -1,4 +1,4 @@
-//! Lets a follower stand in for its leader, for the clients in its zone (docs/design/proxying.md).
+//! Lets a follower stand in for its leader, for the clients in its zone.
 //!
 //! | module | where | its job |
 //! |---|---|---|
@@ -9,6 +9,12 @@
 //! | `lookups` | both | passes look-ups of offsets on |
 //!
 //! The first two belong to the replica. The rest, which is here, outlasts it, since it still has answers to send.
+//!
+//! Metadata names the follower with the true leader's epoch. A client so moves between the two within one
+//! epoch, and then does all that it would at a change of leader. A producer's row therefore notes which broker
+//! each batch came by. The leader names each stream, which lasts for one term at most. The follower gives it up
+//! when a message is missing, when its socket closes, after 3 s of silence, and 250 ms after the leader is
+//! deposed. A transaction's write goes in a block of its own, to the leader's gate.
 
 pub(crate) mod abridging;
 mod leader_clock;

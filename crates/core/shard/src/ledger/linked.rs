@@ -1,7 +1,11 @@
-//! How the ledger takes the batches of a link (docs/design/linking.md).
+//! How the ledger takes the batches of a link.
 //!
 //! Invariant: a linked batch is appended only at the offset that it names, so no two links can repeat or
 //! reorder a record. Its gaps are offsets like any others, and the allowance bounds them (P3).
+//!
+//! A range is charged only for the partition that has run furthest in it, and an eighth of the allowance is left for
+//! other producers. So all partitions cross about three billion offsets with each seal, and a source that begins at
+//! offset 10¹¹ takes a few minutes to reach.
 
 use weir_types::{MOST_LINKED_OFFSETS, Offset};
 

@@ -1,4 +1,4 @@
-//! How the ledger takes transactions' records, markers and changes (docs/design/transactions.md).
+//! How the ledger takes transactions' records, markers and changes.
 //!
 //! Invariant: a transactional batch is appended only into its transaction's part, and a marker only if
 //! it ends a part that has records. So each transaction's records in a partition have exactly one marker.

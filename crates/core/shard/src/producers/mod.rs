@@ -20,6 +20,8 @@
 //! | `moving` | how rows go to another shard |
 //! | `disasters` | what a revival or a restore does to them |
 //! | `format` | their form in a checkpoint |
+//!
+//! State that must never be forgotten, such as a transaction's fence, belongs outside this table.
 
 pub(crate) mod ageing;
 pub(crate) mod census;

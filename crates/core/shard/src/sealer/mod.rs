@@ -14,6 +14,10 @@
 //! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
 //! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
+//!
+//! The open range is cut at `seal.size`, at a sixteenth of the shard's quota, at a fifth of the tail's memory, or at
+//! the age `seal.interval` if no earlier range is waiting. A new leader's first entry also cuts what its predecessor
+//! left, so a range is either wholly in the leader's memory or wholly on its disk.
 
 mod landings;
 pub(crate) mod rate;

@@ -1,4 +1,25 @@
 //! The kinds of thread that a broker has.
+//!
+//! | name | how many | nicer by | its work |
+//! |---|---|---|---|
+//! | `producers-N` | up to `tuning.client_threads` | 0 | Kafka connections, from their login until they consume |
+//! | `shards-N` | up to `tuning.shard_threads` | 0 | the shards and the sockets to peers; the first also runs the node |
+//! | `log` | 1 | 0 | writes to the log |
+//! | `consumers-N` | up to `tuning.client_threads` | 3 | the connections that consume |
+//! | `replayers-N` | up to `tuning.client_threads` | 10 | those of them that read in bulk from the bucket |
+//! | `cold` | `cold.threads` | 10 | downloads from the bucket |
+//! | `compaction` | 2 | 19 | rewriting compacted partitions, and regrouping history |
+//! | `background` | 2 and a pool | 3 | the machines' jobs, and maintenance |
+//! | `logins` | 2 and a pool | 3 | new Kafka connections, TLS handshakes and SASL |
+//! | `inflating` | 1 and a pool | 10 | batches that are costly to decompress, or are searched by time |
+//! | `peers` | 1 | 0 | dialling and greeting other brokers |
+//! | `peer-logins` | 1 | 3 | TLS handshakes at the peer port |
+//! | `admin-requests` | 1 | 3 | Kafka's admin requests, and large Metadata |
+//! | `admin-port` | 2 | 3 | the status, the metrics and the operator's commands |
+//! | `memory` | 1 | 0 | returning free memory to the system |
+//! | `stderr` | 1 | 0 | log messages |
+//!
+//! `cold` and `replayers-N` take the processor from nobody when they wake, and any other thread may take it from them.
 
 pub mod awake_time;
 pub mod entry_ticks;

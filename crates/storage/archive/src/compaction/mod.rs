@@ -9,6 +9,15 @@
 //!
 //! Invariant: nothing here matters until the catalog has accepted it. So it may be dropped at any await,
 //! and two brokers that disagree on whose job it is only waste work.
+//!
+//! A *compacted prefix* holds the latest record of each key below some offset, and readers get it in place of the
+//! sealed extents there. The shards' logs and the tiered index know nothing of it, so a move does not touch it.
+//! A round's memory holds about 11 million keys by default. An interrupted round keeps nothing, so each is short.
+//!
+//! A shard sends a fetch below the prefix's end to the bucket, even if it still has those records. No response
+//! gives an end below the prefix's, since a reader that stopped there would lack the keys that were written again
+//! later. At `read_committed`, records are withheld if a transactional batch among them has been compacted
+//! meanwhile, since its marker may be gone.
 
 mod backlog;
 mod context;

@@ -2,6 +2,14 @@
 //!
 //! Invariant: a step is made from an archived catalog. So no revival takes back the work that called for
 //! it, some step of its number is recorded in the end, and the objects of the others become orphans.
+//!
+//! A step copies the extents that have not been swept into a new *revision* of their object, and revises each index
+//! object above it. After one more segment of the archive, it finds all that it wrote in the bucket, and proposes
+//! `Erase`, which replaces one root. An object that it cannot read or write is left to the next pass.
+//!
+//! If replication goes on after a restore, the lost cluster's revisions arrive a backup window before its deletions
+//! of what they replace. So once the restored cluster is resumed, it copies each such object under a key of its own
+//! generation, which the lost cluster never deletes.
 
 use std::sync::Mutex;
 

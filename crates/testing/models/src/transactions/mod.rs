@@ -1,4 +1,4 @@
-//! Transactions, as docs/design/transactions.md has them: one transactional id, its coordinator and
+//! Transactions, as `weir-transaction` has them: one transactional id, its coordinator and
 //! two participants.
 //!
 //! Any request that was ever sent may arrive at any time, and again, and any answer may be lost. So may
