@@ -56,7 +56,7 @@ last thousand or so slots in the bucket for good.
 | under | is | goes |
 |---|---|---|
 | `objects/` | records, checkpoints and the index. Each key names its cluster. | as above |
-| `prefixes/` | what [compaction](../docs/design/compaction.md) has left of records | `backup.window` after a later round has replaced it |
+| `prefixes/` | what [compaction](compacted-prefixes.md) has left of records | `backup.window` after a later round has replaced it |
 | `archive/` | the catalog | behind two snapshots that are older than `backup.window`. The first segment is written again if it is lost. The few tiny objects that a restore leaves under `intents/` and `notices/` stay, and so does one under `home/` that names the bucket. |
 | `horizons/` | up to 18 dated copies of the catalog, which say what may be deleted once they are `backup.window` old | when the next is that old |
 | `markers/` | one for each broker, to show the others which bucket it has; while some upload fails, also a trial object of that size | at that broker's next start; a trial at once, or else after the last |

@@ -74,7 +74,7 @@ A session's end is kept on the monotonic clock, so a request reads no time of da
 
 ## The finer rules
 
-A broker whose clock is a minute or more from [the time that most brokers show](../docs/design/clocks.md) judges certificates and tokens by that time.
+A broker whose clock is a minute or more from [the time that most brokers show](bugs/date-by-the-clock-and-expire-late.md) judges certificates and tokens by that time.
 
 A subject is written as in RFC 2253. An ACL can name a user of over 255 bytes from cluster version 7. A broker does not start with a mapping rule that it cannot honour. A certificate in `ca` signs for others only if it says `CA:TRUE`, and its key usage allows signing certificates. A file of which any item cannot be read is refused whole. Revocation lists are matched to their authority by name, and the newest counts.
 

@@ -421,7 +421,7 @@ scripts/bench --brokers 3 --set seal.size=16MiB --faults '{"latency_ms": {"p50":
   as data, a record is 164 bytes on average. The rate in records stays, so `peak` with events is 328 MB/s.
 - `production`, `one-shard`, `light` and `wide` run in a model of a cloud: three racks, a sync of 0.7 ms on a disk of 1 GB/s, and a round trip of 1 ms between racks. Clients are not delayed.
   [`production`](../workloads/production.toml) is half of `peak` as a company would send it, with TLS and SCRAM. `one-shard` is a shard's share of 1 GB/s, and `light` is 10 MB/s.
-  [`wide`](../workloads/wide.toml) is 39 MB/s on 40,000 partitions. In `production-in-zones`, producers [write in their own zones](../docs/design/proxying.md).
+  [`wide`](../workloads/wide.toml) is 39 MB/s on 40,000 partitions. In `production-in-zones`, producers [write in their own zones](producing-in-ones-own-zone.md).
 - Kafka 4.4 is tuned as in [`scripts/kafka`](../scripts/kafka), with no fsync and no tiering, and **its files in memory**, to spare it the cliff. One cluster
   ran `bulk` (12 s after 40) and then `peak` (12 s after 30), so that its JVMs were warm.
 

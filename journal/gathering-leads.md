@@ -142,7 +142,7 @@ A host gives its shards back to their usual leaders, and logs why, as soon as on
 | A thread for clients never sleeps. | 1.2 s |
 | Half of the connections that it can have are taken. | 0.7 s |
 | Sealing is behind although the bucket answers, or consumers replay over half of `cold.memory` in a second. | 0.7 s |
-| It [limps](../docs/design/failover.md#a-broker-that-limps). | no time |
+| It [limps](limping-brokers.md). | no time |
 
 That copies nothing, so all the brokers' capacity is there within a second. The host takes the shards again once their load has been a third lower for `balance.after`.
 If the load stays, it tries again after twelve times as long. Each time that it has to give them back, both waits double, up to 16 times. A host that was restarted waits for `balance.after`.

@@ -38,5 +38,5 @@ up with the catalog, every log has a leader and all its replicas in sync, and no
 - `/readyz?cluster` is for a tool that asks only the broker that it restarted. It also fails while any log lacks a leader or a replica in sync, or has two voters that do not hear each other. Plain `/readyz` fails at one end of such a cut, once it has lasted 10 s.
 - Any other trouble keeps `--wait` waiting, even a drained broker that still runs. It shows which. Mend that first.
 - The bucket counts as slow for every broker once most leaders of shards hold producers back for it. Uploads that time out count only if every leader is behind, and a broker other than the restarted one finds the bucket slow.
-  They also count once [trial PUTs](../docs/design/sealing.md#a-broker-that-loses-the-bucket) have failed at every broker, or one has landed at that leader and no other leader is uploading well. That can take a quarter of an hour, so give `--timeout`.
+  They also count once [trial PUTs](bugs/a-broker-whose-large-puts-fail.md) have failed at every broker, or one has landed at that leader and no other leader is uploading well. That can take a quarter of an hour, so give `--timeout`.
 - `--wait --check` waits for the bucket too. Use it when you change the bucket's settings.

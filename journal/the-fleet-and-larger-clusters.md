@@ -168,7 +168,7 @@ Three brokers carry a fiftieth of `peak` while `tests/neighbours.py` attacks one
 | records of 1 MB, without pause | 370 MB/s | 9.6 | **23** | 0.9 |
 | the same on four connections | 430 MB/s | 12 | **69** | 0.6 |
 
-Those are from before [fair shares](../docs/design/fairness.md). Now light users go first, and heavy ones put only about 2 ms of work ahead of them. `weir bench neighbours` measures that.
+Those are from before [fair shares](fair-shares.md). Now light users go first, and heavy ones put only about 2 ms of work ahead of them. `weir bench neighbours` measures that.
 
 At the limit of open files, less a reserve for the log, the peers, the bucket and logins, a new client takes the place of the connection that has
 been idle longest, and `weir status` says so. Stock clients open [several connections](../docs/sizing.md) for each that they produce on, and it is

@@ -15,14 +15,14 @@
 - A classic group whose assignor leaves partitions out no longer rebalances at each change of its coordinator.
 - **[History is regrouped by topic](../../docs/history.md#regrouping-by-topic)** on shards with many small topics, which makes their replay and deletion cheap.
 - Metadata v13 is served.
-- A broker that returns from a power cut [resets the connections that it lost](../../docs/design/failover.md#helping-clients-find-the-new-leader), so their clients do not wait out a timeout. It keeps their addresses in `data_dir`.
+- A broker that returns from a power cut [resets the connections that it lost](../where-the-time-goes.md), so their clients do not wait out a timeout. It keeps their addresses in `data_dir`.
 - A broker hashes a right PLAIN password only once, so producers follow a lead to it sooner.
 - `weir_ack_read_seconds` and `weir_seal_upload_seconds` time two more phases. `weir bench company` is the main job at full size, and `weir bench merge` takes runs with a replay.
 - franz-go no longer waits in a rolling restart. A leader that it has used [takes up to 5 s longer to stop](../../docs/operations.md#a-rolling-restart).
-- A fetch session's [quiet partitions](../../docs/design/reading.md#subscriptions) cost its fetches nothing, and one that gets a record now and then costs little more than that record.
+- A fetch session's [quiet partitions](../subscriptions-for-quiet-partitions.md) cost its fetches nothing, and one that gets a record now and then costs little more than that record.
 - Uploads and replays give way to replication on a full link.
 - `weir status` says that sealing is behind once a range has waited for about half a minute.
-- [Replay](../../docs/design/reading.md#cold-reads) is several times as fast over a slow bucket, and takes less of the processor. A broker may open about 1,000 more connections to the bucket for it.
+- [Replay](../replay-at-a-companys-size.md) is several times as fast over a slow bucket, and takes less of the processor. A broker may open about 1,000 more connections to the bucket for it.
 - Large entries are written to the log without a copy.
 - `weir_ack_seconds` and `weir_request_seconds` include the wait in the socket, so they show a broker that is short of processors.
 - librdkafka [leaves a frozen broker](../../docs/clients.md#for-every-client) within 3 s, where it took 60.
