@@ -16,7 +16,7 @@ Replication then sends the same records twice more, but compressed. With readers
 
 ## What it came to
 
-These ran in turn on a machine of 32 cores, with one generator. A producer's round trip of 1 ms to another zone is added to its latency by arithmetic, and no byte of its is delayed.
+These ran in turn on a machine of 32 cores, with one generator, by `scripts/figures production-far production-in-zones`. A producer's round trip of 1 ms to another zone is added to its latency by arithmetic, and no byte of its is delayed.
 The brokers' threads waited for 21 to 37 processors in `production`, so its latencies are those of a cluster that is short of them.
 
 | scenario | producers write | ack p50, ms | ack p99, ms | brokers' cores | peers' bytes between zones, for each byte |
