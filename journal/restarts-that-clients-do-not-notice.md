@@ -21,8 +21,25 @@ Only a broker that franz-go has greeted stays. A stop still ends within Docker's
 
 These are single runs on nine brokers with no other load, and every record was read back. In the last, librdkafka stored 20 records twice, since it is not idempotent by default. franz-go's consumer was 13 s late there, and 1.6 s in the row before, when its producer stood still too.
 
-**Built, and not released: a later hand-back.** By librdkafka's backoff, its next attempt may be twice a broker's absence away, and 10 s at most. So a lead returned only after that time.
+**A later hand-back.** By librdkafka's backoff, its next attempt may be twice a broker's absence away, and 10 s at most. So a lead returns only after that time.
 When a killed zone returned, librdkafka waited 0.13 to 0.14 s in three runs, against 0.16, 0.14 and 1.93. franz-go waited 5 s in one run of three with either build, for a cause that was not found.
-That is too few runs to show a gain, and the simulator has not run it. The second row above had it too.
+That was too few runs to show a gain, so it was first left out. It is now in, since the backoff is certain from the source, and the simulator has run it. The second row above had it too.
 
-**Not done.** A killed leader still costs franz-go up to 5.2 s. A drained broker retires without such a stay.
+**A drain.** The operator switches a broker off as soon as it is retired. So the planner now retires it only 5 s after its last lead, for every client, since it does not know which there are.
+
+**franz-go's floor after a kill.** In its `kgo` package, a refused dial reaches `handleRetryBatches` (`sink.go`), which calls `triggerUpdateMetadata`. For that trigger `updateMetadataLoop` (`metadata.go`) waits until `MetadataMinAge`, or 5 s, has passed since its last reading.
+So the floor is 5 s less the age of its Metadata, which is usually nothing. We had taken the 5 s for the floor. But it asks within milliseconds of the kill, was told of no leader, and so had spent its reading.
+A broker now holds that request for up to one election timeout. It does so only for franz-go, because other clients' records share the connection.
+
+These are single runs on a very crowded machine, and two where there are two figures. Java's driver could not keep its pace in the runs that are left out.
+
+| longest wait for an acknowledgement, s | Java | librdkafka | franz-go |
+|---|---|---|---|
+| a leader is killed, before | | 0.55 | 5.41 |
+| the same, after | 0.61 | 0.51 | 0.81 |
+| a zone is killed, after | 0.35 | 0.33, 0.92 | 5.19, 6.39 |
+| that zone returns, after | 0.10 | 0.14, 0.17 | 0.12, 0.20 |
+| a drain, before | | 0.28 | 0.46 |
+| the same, after | | 0.18 | 0.12 |
+
+**A zone's kill still costs franz-go its 5 s.** Its log shows one reading at the first closed connection, and a refused dial 0.36 s later. Probably the three processes ended that far apart, so that the answer still named one of them.

@@ -578,7 +578,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Partly open: a rightly dated record seemed too old, though every clock was right](a-right-record-that-seemed-too-old.md).
 - [A catalog's revival dropped a change that its survivor had confirmed](a-change-that-its-survivor-forgot-was-committed.md).
 - [A shard that a fork had sealed over took a record](a-forked-shard-that-took-a-record.md).
-- [Open: the balancer never acts on a load with lulls](a-load-with-lulls.md).
+- [The balancer never acted on a load with lulls](a-load-with-lulls.md).
 - [Partly open: a group that never used a transaction held back trims after a revival](a-plain-group-that-held-trims.md).
 - [A shard without recent transactions marked no member after a revival](a-quiet-shard-marked-no-member.md).
 - [A restore that was tried on a backup hid all that was copied there later](a-restore-that-was-tried-on-a-backup.md).

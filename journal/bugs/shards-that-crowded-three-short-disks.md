@@ -12,6 +12,6 @@ From reading, `spread` moves no replica while any log is half full, so the crowd
 **What failed.** The first attempt took the scenario to be wrong, and had the simulated operator grow such a disk. Its second reader refused that, since it hid the planner's part.
 With it the seed ran on, and failed with "topic 7 was purged too soon". So small a log keeps only 39 deleted topics, which the oracle does not allow for. That is the likely cause, but it was not traced.
 
-**Fix.** None was tried in the planner. The change that exposed it is kept, since it prevents a loss.
+**Fix.** The guard looked at every log of the cluster, but a new replica shrinks only the quotas on its own broker. So a replica is now also spread if every log on that broker would be under half full afterwards.
 
-**Test.** That seed was an expected failure until a change of timing let it pass, and it is back in the test of disasters. The bug is not fixed. `shards_that_crowd_three_short_disks_are_spread_again` now shows it in the planner, and is expected to fail.
+**Test.** That seed was an expected failure until a change of timing let it pass, and it is back in the test of disasters. `shards_that_crowd_three_short_disks_are_spread_again` shows it in the planner, and failed before the fix.

@@ -31,3 +31,17 @@ def test_a_stopping_leader_stays_until_franz_go_may_read_metadata_again(start_cl
         assert not topic.send(producer, topic.new_records(100))
         cluster.brokers[0].restart()
         topic.check_stored(franz_go)
+
+
+def test_a_lead_returns_only_after_librdkafkas_longest_backoff_for_that_absence(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    absent = cluster.brokers[0]
+    wait_until(lambda: leads(absent), "its lead")
+    absent.kill()
+    time.sleep(5)
+    started_at = time.monotonic()
+    absent.restart()
+    cluster.wait_in_sync()
+    wait_until(lambda: leads(absent), "its lead to return")
+    assert time.monotonic() - started_at >= 7

@@ -2,6 +2,7 @@
 //!
 //! A peer's *delay* is a probe's round trip and the peer's longest write, which is what an entry
 //! would take. It is *late* if that is clearly worse than both the other peers' and this broker's own.
+//! Probes miss most short stalls, so a peer is also late while it has clearly more of those than the others.
 //!
 //! Invariant: a broker that is slow itself, or whose peers all are, suspects nobody.
 
@@ -23,6 +24,10 @@ const CLEARLY_SLOWER: u32 = 3;
 /// Noise comes and goes. A peer that is slower than the others' worst for so many ticks on end is late,
 /// though it takes less than three times as long.
 const STEADILY: u32 = 20;
+
+/// It is a fiftieth of the time that [`Vitals::stalled`] covers. So large a share of acknowledgements
+/// is then slow that the stalls set the p99.
+const TOLERATED_STALLS: Duration = Duration::from_millis(125);
 
 /// A broker with idle processors is this late for its ticks. Beyond that, it has waited for one.
 const TIMER_STEP: Duration = Duration::from_millis(1);
@@ -61,6 +66,8 @@ struct Standard {
     limit: Duration,
     /// And beyond this, if it stays there.
     steady_limit: Duration,
+    /// And if it has stalled for longer than this.
+    stall_limit: Duration,
     /// Connections then stall at random, so lateness says nothing against anybody.
     is_overloaded: bool,
 }
@@ -105,6 +112,13 @@ impl Detector {
         }
     }
 
+    /// This broker has stood still. Whoever times that may miss up to half of it.
+    pub fn on_stall(&mut self, lasted: Duration) {
+        if lasted > self.tolerated / 2 {
+            self.gauge.stalled(lasted);
+        }
+    }
+
     /// A socket to the peer has closed. The probes that were lost with it say nothing of its speed.
     pub fn on_peer_closed(&mut self, peer: BrokerId) {
         self.peers.remove(&peer);
@@ -129,7 +143,7 @@ impl Detector {
 
     fn judge(&mut self) {
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
-        for (peer, Standard { limit, steady_limit, is_overloaded }) in
+        for (peer, Standard { limit, steady_limit, stall_limit, is_overloaded }) in
             self.peers.values_mut().zip(standards)
         {
             // The followers commit without their leader's disk, so the slowest takes three seconds.
@@ -137,7 +151,10 @@ impl Detector {
             let is_slow = peer.small.latest > steady_limit;
             peer.slow_for = if is_slow { STEADILY.min(peer.slow_for + 1) } else { 0 };
             let delay = if peer.slow_for == STEADILY { delay.max(limit * 2) } else { delay };
-            if delay <= limit {
+            if peer.vitals.stalled > stall_limit && !is_overloaded {
+                peer.harm.late(peer.vitals.stalled * CLEARLY_SLOWER, stall_limit);
+                peer.symptom = Symptom::Pauses;
+            } else if delay <= limit {
                 peer.harm.on_time();
             } else if !is_overloaded {
                 peer.harm.late(delay, limit);
@@ -158,9 +175,14 @@ impl Detector {
             }
             _ => (Duration::MAX, Duration::MAX),
         };
+        let mut stalls = Vec::from_iter(others().map(|other| other.vitals.stalled));
+        stalls.sort_unstable();
+        let usual = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
+        let stall_limit =
+            TOLERATED_STALLS + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
         let strained = others().filter(|other| other.vitals.is_strained).count();
         let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= peaks.len();
-        Standard { limit, steady_limit, is_overloaded }
+        Standard { limit, steady_limit, stall_limit, is_overloaded }
     }
 }
 

@@ -17,6 +17,8 @@ const COPING: Duration = Duration::from_millis(50);
 const STRAIN_STEP: u32 = 4;
 const STRAINED_FROM: u32 = 20;
 const MOST_STRAIN: u32 = 80;
+/// No stall counts for more, so that a few hiccups are never taken for a habit.
+const MOST_OF_A_STALL: Duration = Duration::from_millis(30);
 
 /// What a broker's replicas have done since the last tick.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +42,8 @@ pub struct Vitals {
     pub surge: u64,
     /// Its producers keep waiting long.
     pub is_strained: bool,
+    /// For how long it has stood still in about the last six seconds.
+    pub stalled: Duration,
 }
 
 #[derive(Default)]
@@ -50,6 +54,7 @@ pub(crate) struct VitalsGauge {
     pause: Peak,
     ack: Peak,
     strain: u32,
+    stalled: Duration,
     /// In bytes a second: over about half a second, and over the last few in which it coped.
     rate: u64,
     usual_rate: u64,
@@ -87,6 +92,7 @@ impl VitalsGauge {
         self.write.note(activity.longest_write);
         self.pause.note(elapsed - TICK);
         self.ack.note(activity.longest_ack);
+        self.stalled = self.stalled * 127 / 128;
         self.strain = match activity.longest_ack > COPING * 2 {
             true => MOST_STRAIN.min(self.strain + STRAIN_STEP),
             false => self.strain.saturating_sub(1),
@@ -102,12 +108,17 @@ impl VitalsGauge {
         }
     }
 
+    pub fn stalled(&mut self, lasted: Duration) {
+        self.stalled += lasted.min(MOST_OF_A_STALL);
+    }
+
     pub fn vitals(&self) -> Vitals {
         let sent = self.rate.max(self.demand);
         let is_surging = sent > LIGHT_LOAD && is_clearly_more(sent, self.usual_rate);
         let surge = if is_surging { sent } else { 0 };
         let is_strained = self.strain >= STRAINED_FROM;
-        Vitals { write: self.last_write, pause: self.pause.get(), surge, is_strained }
+        let (write, pause) = (self.last_write, self.pause.get());
+        Vitals { write, pause, surge, is_strained, stalled: self.stalled }
     }
 
     /// The delay that this broker would add to an entry: its disk's, its pauses, and its queue's.

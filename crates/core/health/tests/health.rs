@@ -21,6 +21,8 @@ struct Machine {
     queue: u64,
     /// It is stopped for this much of every 100 ms.
     stops: u64,
+    /// It stands still for 35 ms once in so many.
+    stalls_every: u64,
     write: u64,
     ack: u64,
     mb_per_s: u64,
@@ -32,6 +34,7 @@ const WELL: Machine = Machine {
     drops_large: false,
     queue: 0,
     stops: 0,
+    stalls_every: u64::MAX,
     write: 1,
     ack: 3,
     mb_per_s: 20,
@@ -119,7 +122,12 @@ impl Cluster {
     fn step(&mut self) -> Suspects {
         self.millis += 1;
         for me in 0..3 {
-            if self.millis % 100 >= self.machines[me].stops {
+            let since_stall = (self.millis + 150 * me as u64) % self.machines[me].stalls_every;
+            if since_stall == 35 && self.machines[me].stalls_every < u64::MAX {
+                self.detectors[me].on_stall(Duration::from_millis(30));
+            }
+            let stalls = since_stall < 35 && self.machines[me].stalls_every < u64::MAX;
+            if self.millis % 100 >= self.machines[me].stops && !stalls {
                 self.turn(me);
             }
         }
@@ -176,6 +184,32 @@ fn a_steady_delay_is_found_though_it_is_within_three_times_the_noise() {
     cluster.machines = [Machine { write: 45, ack: 50, ..WELL }; 3];
     cluster.machines[1] = Machine { delay: 100, ack: 150, ..WELL };
     assert!(cluster.first_verdict(3000).is_some());
+}
+
+#[test]
+fn a_broker_that_keeps_stalling_is_named_and_stays_unfit_though_it_leads_nothing() {
+    let (mut cluster, stalling) = (Cluster::settled(), Machine { stalls_every: 500, ..WELL });
+    cluster.detectors = VOTERS.map(|_| Detector::new(Duration::from_millis(25)));
+    cluster.machines[1] = stalling;
+    let verdict = cluster.first_verdict(4000).map(|(limping, _)| limping);
+    assert_eq!(verdict, Some(BTreeMap::from([(VICTIM, Symptom::Pauses)])));
+    for _ in 0..60 {
+        cluster.run(Machine { ack: 0, mb_per_s: 0, ..stalling }, 1000);
+        assert!(!cluster.is_fit());
+    }
+    assert!(cluster.millis_until_fit() < 120_000);
+}
+
+#[test]
+fn stalls_name_nobody_if_they_are_rare_or_common_to_all_or_tolerated() {
+    for (every, tolerated) in
+        [([u64::MAX, 2000, u64::MAX], 25), ([900, 400, 700], 25), ([u64::MAX, 500, u64::MAX], 100)]
+    {
+        let mut cluster = Cluster::settled();
+        cluster.detectors = VOTERS.map(|_| Detector::new(Duration::from_millis(tolerated)));
+        cluster.machines = every.map(|stalls_every| Machine { stalls_every, ..WELL });
+        assert_eq!(cluster.first_verdict(60_000), None, "{every:?}");
+    }
 }
 
 #[test]

@@ -4,29 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
+use weir_health::{Detector, Quarantines, Suspects, TICK, limping_among};
 use weir_machine::interface::message::Body;
-use weir_machine::interface::traffic::Strain;
+use weir_machine::interface::traffic::{Strain, is_full};
 use weir_machine::output::Output;
 use weir_types::{BrokerId, LogId, Moment, ShardId};
 
-use crate::Health;
 use crate::gathering::Pressure;
 use crate::peer_table::PeerTable;
-use crate::planner::will_relieve;
-use crate::{NodeConfig, PlanRules};
+use crate::{Health, NodeConfig};
 
 /// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
 const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
+/// What gives way to replication takes up to 3 s to fill a link again, and a suspect as long to be cleared.
+const LINK_STAYS_FULL_FOR: Duration = Duration::from_secs(4);
 
 pub(crate) struct HealthMonitor {
     pub detector: Detector,
     pub pressure: Pressure,
-    /// Its suspects have changed, and the other brokers should hear of that at once.
+    /// Its suspects or its link have changed, and the other brokers should hear of that at once.
     pub has_news: bool,
     me: BrokerId,
-    plan: PlanRules,
+    link_is_full_until: Moment,
     quarantines: Quarantines,
     /// The leaders that got their shards as hosts.
     hosts: BTreeMap<ShardId, BrokerId>,
@@ -42,7 +42,7 @@ impl HealthMonitor {
             pressure: Pressure::default(),
             has_news: false,
             me: config.me,
-            plan: config.plan,
+            link_is_full_until: now,
             quarantines: Quarantines::default(),
             hosts: BTreeMap::new(),
             tick_at: now,
@@ -52,6 +52,15 @@ impl HealthMonitor {
 
     pub fn next_wake(&self) -> Moment {
         self.tick_at
+    }
+
+    pub fn note_full_link(&mut self, now: Moment, has_shrunk: bool) {
+        self.has_news |= self.has_full_link(now) == has_shrunk;
+        self.link_is_full_until = if has_shrunk { now } else { now + LINK_STAYS_FULL_FOR };
+    }
+
+    pub fn has_full_link(&self, now: Moment) -> bool {
+        now < self.link_is_full_until
     }
 
     /// Probes the brokers that vote in a log with this one, if that is due.
@@ -101,10 +110,8 @@ impl HealthMonitor {
         let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
         for Jury { log, voters, members } in juries {
             let mut here = limping_among(&members, &voters, suspects_of);
-            // Its load has filled its link, and would fill its successor's too.
             here.retain(|&broker, symptom| {
-                *symptom != Symptom::SlowLargeMessages
-                    || !will_relieve(&self.plan, &peers.logs, broker)
+                !(symptom.is_of_the_link() && is_full(&peers.brokers, &peers.logs, broker))
             });
             limping.insert(log, here.keys().copied().collect());
             everywhere.extend(here);
@@ -193,7 +200,7 @@ mod tests {
             pressure: Pressure::default(),
             has_news: false,
             me: BrokerId(0),
-            plan: PlanRules::default(),
+            link_is_full_until: Moment::START,
             quarantines: Quarantines::default(),
             hosts: BTreeMap::new(),
             tick_at: Moment::START,

@@ -34,6 +34,7 @@ mod lockstep;
 mod node;
 mod peer_table;
 mod planner;
+mod returns;
 mod router;
 mod scrubber;
 

@@ -10,6 +10,7 @@ use weir_machine::interface::message::BrokerHeartbeat;
 use weir_machine::links::{Breaks, Cuts, Links};
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId, timing};
 
+use crate::returns::Returns;
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
@@ -29,6 +30,7 @@ pub(crate) struct PeerTable {
     pub health: Health,
     pub cuts: Cuts,
     pub breaks: Breaks,
+    pub returns: Returns,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     /// Only its heartbeats name no log.
@@ -59,7 +61,9 @@ impl PeerTable {
         }
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
-        if !heartbeat.broker.ready {
+        if heartbeat.broker.ready {
+            self.returns.note_ready(now, from);
+        } else {
             self.breaks.forget(from);
         }
         let known = self.brokers.get(&from);
@@ -71,6 +75,7 @@ impl PeerTable {
         let of_bucket = |it: &BrokerReport| (it.bucket.segment, it.bucket.has_found_a_restore);
         self.has_news |= known.is_some_and(|it| of_bucket(it) != of_bucket(&heartbeat.broker));
         self.has_news |= known.is_some_and(|it| it.gathers != heartbeat.broker.gathers);
+        self.has_news |= known.is_some_and(|it| it.has_full_link != heartbeat.broker.has_full_link);
         self.has_news |=
             known.is_some_and(|it| !it.reviving.keys().eq(heartbeat.broker.reviving.keys()));
         if heartbeat.broker.catalog_version > self.open_incarnations.0 {

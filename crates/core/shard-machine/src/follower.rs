@@ -114,7 +114,7 @@ impl ShardFollower {
         }
         let (catalog, tail) = (turn.catalog, ReplicaTail::Follower(&mut self.tail));
         let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);
-        self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, work_left });
+        self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, gauge: None, work_left });
 
         let entries = self.inflating.due(raft.applied(), |index| raft.cached_entry(index));
         if !entries.is_empty() {

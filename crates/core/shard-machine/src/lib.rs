@@ -13,6 +13,7 @@
 //! | `transactions` | a transaction's request or write on its way to the leader |
 //! | `placement`, `seeds`, `tombstones` | starts, steers and drops the replica as the catalog says |
 //! | `revival` | goes on from this broker's log when the majority is lost |
+//! | `traffic` | measures a leader's load, for the planner |
 //! | `credit`, `status` | what it asks of the node, and tells it |
 //!
 //! Invariant: nothing else writes the shard's logs on this disk, or touches its replica. It knows the
@@ -36,6 +37,7 @@ mod revival_pause;
 mod revival_rest;
 mod seeds;
 mod tombstones;
+mod traffic;
 mod transactions;
 mod turn;
 mod uploader;

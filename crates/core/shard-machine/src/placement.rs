@@ -124,7 +124,10 @@ impl Placement {
         let (links, replicas) = (Links(&turn.view.brokers), turn.view.replicas(self.id));
         let me = turn.config.me;
         turn.view.preferred_leaders(self.id).take_while(|&it| it != me).find(|&it| {
-            would_keep_the_lead(turn, replica, it) && !links.is_better_connected(me, it, replicas)
+            let is_shunned = !is_urgent && turn.view.own.returning.contains(&it);
+            !is_shunned
+                && would_keep_the_lead(turn, replica, it)
+                && !links.is_better_connected(me, it, replicas)
         })
     }
 

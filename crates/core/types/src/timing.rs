@@ -37,6 +37,8 @@ pub mod clients {
     pub const HEARTBEAT_SLACK: Duration = SHORTEST_SESSION.saturating_sub(HEARTBEAT_INTERVAL);
     /// Refusals that come at once use up sarama's three retries in this time.
     pub const FEWEST_RETRIES_LAST: Duration = Duration::from_millis(300);
+    /// After a lost connection, franz-go reads Metadata no sooner than this after it last did.
+    pub const METADATA_MIN_AGE: Duration = Duration::from_secs(5);
     /// How long a consumer lets a fetch wait for records.
     pub const FETCH_WAIT: Duration = Duration::from_millis(500);
 }

@@ -84,6 +84,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether brokers tell each other of their stalls, their full links and their fetched bytes.
+    pub fn tells_full_from_sick(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a group can be rewound, or set to take lower commits.
     pub fn can_rewind(self) -> bool {
         self >= Self::SEVENTH

@@ -22,9 +22,11 @@ use crate::connections::counts::Counted;
 use crate::connections::lost::Ends;
 use crate::connections::slots::ConnectionSlot;
 use crate::dating::short_pauses::{ShortPauses, Watch};
+use crate::giving_way::GivingWay;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
 use crate::socket::Socket;
+use crate::stalls::{self, LastLook};
 use crate::threads;
 use crate::threads::awake_time::AwakeTime;
 use crate::threads::entry_ticks::EntryTicks;
@@ -73,6 +75,8 @@ struct Here {
     role: Role,
     number: usize,
     dealer: Arc<Dealer>,
+    node: NodeHandle,
+    last_look: LastLook,
 }
 
 impl ClientThreads {
@@ -88,9 +92,16 @@ impl ClientThreads {
         let [(producers, to_producers), (consumers, to_consumers), (replayers, to_replayers)] =
             std::array::from_fn(|_| Threads::new(of_each_role));
         let dealer = Arc::new(Dealer { producers, consumers, replayers });
+        let last_look = LastLook::default();
         let doors = zip(zip(to_producers, to_consumers), to_replayers);
         for (number, ((producing, consuming), replaying)) in doors.enumerate() {
-            let here = |role| Here { role, number, dealer: dealer.clone() };
+            let here = |role| Here {
+                role,
+                number,
+                dealer: dealer.clone(),
+                node: self.node.clone(),
+                last_look: last_look.clone(),
+            };
             let (consumers, requests) = mpsc::unbounded_channel();
 
             let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
@@ -192,7 +203,10 @@ impl Here {
         mut arrivals: mpsc::Receiver<LoggedIn>,
     ) {
         // A watch that has just begun shows a pause. Only a busy broker uses its other threads.
-        let _always = (self.number == 0 && self.role != Role::Replayer).then(|| pauses.watch());
+        let _always = (self.number == 0 && self.role != Role::Replayer).then(|| {
+            spawn_local(stalls::report(self.node.clone(), self.last_look.clone()));
+            pauses.watch()
+        });
         while let Some(connection) = arrivals.recv().await {
             spawn_local(self.clone().serve(wire.clone(), connection, pauses.watch()));
         }
@@ -200,7 +214,9 @@ impl Here {
 
     /// Serves a connection until it ends, or belongs on another thread and is sent on.
     async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn, _watch: Rc<Watch>) {
-        let LoggedIn { arrival, from, ends, mut slot, counted } = connection;
+        let LoggedIn { mut arrival, from, ends, mut slot, counted } = connection;
+        arrival.stream.tcp().giving_way =
+            (self.role != Role::Producer).then(|| GivingWay::new(self.node.fetches.clone()));
         let id = arrival.id();
         let here = self.clone();
         let belongs_here = move |ThreadWish { role, goes_apart }| {

@@ -27,6 +27,12 @@ pub(crate) struct Congestion(Arc<Mutex<BTreeMap<RawFd, Queue>>>);
 /// A socket is looked at until this is dropped.
 pub(crate) struct Watched(Congestion, RawFd);
 
+pub(crate) struct Look {
+    pub is_full: bool,
+    /// What the peers have taken since the last look.
+    pub replicated_bytes: u64,
+}
+
 #[derive(Default)]
 struct Queue {
     last: Sending,
@@ -41,10 +47,14 @@ impl Congestion {
     }
 
     /// Call it every few milliseconds.
-    pub fn is_link_full(&self) -> bool {
-        let (now, mut queues) = (Instant::now(), self.lock());
-        let looks = queues.iter_mut().filter_map(|(&fd, it)| Some(it.stands(now, sending(fd)?)));
-        looks.filter(|&stands| stands).count() >= FEWEST_PEERS
+    pub fn look(&self) -> Look {
+        let (now, mut standing, mut replicated_bytes) = (Instant::now(), 0, 0);
+        for (&socket, queue) in self.lock().iter_mut() {
+            let Some(seen) = sending(socket) else { continue };
+            replicated_bytes += seen.acknowledged.saturating_sub(queue.last.acknowledged);
+            standing += usize::from(queue.stands(now, seen));
+        }
+        Look { is_full: standing >= FEWEST_PEERS, replicated_bytes }
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<RawFd, Queue>> {

@@ -16,7 +16,7 @@
 //! | when a request came | `dating`, `versions` |
 //! | the machines, and how they are reached | `driver`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
-//! | what is nearly used up, or stuck | `alarms`, `congestion`, `link_watch` |
+//! | what is nearly used up, or stuck | `alarms`, `congestion`, `link_watch`, `giving_way`, `stalls` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `connections` |
 //! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `clock` |
@@ -38,6 +38,7 @@ mod costly_sum;
 mod dating;
 mod driver;
 mod founding;
+mod giving_way;
 mod last_heard;
 mod link_watch;
 mod log_thread;
@@ -52,6 +53,7 @@ mod read_ahead;
 mod security;
 mod settings;
 mod socket;
+mod stalls;
 mod status;
 mod stopping;
 mod threads;

@@ -29,6 +29,8 @@ pub(crate) struct NodeHandle {
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
     pub congestion: Congestion,
+    /// The share of the link that its consumers' connections have.
+    pub fetches: weir_bucket::Uplink,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// The second is for clients whose zone is known, and so counts stand-ins too.
@@ -73,6 +75,7 @@ impl NodeHandle {
             views,
             versions,
             congestion,
+            fetches: Default::default(),
             probed,
             silent_leader_replaced,
             listens,

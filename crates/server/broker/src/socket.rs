@@ -20,6 +20,7 @@ use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
 use weir_process::sockets;
 
+use crate::giving_way::GivingWay;
 use crate::last_heard::LastHeard;
 use crate::read_ahead::ReadAhead;
 use crate::versions::LastRead;
@@ -45,6 +46,8 @@ pub(crate) struct Tcp {
     pub last_heard: Option<LastHeard>,
     pub must_reset: Option<Arc<AtomicBool>>,
     pub last_read: Option<LastRead>,
+    /// Only a consumer's connection does.
+    pub giving_way: Option<GivingWay>,
     ahead: ReadAhead,
 }
 
@@ -83,8 +86,8 @@ impl Socket {
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
         let watcher = Handle::current().id();
-        let (last_heard, must_reset, last_read, ahead) = Default::default();
-        Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, ahead }
+        let (last_heard, must_reset, last_read, giving_way, ahead) = Default::default();
+        Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, giving_way, ahead }
     }
 
     pub fn descriptor(&self) -> Option<RawFd> {
@@ -196,10 +199,39 @@ impl<T: UnderTls> AsyncRead for Socket<T> {
     }
 }
 
-macro_rules! to_the_stream {
-    ($tcp:ident.$method:ident($($argument:expr),*)) => {
-        $tcp.get_mut().stream()?.$method($($argument),*)
-    };
+impl AsyncWrite for Tcp {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        match self.giving_way {
+            Some(_) => self.poll_write_vectored(cx, &[IoSlice::new(bytes)]),
+            None => self.get_mut().stream()?.poll_write(cx, bytes),
+        }
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?;
+        let Self { stream, giving_way, .. } = self.get_mut();
+        let stream = Pin::new(stream.as_mut().expect("it has just been found"));
+        match giving_way {
+            Some(giving_way) => giving_way.poll_write(cx, stream, slices),
+            None => stream.poll_write_vectored(cx, slices),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().stream()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().stream()?.poll_shutdown(cx)
+    }
 }
 
 macro_rules! to_either {
@@ -211,45 +243,30 @@ macro_rules! to_either {
     };
 }
 
-/// The methods of `AsyncWrite`, each passed on by the macro `pass`.
-macro_rules! pass_writes {
-    ($pass:ident) => {
-        fn poll_write(
-            self: Pin<&mut Self>,
-            cx: &mut Context,
-            bytes: &[u8],
-        ) -> Poll<io::Result<usize>> {
-            $pass!(self.poll_write(cx, bytes))
-        }
-
-        fn poll_write_vectored(
-            self: Pin<&mut Self>,
-            cx: &mut Context,
-            slices: &[IoSlice],
-        ) -> Poll<io::Result<usize>> {
-            $pass!(self.poll_write_vectored(cx, slices))
-        }
-
-        fn is_write_vectored(&self) -> bool {
-            true
-        }
-
-        fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-            $pass!(self.poll_flush(cx))
-        }
-
-        fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-            $pass!(self.poll_shutdown(cx))
-        }
-    };
-}
-
-impl AsyncWrite for Tcp {
-    pass_writes!(to_the_stream);
-}
-
 impl<T: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<T> {
-    pass_writes!(to_either);
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        to_either!(self.poll_write(cx, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        to_either!(self.poll_write_vectored(cx, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        to_either!(self.poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        to_either!(self.poll_shutdown(cx))
+    }
 }
 
 #[cfg(test)]

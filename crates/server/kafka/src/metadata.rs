@@ -9,11 +9,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic, check_topic_name};
 use weir_node::View;
+use weir_types::timing::ELECTION_MAX;
 use weir_types::{BrokerId, ShardId, Term};
 
 use crate::accounts::Ticket;
@@ -53,6 +54,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     if request.unknown_tagged_fields.contains_key(&CURRENT_TAG) {
         catch_up_with_peers(call).await?;
     }
+    wait_for_elections(call).await;
     let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
     let on_cluster =
         authorized(call, request.include_cluster_authorized_operations, Resource::Cluster);
@@ -117,6 +119,23 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     }
     answer.end(on_cluster);
     Ok(finish(out))
+}
+
+/// franz-go asks within milliseconds of its leader's death, and then not again for 5 s. No records wait
+/// behind its request, since it has another connection for those.
+async fn wait_for_elections<B: Backend>(call: &Call<'_, B>) {
+    let is_electing = |view: &View| {
+        let mut shards = view.catalog.shards().keys();
+        !view.lingering.is_empty() && shards.any(|&shard| view.leader(shard).is_none())
+    };
+    let elections = async {
+        while is_electing(&call.view()) {
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    };
+    if call.client.profile.get().reads_metadata_seldom() {
+        let _ = timeout(ELECTION_MAX, elections).await;
+    }
 }
 
 async fn catch_up_with_peers<B: Backend>(call: &Call<'_, B>) -> Result<(), Closed> {

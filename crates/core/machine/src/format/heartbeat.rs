@@ -196,10 +196,11 @@ impl Format for Traffic {
     type Proto = proto::Traffic;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { rate, log_rate, busiest, ack_wait } = self;
+        let Self { rate, log_rate, fetched, busiest, ack_wait } = self;
         proto::Traffic {
             bytes_per_second: *rate,
             log_bytes_per_second: *log_rate,
+            fetched_bytes_per_second: *fetched,
             busiest_topics: busiest.iter().map(|(id, _)| id.topic.to_proto()).collect(),
             busiest_indexes: busiest.iter().map(|(id, _)| id.index).collect(),
             busiest_bytes_per_second: busiest.iter().map(|&(_, rate)| rate).collect(),
@@ -219,6 +220,7 @@ impl Format for Traffic {
         Ok(Self {
             rate: proto.bytes_per_second,
             log_rate: proto.log_bytes_per_second,
+            fetched: proto.fetched_bytes_per_second,
             busiest: busiest.collect::<Decoded<_>>()?,
             ack_wait,
         })
@@ -245,6 +247,7 @@ impl Format for BrokerReport {
             hears,
             reaches,
             gathers,
+            has_full_link,
         } = self;
         let holdings =
             holdings.iter().map(|(log, Holding { remains, unsealed_bytes, former_voters })| {
@@ -277,6 +280,7 @@ impl Format for BrokerReport {
             reached_runs: reaches.to_proto(),
             admin_address: admin.clone(),
             gathered_shards: gathers.to_proto(),
+            has_full_link: *has_full_link,
         }
     }
 
@@ -297,6 +301,7 @@ impl Format for BrokerReport {
             reaches: brokers_from_proto(proto.reaches, proto.reached_runs)?,
             admin: proto.admin_address,
             gathers: live(proto.gathered_shards)?,
+            has_full_link: proto.has_full_link,
         })
     }
 }

@@ -22,13 +22,14 @@ pub(super) fn probe_from_proto(proto: proto::Probe) -> Probe {
 }
 
 pub(super) fn answer_to_proto(ProbeAnswer { probe, vitals }: ProbeAnswer) -> proto::ProbeAnswer {
-    let Vitals { write, pause, surge, is_strained } = vitals;
+    let Vitals { write, pause, surge, is_strained, stalled } = vitals;
     proto::ProbeAnswer {
         probe: Some(probe_to_proto(probe)),
         write_us: write.as_micros().try_into().unwrap_or(u32::MAX),
         pause_us: pause.as_micros().try_into().unwrap_or(u32::MAX),
         surge_bytes_per_second: surge,
         is_strained,
+        stalled_us: stalled.as_micros().try_into().unwrap_or(u32::MAX),
     }
 }
 
@@ -42,6 +43,7 @@ pub(super) fn answer_from_proto(proto: proto::ProbeAnswer) -> ProbeAnswer {
             pause,
             surge: proto.surge_bytes_per_second,
             is_strained: proto.is_strained,
+            stalled: micros(proto.stalled_us),
         },
     }
 }

@@ -81,6 +81,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         reaches: (0..2).map(BrokerId).collect(),
         admin: Some("b:9142".into()),
         gathers: [weir_types::ShardId(3)].into(),
+        has_full_link: false,
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),
@@ -102,6 +103,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         traffic: Some(Traffic {
             rate: 9000,
             log_rate: 2500,
+            fetched: 0,
             busiest: vec![(PARTITION, 8000)],
             ack_wait: std::time::Duration::from_millis(12),
         }),
@@ -180,8 +182,10 @@ fn every_message_encodes_as_its_sample_does() {
     check_frame("probe", Body::Probe(Probe { size: ProbeSize::Small, number: 7 }));
     let probe = Probe { size: ProbeSize::Large, number: 8 };
     let [write, pause] = [1500, 80_000].map(std::time::Duration::from_micros);
-    let vitals = Vitals { write, pause, surge: 60_000_000, is_strained: true };
+    let vitals = Vitals { write, pause, surge: 60_000_000, is_strained: true, ..Vitals::default() };
     check_frame("probe-answer", Body::ProbeAnswer(ProbeAnswer { probe, vitals }));
+    let vitals = Vitals { stalled: pause, ..vitals };
+    check_frame("probe-answer-with-stalls", Body::ProbeAnswer(ProbeAnswer { probe, vitals }));
 
     check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed).into()));
     let mut restored = heartbeat(BucketStanding::Confirmed);
@@ -191,6 +195,10 @@ fn every_message_encodes_as_its_sample_does() {
     let number = weir_catalog::ArchiveSegmentNumber(7);
     archiving.broker.bucket.segment = Some(SegmentEnd { number, through: CatalogVersion(90) });
     check_frame("broker-heartbeat-with-a-segment", Body::Heartbeat(archiving.into()));
+    let mut full = heartbeat(BucketStanding::Confirmed);
+    full.broker.has_full_link = true;
+    full.leading.values_mut().flat_map(|it| &mut it.traffic).for_each(|it| it.fetched = 27_000);
+    check_frame("broker-heartbeat-with-a-full-link", Body::Heartbeat(full.into()));
 }
 
 #[test]

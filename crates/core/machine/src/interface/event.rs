@@ -32,7 +32,12 @@ pub enum Event {
     /// What a leader needs and this broker has nearly used up, outside the machines.
     Saturated(Option<&'static str>),
     /// Entries for several peers are waiting for this broker's link.
-    LinkFull,
+    LinkFull {
+        /// It carries clearly less than it used to, so the cause is a fault and not the load.
+        has_shrunk: bool,
+    },
+    /// The whole process has just stood still for so long, and not for want of a processor.
+    Stalled(std::time::Duration),
     /// Whether some peer hears another process under this broker's id, and so turns this one away.
     Duplicate(bool),
     /// A broker of a later generation of this cluster has been turned away.

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, LogId, PartitionId};
 
-use crate::LogReport;
+use crate::{BrokerReport, LogReport};
 
 /// A leader measures its traffic over this long.
 pub const WINDOW: Duration = Duration::from_secs(2);
+/// A byte that is produced leaves its leader so many times: for two followers, and for the bucket.
+pub const SENDS_OF_A_PRODUCED_BYTE: u64 = 3;
 
 /// In bytes a second, over the last window.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -16,16 +18,44 @@ pub struct Traffic {
     pub rate: u64,
     /// What that takes in the log. An older build says 0.
     pub log_rate: u64,
+    /// From the leader's tail.
+    pub fetched: u64,
+    /// With the [load](Self::load) of each.
     pub busiest: Vec<(PartitionId, u64)>,
     /// The mean time from an entry's oldest batch's arrival to its commit, weighted by bytes.
     pub ack_wait: Duration,
 }
 
 impl Traffic {
+    /// What its leader sends, as the bytes that would have to be produced to send as much.
+    pub fn load(&self) -> u64 {
+        self.rate + self.fetched / SENDS_OF_A_PRODUCED_BYTE
+    }
+
     /// The log's bytes for each byte of batches. `None` if there were none.
     pub fn log_ratio(&self) -> Option<f64> {
         (self.rate > 0 && self.log_rate > 0).then(|| self.log_rate as f64 / self.rate as f64)
     }
+}
+
+/// Whether a broker's load has filled its link, and so would fill a successor's. A link that fills
+/// under clearly less than the other leaders carry is faulty instead.
+pub fn is_full(
+    brokers: &BTreeMap<BrokerId, BrokerReport>,
+    logs: &BTreeMap<LogId, LogReport>,
+    broker: BrokerId,
+) -> bool {
+    if !brokers.get(&broker).is_some_and(|it| it.has_full_link) {
+        return false;
+    }
+    let mut loads = BTreeMap::<_, u64>::new();
+    for report in logs.values() {
+        let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
+        *loads.entry(leader).or_default() += traffic.load();
+    }
+    let mean = loads.values().sum::<u64>() / loads.len().max(1) as u64;
+    // A new leader has yet to measure its load.
+    loads.get(&broker).is_none_or(|load| load + load / 4 >= mean)
 }
 
 /// How well a broker keeps up, by the mean wait of its producers.

@@ -85,6 +85,8 @@ pub struct OwnState {
     pub sealed_ends: BTreeMap<ShardId, (Incarnation, LogIndex)>,
     /// The brokers that it has long not reached, though a peer does.
     pub cut_from: BTreeSet<BrokerId>,
+    /// The brokers that have come back so lately that clients may not yet try them again.
+    pub returning: BTreeSet<BrokerId>,
     /// The cluster is large enough to gather its leads on hosts.
     pub has_hosts: bool,
     /// The shards that it had gathered until they were too much. They go back without the usual waits.
@@ -207,6 +209,8 @@ pub struct BrokerReport {
     pub reaches: BrokerSet,
     /// The shards that it offers to lead, as their host.
     pub gathers: BTreeSet<ShardId>,
+    /// Its link has lately been full, and carries no less than it used to.
+    pub has_full_link: bool,
 }
 
 impl LogReport {
@@ -363,6 +367,10 @@ impl View {
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
+    }
+
+    pub fn is_full(&self, broker: BrokerId) -> bool {
+        super::traffic::is_full(&self.brokers, &self.logs, broker)
     }
 
     pub fn strain(&self, broker: BrokerId) -> Strain {

@@ -188,6 +188,7 @@ impl Machine for Node {
             Event::PeerClosed(peer) => {
                 self.note_break(now, peer);
                 self.peer_table.socket_closed(peer);
+                self.peer_table.returns.note_gone(now, peer);
                 self.health.detector.on_peer_closed(peer);
                 self.copy.replica.peer_closed(now, peer);
                 self.tell_shards(|| ShardEvent::PeerClosed(peer));
@@ -212,9 +213,17 @@ impl Machine for Node {
                 self.bucket_check.has_segment(end);
             }
             Event::Saturated(what) => self.health.pressure.saturated = what,
-            Event::LinkFull => {
+            Event::LinkFull { has_shrunk } => {
                 self.health.pressure.link_is_full();
+                if self.out.version.tells_full_from_sick() {
+                    self.health.note_full_link(now, has_shrunk);
+                }
                 self.housekeeping_at = now;
+            }
+            Event::Stalled(lasted) => {
+                if self.out.version.tells_full_from_sick() {
+                    self.health.detector.on_stall(lasted);
+                }
             }
             Event::Duplicate(duplicate) => {
                 self.weigh(now, Evidence::Duplicate(duplicate));

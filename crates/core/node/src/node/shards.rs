@@ -157,6 +157,7 @@ impl Node {
             given_up: self.given_up(),
             sealed_ends: self.copy.sealed_ends.ends.clone(),
             cut_from: self.peer_table.cuts.lasting(now),
+            returning: self.peer_table.returns.returning(now),
             has_hosts: self.gatherer.has_hosts,
             spreading: self.gatherer.spreading.clone(),
         }

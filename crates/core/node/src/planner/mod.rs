@@ -17,13 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_types::{BrokerId, LogId, Moment, assert_ascending, timing};
+use weir_types::{BrokerId, Moment, assert_ascending, timing};
 
 use self::load::Balancer;
 use self::replicas::Layout;
 use self::short_disks::ShortDisks;
-use crate::PlanRules;
-use crate::{LogReport, View};
+use crate::{PlanRules, View};
 
 const PLAN_EVERY: Duration = Duration::from_millis(250);
 /// A new leader may have been the one that was cut off. It first listens for this long.
@@ -33,28 +32,8 @@ assert_ascending!(timing::BROKER_DOWN_AFTER, LISTEN_FIRST);
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// Logs are taken to be draining for this long after a seal.
 const SEALING_FOR: Duration = Duration::from_secs(1);
-/// In hundredths of the mean load. Skewed traffic alone makes about 135.
-const FAR_MORE: u64 = 150;
-
-/// Whether the broker leads far more than the others, in partitions that can be shared out.
-pub(crate) fn will_relieve(
-    rules: &PlanRules,
-    logs: &BTreeMap<LogId, LogReport>,
-    broker: BrokerId,
-) -> bool {
-    let (mut rates, mut busiest_partition) = (BTreeMap::<_, u64>::new(), 0);
-    for report in logs.values() {
-        let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
-        *rates.entry(leader).or_default() += traffic.rate;
-        if let Some(&(_, rate)) = traffic.busiest.first().filter(|_| leader == broker) {
-            busiest_partition = busiest_partition.max(rate);
-        }
-    }
-    let mean = rates.values().sum::<u64>() / rates.len().max(1) as u64;
-    let rate = rates.get(&broker).copied().unwrap_or(0);
-    let floor = (mean * FAR_MORE / 100).max(rules.balance_above).max(busiest_partition * 2);
-    rules.moves_partitions && rate > floor
-}
+/// franz-go reads Metadata at most so often, and until then needs a former leader's hints.
+const REDIRECTS_FOR: Duration = timing::clients::METADATA_MIN_AGE;
 
 pub(crate) struct Planner {
     me: BrokerId,
@@ -64,6 +43,8 @@ pub(crate) struct Planner {
     /// Whether each broker is ready, and since when. Kept by every broker, so that the loss of the
     /// catalog's leader does not start the wait for a repair again.
     readiness: BTreeMap<BrokerId, (bool, Moment)>,
+    /// When each broker last led a shard, if that was lately.
+    led_at: BTreeMap<BrokerId, Moment>,
     short_disks: ShortDisks,
     balancer: Balancer,
     /// The sum of how far the shards are sealed, and until when its last rise counts.
@@ -77,6 +58,8 @@ struct BrokerStates {
     fit: BTreeSet<BrokerId>,
     /// Not ready, or limping, for `repair_after`.
     gone: BTreeSet<BrokerId>,
+    /// Up, and lately the leader of a shard, so some clients have yet to hear from it who is now.
+    redirecting: BTreeSet<BrokerId>,
     /// Some broker has lately come or gone, so what looks uneven now may soon look otherwise.
     is_unsteady: bool,
 }
@@ -89,6 +72,7 @@ impl Planner {
             plan_at: Moment::START,
             leading_since: None,
             readiness: BTreeMap::new(),
+            led_at: BTreeMap::new(),
             short_disks: ShortDisks::default(),
             balancer: Balancer::default(),
             sealed: None,
@@ -147,6 +131,10 @@ impl Planner {
     fn health(&mut self, now: Moment, view: &View) -> BrokerStates {
         let catalog = &view.catalog;
         let mut health = BrokerStates::default();
+        let leaders = catalog.shards().keys().filter_map(|&shard| view.leader(shard));
+        self.led_at.extend(leaders.map(|leader| (leader.broker, now)));
+        self.led_at.retain(|&broker, &mut at| now - at < REDIRECTS_FOR && view.is_up(broker));
+        health.redirecting = self.led_at.keys().copied().collect();
         self.readiness.retain(|broker, _| catalog.brokers().contains_key(broker));
         for &broker in catalog.brokers().keys() {
             let is_ready = view.brokers.get(&broker).is_some_and(|report| report.ready);

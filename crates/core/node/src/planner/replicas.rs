@@ -18,9 +18,9 @@ use crate::{Holding, LogReport, View};
 /// Each copies the unsealed tail of a shard, beside the live traffic.
 const REPAIRS_AT_ONCE: usize = 4;
 const SPREADS_AT_ONCE: usize = 2;
-/// One more replica shrinks the quotas of a broker's others. That is not worth it for neatness
-/// while any log is fuller than this.
-const SPREAD_BELOW_FULLNESS: f32 = 0.5;
+/// One more replica shrinks the quotas of a broker's others. While any log is fuller than this,
+/// spreading must leave them all below it.
+const SPREAD_BELOW_FULLNESS: f64 = 0.5;
 /// A log that refuses batches is a little below this. The rest is for elections and groups.
 const MOST_FULLNESS_AFTER_REPAIR: f64 = 0.9;
 
@@ -88,12 +88,12 @@ impl<'a> Layout<'a> {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
                 && let Some(spare) = self.best_spare(log, out)
-                && (is_sealing || self.has_room(spare, log))
+                && (is_sealing || self.has_room(spare, log, MOST_FULLNESS_AFTER_REPAIR))
             {
                 self.replace(at, out, Some(spare));
             } else if let Some(short) = self.short_disks.overdue(log.id)
                 && let Some(spare) = self.second_choice(log, short)
-                && (is_sealing || self.has_room(spare, log))
+                && (is_sealing || self.has_room(spare, log, MOST_FULLNESS_AFTER_REPAIR))
             {
                 self.replace(at, Some(short), Some(spare));
             }
@@ -102,15 +102,16 @@ impl<'a> Layout<'a> {
     }
 
     pub fn spread(&mut self) {
-        let is_roomy = self.logs.iter().all(|log| log.report.fullness < SPREAD_BELOW_FULLNESS);
-        // Every broker has the catalog already, so a vote takes no room.
-        let may_move = |log: &PlannedLog| log.is_whole() && (is_roomy || log.id == LogId::Catalog);
+        let is_roomy =
+            self.logs.iter().all(|log| f64::from(log.report.fullness) < SPREAD_BELOW_FULLNESS);
         while self.copies_under_way() < SPREADS_AT_ONCE {
-            let whole = self.logs.iter().enumerate().filter(|(_, log)| may_move(log));
+            let whole = self.logs.iter().enumerate().filter(|(_, log)| log.is_whole());
             let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
             let best = swaps.filter_map(|(at, out)| {
                 let spare = self.best_spare(&self.logs[at], Some(out))?;
-                if self.is_doubtful(&self.logs[at], spare) {
+                let fits =
+                    || is_roomy || self.has_room(spare, &self.logs[at], SPREAD_BELOW_FULLNESS);
+                if self.is_doubtful(&self.logs[at], spare) || !fits() {
                     return None;
                 }
                 // Moving a follower costs no client anything.
@@ -202,8 +203,9 @@ impl<'a> Layout<'a> {
             .min_by_key(|&it| crowding(it))
     }
 
-    /// Whether that log and those that the broker has would each fit in a share, with one more to share.
-    fn has_room(&self, broker: BrokerId, log: &PlannedLog) -> bool {
+    /// Whether that log and those that the broker has would each fit in that part of a share, with one
+    /// more to share. Every broker has the catalog already, so a vote takes no room.
+    fn has_room(&self, broker: BrokerId, log: &PlannedLog, part: f64) -> bool {
         let catalog = &self.view.catalog;
         let capacity = catalog.brokers().get(&broker).map_or(0, |info| info.log_capacity);
         let share = quotas::for_shard(capacity, self.held(broker) + 1) as f64;
@@ -211,7 +213,7 @@ impl<'a> Layout<'a> {
         let fits = |it: &PlannedLog| {
             let quota = it.report.members.iter().filter_map(|member| by_broker.get(member)).min();
             let used = f64::from(it.report.fullness) * quota.map_or(0.0, |&it| it as f64);
-            it.id == LogId::Catalog || used <= share * MOST_FULLNESS_AFTER_REPAIR
+            it.id == LogId::Catalog || used <= share * part
         };
         let its_own = self.logs.iter().filter(|it| it.wanted.contains(&broker));
         log.id == LogId::Catalog || capacity == 0 || its_own.chain([log]).all(fits)
@@ -284,6 +286,7 @@ impl<'a> Layout<'a> {
         for &broker in catalog.brokers().keys() {
             if catalog.is_draining(broker)
                 && !catalog.relies_on(broker)
+                && !self.health.redirecting.contains(&broker)
                 && every_log_has_a_leader
                 && waiting.iter().all(|(_, info)| !info.seed.voters.contains(&broker))
                 && self.logs.iter().all(|log| does_without(log, &broker))

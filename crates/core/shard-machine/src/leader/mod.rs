@@ -10,7 +10,6 @@
 //! | `transactions` | coordinates transactions, and sees to those that write here |
 //! | `producers` | sizes the producers' table, and keeps its time |
 //! | `mover` | sees partitions off to other shards |
-//! | `traffic` | measures the load, for the planner |
 //!
 //! A `ShardLeader` begins when the first entry of its term is applied, and ends with that term.
 //! None of it needs to outlive it.
@@ -25,7 +24,6 @@ pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
 mod stalled_commits;
-pub(crate) mod traffic;
 mod transactional_commits;
 pub(crate) mod transactions;
 mod version_6;
@@ -49,12 +47,12 @@ use self::producers::ProducerKeeper;
 use self::read_index::ReadIndexQueue;
 pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
-use self::traffic::TrafficGauge;
 use self::transactions::TransactionLead;
 pub(crate) use self::version_6::logs_a_disaster_first;
 use crate::commits::answer_ends;
 use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
+use crate::traffic::TrafficGauge;
 use crate::turn::Turn;
 use crate::uploader::Uploader;
 
@@ -237,7 +235,7 @@ impl ShardLeader {
 
     /// Looks at the fetches and lookups that are due.
     pub fn answer_reads(&mut self, turn: &mut Turn, shard: &Shard) {
-        let Self { id, term, tail, reads, .. } = self;
+        let Self { id, term, tail, reads, gauge, .. } = self;
         let Turn { now, catalog, out, .. } = turn;
         let work_left = WORK_IN_A_TURN;
         reads.poll(&mut Source {
@@ -246,6 +244,7 @@ impl ShardLeader {
             catalog,
             shard,
             tail: ReplicaTail::Leader(*term, tail),
+            gauge: out.version.tells_full_from_sick().then_some(gauge),
             out,
             work_left,
         });

@@ -15,6 +15,7 @@ use weir_shard::{
 use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term, prefetch_whole};
 
 use super::isolation::{isolate, visible_end};
+use crate::traffic::TrafficGauge;
 
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
@@ -43,6 +44,8 @@ pub(crate) struct Source<'a> {
     pub shard: &'a Shard,
     pub tail: ReplicaTail<'a>,
     pub out: &'a mut Output,
+    /// A leader's, which counts what is fetched.
+    pub gauge: Option<&'a mut TrafficGauge>,
     /// What is left of this turn, in looks at a partition.
     pub work_left: usize,
 }
@@ -191,7 +194,11 @@ impl Source<'_> {
                 let bounds = bounds.map_err(|why| self.as_told(fetch, why));
                 let bounds = bounds.inspect_err(|&why| self.out.metrics.refused(why));
                 let result = bounds.map(|bounds| self.read(fetch, wanted, bounds, taken));
-                taken += result.as_ref().map_or(0, Fetched::tail_bytes);
+                let bytes = result.as_ref().map_or(0, Fetched::tail_bytes);
+                taken += bytes;
+                if let Some(gauge) = &mut self.gauge {
+                    gauge.fetched(wanted.partition, bytes);
+                }
                 fetched.push(result);
             }
         }

@@ -13,7 +13,7 @@ use weir_machine::metrics::totals::Proposed;
 use weir_shard::{CompressionNeed, EntryRecords, Window, WindowShare};
 use weir_types::{Moment, Position};
 
-use crate::leader::traffic::TrafficGauge;
+use crate::traffic::TrafficGauge;
 use crate::turn::Turn;
 
 /// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.

@@ -189,7 +189,7 @@ pub struct Balance {
     /// How long a broker carries too much before partitions are moved, and has room before it gathers leads.
     #[serde(with = "duration")]
     pub after: Duration,
-    /// A broker that is sent no more than this in a second never carries too much.
+    /// A broker whose load is no more than this in a second never carries too much.
     pub above: ByteSize,
 }
 

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::profile::ClientProfile;
+use weir_types::timing::clients::METADATA_MIN_AGE;
 
-const METADATA_MIN_AGE: Duration = Duration::from_secs(5);
+use super::profile::ClientProfile;
 
 /// Shared by a broker's threads. It outlasts connections, as a client's Metadata does.
 #[derive(Clone, Debug, Default)]

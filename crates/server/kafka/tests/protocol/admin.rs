@@ -234,6 +234,27 @@ async fn metadata_sends_nobody_to_a_broker_that_is_down() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn only_franz_go_waits_for_a_dead_leaders_successor_and_not_for_long() {
+    for (software, elected_after_ms, leader) in
+        [("kgo", 100, 1), ("kgo", 900, -1), ("sarama", 100, -1)]
+    {
+        let fake = Fake::new();
+        fake.edit(|view| view.brokers.remove(&BrokerId(0)));
+        fake.edit(|view| view.lingering.insert(BrokerId(0)));
+        fake.move_leaders(None, Term(1));
+        let config = WireConfig { me: BrokerId(2), ..WireConfig::default() };
+        let mut client = Client::on(&Wire::new(fake.clone(), config));
+        let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+        client.call(&greeting, 3).await;
+        client.send(&MetadataRequest::default().with_topics(None), 12).await;
+        sleep(Duration::from_millis(elected_after_ms)).await;
+        fake.move_leaders(Some(BrokerId(1)), Term(2));
+        let response: MetadataResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].leader_id, leader, "{software}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
     let fake = Fake::new();
     fake.edit(|view| view.brokers.remove(&BrokerId(0)));

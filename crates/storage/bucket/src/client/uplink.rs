@@ -1,10 +1,10 @@
-//! Has a broker's paced uploads give way to replication, while the link that they share is full.
+//! Has a broker's paced uploads, or its fetches, give way to replication while their link is full.
 //!
 //! Each PUT has a connection of its own, so TCP would give a dozen of them most of the link. An upload
 //! can wait in the log, and an acknowledgement cannot. As in CUBIC, each sign of a full link lowers
 //! their rate, which then rises slowly at first, and ever faster.
 //!
-//! Invariant: uploads never stop, and the limit is gone some seconds after the last sign.
+//! Invariant: they never stop, and the limit is gone some seconds after the last sign.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -33,6 +33,7 @@ struct State {
     sent: Option<(Instant, f64)>,
     /// When the limit last fell, and to what.
     fell: Option<(Instant, f64)>,
+    is_at_its_floor: bool,
     /// When the next piece may go.
     next: Option<Instant>,
 }
@@ -42,23 +43,40 @@ impl Uplink {
         self.state().sent.is_some_and(|(at, _)| at.elapsed() < SETTLES_IN)
     }
 
-    /// Call it for as long as the link is full.
-    pub fn give_way(&self) {
-        let (now, mut state) = (Instant::now(), self.state());
-        if state.fell.is_none_or(|(at, _)| now - at >= SETTLES_IN) {
-            let rate = state.rate(now).min(state.limit(now).unwrap_or(f64::MAX));
-            state.fell = Some((now, LOWEST_RATE.max(rate * FALLS_TO)));
-        }
+    /// In bytes a second, just now.
+    pub fn rate(&self) -> f64 {
+        self.state().rate(Instant::now())
     }
 
-    /// Returns the piece once it may go.
-    pub(super) async fn pass(self, piece: Bytes) -> Bytes {
-        let turn = self.state().book(Instant::now(), piece.len());
+    /// Call it for as long as the link is full. False if it was already down to `floor` bytes a second.
+    pub fn give_way(&self, floor: f64) -> bool {
+        let (now, floor, mut state) = (Instant::now(), LOWEST_RATE.max(floor), self.state());
+        if state.fell.is_none_or(|(at, _)| now - at >= SETTLES_IN) {
+            let rate = state.rate(now).min(state.limit(now).unwrap_or(f64::MAX));
+            state.fell = Some((now, floor.max(rate * FALLS_TO)));
+            state.is_at_its_floor = rate * FALLS_TO <= floor;
+        }
+        !state.is_at_its_floor
+    }
+
+    /// For bytes that have just left. Under a limit, returns when their sender may go on.
+    pub fn has_sent(&self, bytes: usize) -> Option<Instant> {
+        let (now, mut state) = (Instant::now(), self.state());
+        state.count(now, bytes);
+        state.book(now, bytes).and(state.next)
+    }
+
+    pub fn lift_limit(&self) {
+        self.state().fell = None;
+    }
+
+    /// Returns the piece once it may go. One that may not wait is only counted.
+    pub(super) async fn pass(self, piece: Bytes, may_wait: bool) -> Bytes {
+        let turn = may_wait.then(|| self.state().book(Instant::now(), piece.len())).flatten();
         if let Some(turn) = turn.filter(|&turn| turn > Instant::now()) {
             sleep_until(turn).await;
         }
-        let (now, mut state) = (Instant::now(), self.state());
-        state.sent = Some((now, state.rate(now) + piece.len() as f64 / SETTLES_IN.as_secs_f64()));
+        self.state().count(Instant::now(), piece.len());
         piece
     }
 
@@ -70,6 +88,10 @@ impl Uplink {
 impl State {
     fn rate(&self, now: Instant) -> f64 {
         self.sent.map_or(0.0, |(at, rate)| rate / (now - at).div_duration_f64(SETTLES_IN).exp())
+    }
+
+    fn count(&mut self, now: Instant, bytes: usize) {
+        self.sent = Some((now, self.rate(now) + bytes as f64 / SETTLES_IN.as_secs_f64()));
     }
 
     fn limit(&self, now: Instant) -> Option<f64> {
@@ -98,7 +120,7 @@ mod tests {
         loop {
             let before = Instant::now();
             tokio::join!(
-                uplink.clone().pass(piece.clone().into()),
+                uplink.clone().pass(piece.clone().into(), true),
                 sleep(Duration::from_millis(2))
             );
             let second = start.elapsed().as_secs() as usize;
@@ -106,7 +128,7 @@ mod tests {
             *total += 0.05;
             queue = (queue + 0.05 - spare(second) * before.elapsed().as_secs_f64()).max(0.0);
             if queue > 0.3 {
-                uplink.give_way();
+                uplink.give_way(0.0);
             }
         }
     }

@@ -73,7 +73,7 @@ impl Forecast<'_> {
     fn transfers_from(&self, from: BrokerId) -> impl Iterator<Item = Transfer> {
         let mut shards = self.loads.brokers[&from].shards.clone();
         shards.retain(|&(shard, _)| self.transfers.iter().all(|it| it.shard != shard));
-        shards.sort_by_key(|(_, traffic)| Reverse(traffic.rate));
+        shards.sort_by_key(|(_, traffic)| Reverse(traffic.load()));
         shards.into_iter().take(SHARDS_CONSIDERED).flat_map(move |(shard, traffic)| {
             let can_take = move |to: &&BrokerId| {
                 **to != from
@@ -81,7 +81,7 @@ impl Forecast<'_> {
                     && self.loads.brokers.get(to).is_some_and(|load| load.takes_more)
             };
             let takers = self.view.replicas(shard).iter().filter(can_take);
-            takers.map(move |&to| Transfer { shard, rate: traffic.rate, from, to })
+            takers.map(move |&to| Transfer { shard, rate: traffic.load(), from, to })
         })
     }
 }

@@ -1,4 +1,4 @@
-//! What each broker leads just now, and whether it keeps up. Load is bytes produced in a second.
+//! What each broker leads just now, and whether it keeps up. See [`Traffic::load`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,7 +53,7 @@ impl<'a> Loads<'a> {
             let Some(leader) = leader_if_spread(view, shard) else { continue };
             let traffic = view.shard(shard)?.traffic.as_ref()?;
             let load = brokers.entry(leader).or_default();
-            load.rate += traffic.rate;
+            load.rate += traffic.load();
             load.shards.push((shard, traffic));
             load.stands_in |= info.replicas.iter().any(|it| !fit.contains(it));
             lost.extend(info.replicas.iter().filter(|it| !fit.contains(it)));
@@ -62,7 +62,9 @@ impl<'a> Loads<'a> {
             }
         }
         for (broker, load) in &mut brokers {
-            load.strain = view.strain(*broker);
+            // Its consumers wait, so that its producers need not.
+            let has_full_link = view.brokers.get(broker).is_some_and(|it| it.has_full_link);
+            load.strain = if has_full_link { Strain::Behind } else { view.strain(*broker) };
             load.takes_more = fit.contains(broker)
                 && view.health.is_fit_to_lead(*broker)
                 && load.strain < Strain::Behind

@@ -6,7 +6,7 @@
 //! | It carries more than most, and is behind. | 2 s | those |
 //! | The same. | 8 s; 2 s if it carries far more, and none if one shard surges | partition moves (`partitions`) |
 //! | It carries too much, as it stands in for one that was lost lately. | 20 s | partition moves |
-//! | It carries too much. | `balance.after` | partition moves |
+//! | It carries too much, now and on average. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
 //!
 //! The first three wait while most brokers are strained. Nothing waits for that, or for most being
@@ -19,6 +19,7 @@ mod leads;
 mod loads;
 mod partitions;
 mod streaks;
+mod surpluses;
 mod tried;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,10 +32,9 @@ use weir_types::{BrokerId, Moment, ShardId};
 
 use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
+use self::surpluses::Surpluses;
 use self::tried::Tried;
-use super::FAR_MORE;
-use crate::PlanRules;
-use crate::{Traffic, View};
+use crate::{PlanRules, Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.
 const BEHIND_FOR: Duration = Duration::from_millis(WINDOW.as_millis() as u64 + 250);
@@ -47,6 +47,8 @@ const STANDING_IN_FOR: Duration = Duration::from_secs(20);
 const SPREAD_WITHIN: Duration = Duration::from_secs(5 * 60);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
+/// In hundredths of the mean load. Skewed traffic alone makes about 135.
+const FAR_MORE: u64 = 150;
 /// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
 const SURGE: u64 = 175;
 const MOST_DOUBLINGS: usize = 4;
@@ -75,6 +77,7 @@ pub(super) struct Balancer {
 struct Symptoms {
     behind: Streaks<BrokerId>,
     overloaded: Streaks<BrokerId>,
+    overloaded_on_average: Surpluses,
     standing_in: Streaks<BrokerId>,
     lost: Streaks<BrokerId>,
     underused: Streaks<ShardId>,
@@ -85,7 +88,7 @@ struct Symptoms {
 
 impl Balancer {
     pub fn note_rates(&mut self, view: &View) {
-        let rate = |&shard| Some((shard, view.shard(shard)?.traffic.as_ref()?.rate));
+        let rate = |&shard| Some((shard, view.shard(shard)?.traffic.as_ref()?.load()));
         self.rates.extend(view.catalog.shards().keys().filter_map(rate));
     }
 
@@ -148,6 +151,7 @@ impl Balancer {
         }
         if !steps.is_empty() {
             self.look_at = now + REST;
+            self.symptoms.overloaded_on_average.write_off();
         }
         steps
     }
@@ -188,6 +192,10 @@ impl Symptoms {
         self.standing_in.update(now, standing_in.map(|(&broker, _)| broker).collect());
         self.lost.update(now, loads.lost.iter().copied().collect());
 
+        let limit = loads.share(START_ABOVE).max(rules.balance_above);
+        let rates = loads.brokers.iter().map(|(&broker, load)| (broker, load.rate));
+        self.overloaded_on_average.update(now, rates, limit, rules.balance_after);
+
         let overloaded = busy().filter(|&(&broker, load)| {
             let is_shedding = self.is_overloaded_for_long(now, broker, rules);
             load.rate > loads.share(if is_shedding { STOP_BELOW } else { START_ABOVE })
@@ -197,7 +205,7 @@ impl Symptoms {
         let shards = busy().flat_map(|(_, load)| load.shards.iter().map(move |it| (load, it)));
         let underused = shards.filter(|&(load, &(shard, traffic))| {
             let is_filling = self.underused.has_lasted(now, shard, rules.balance_after);
-            traffic.rate * 100
+            traffic.load() * 100
                 < load.mean_of_shards() * if is_filling { FILL_TO } else { FILL_FROM }
         });
         self.underused.update(now, underused.map(|(_, &(shard, _))| shard).collect());
@@ -213,7 +221,7 @@ impl Symptoms {
     ) -> Vec<Command> {
         // A shard that is too much for one broker would be too much for the next.
         let is_beyond_transfers = |broker: &BrokerId| {
-            let too_much = |(_, it): &(_, &Traffic)| it.rate > loads.share(START_ABOVE);
+            let too_much = |(_, it): &(_, &Traffic)| it.load() > loads.share(START_ABOVE);
             loads.brokers[broker].shards.iter().any(too_much)
         };
         let urgent = loads.busiest_first().filter(|&it| self.is_swamped(now, loads, it));
@@ -263,7 +271,7 @@ impl Symptoms {
     /// mean, and a hiccup of its disk or link is no reason to.
     fn is_swamped(&self, now: Moment, loads: &Loads, broker: BrokerId) -> bool {
         let load = &loads.brokers[&broker];
-        let long = if load.shards.iter().any(|(_, it)| it.rate > loads.share(SURGE)) {
+        let long = if load.shards.iter().any(|(_, it)| it.load() > loads.share(SURGE)) {
             // Its backlog grows meanwhile, and will be let loose on the other shards.
             Duration::ZERO
         } else if load.rate > loads.share(FAR_MORE) {
@@ -284,6 +292,8 @@ impl Symptoms {
             && self.is_spreading_a_loss(now);
         let long = if is_stuck { BEHIND_FOR } else { rules.balance_after };
         self.overloaded.has_lasted(now, broker, long.min(rules.balance_after))
+            || (self.overloaded.contains(broker)
+                && self.overloaded_on_average.has_lasted(now, broker, rules.balance_after))
     }
 }
 

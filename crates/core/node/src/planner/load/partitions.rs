@@ -28,7 +28,7 @@ struct Target {
 pub(super) fn relieve(view: &View, loads: &Loads, source: BrokerId) -> Vec<Command> {
     let takers = loads.brokers.iter().filter(|&(&it, load)| it != source && load.takes_more);
     let targets = takers.filter_map(|(_, load)| {
-        let &(shard, _) = load.shards.iter().min_by_key(|(_, traffic)| traffic.rate)?;
+        let &(shard, _) = load.shards.iter().min_by_key(|(_, traffic)| traffic.load())?;
         Some(Target { shard, rate: load.rate, partitions: Vec::new() })
     });
     deal(view, loads, &loads.brokers[&source].shards, targets.collect(), loads.share(100))
@@ -39,8 +39,8 @@ pub(super) fn fill(view: &View, loads: &Loads, shard: ShardId) -> Vec<Command> {
     let leader = leader_if_spread(view, shard).expect("only a shard that has a leader is measured");
     let load = &loads.brokers[&leader];
     let &(_, own) = load.shards.iter().find(|(it, _)| *it == shard).expect("it leads the shard");
-    let &busiest = load.shards.iter().max_by_key(|(_, it)| it.rate).expect("it leads the shard");
-    let target = Target { shard, rate: own.rate, partitions: Vec::new() };
+    let &busiest = load.shards.iter().max_by_key(|(_, it)| it.load()).expect("it leads the shard");
+    let target = Target { shard, rate: own.load(), partitions: Vec::new() };
     deal(view, loads, &[busiest], vec![target], load.mean_of_shards())
 }
 
@@ -63,7 +63,7 @@ fn deal(
     candidates.retain(|(id, _)| !loads.resting.contains(id));
     candidates.sort_by_key(|&(_, rate)| Reverse(rate));
 
-    let total: u64 = sources.iter().map(|(_, traffic)| traffic.rate).sum();
+    let total: u64 = sources.iter().map(|(_, traffic)| traffic.load()).sum();
     let (mut at_source, mut moves) = (total, 0);
     for (partition, rate) in candidates {
         let has_room = |it: &&mut Target| check_reported(view, partition, it.shard).is_ok();

@@ -164,9 +164,8 @@ fn a_step_of_spreading_that_waits_for_a_short_disk_is_given_up() {
     assert!(!wanted.contains(&BrokerId(3)), "it still waits");
 }
 
-/// A known issue, so it is expected to fail. It is the crowding that keeps those logs full.
+/// It is the crowding that keeps those logs full.
 #[test]
-#[should_panic(expected = "they stay crowded")]
 fn shards_that_crowd_three_short_disks_are_spread_again() {
     let are_spread_at = |fullness| {
         let mut stage = Stage::new(3, 3, 5);
@@ -187,4 +186,24 @@ fn shards_that_crowd_three_short_disks_are_spread_again() {
     };
     assert!(are_spread_at(0.1), "even roomy logs stay where they are");
     assert!(are_spread_at(0.9), "they stay crowded");
+}
+
+#[test]
+fn a_full_log_is_spread_only_to_a_broker_on_which_it_would_be_half_empty() {
+    for (log_capacity, is_spread) in [(1 << 30, true), (1 << 27, false)] {
+        let mut stage = Stage::new(3, 3, 5);
+        for (broker, log_capacity) in (0..4).zip([1 << 30, 1 << 30, 1 << 30, log_capacity]) {
+            let rack = Some((broker % 3).to_string());
+            let info = BrokerInfo { rack, log_capacity, ..BrokerInfo::default() };
+            stage.catalog.apply(Command::Register { broker: BrokerId(broker), info }).unwrap();
+        }
+        let plans = (0..10).flat_map(|_| {
+            stage.now = stage.now + Duration::from_secs(1);
+            let mut view = stage.view();
+            view.logs.values_mut().for_each(|report| report.fullness = 0.9);
+            stage.planner.plan(stage.now, &view)
+        });
+        let places_there = |step| matches!(step, Command::Place { replicas, .. } if replicas.contains(&BrokerId(3)));
+        assert_eq!(Vec::from_iter(plans).into_iter().any(places_there), is_spread);
+    }
 }

@@ -23,6 +23,27 @@ fn a_drain_leaves_the_catalog_three_live_voters_in_three_racks() {
     }
 }
 
+/// For longer than a former leader is kept in any case.
+fn assert_retires_nobody(stage: &mut Stage, view: &View) {
+    for _ in 0..2 * REDIRECTS_FOR.as_secs() {
+        let steps = stage.planner.plan(stage.now, view);
+        assert!(!steps.iter().any(|it| matches!(it.bare(), Command::Retire(_))));
+        stage.now = stage.now + Duration::from_secs(1);
+    }
+}
+
+#[test]
+fn a_drained_leader_is_retired_only_once_its_clients_may_read_metadata_again() {
+    let mut stage = Stage::new(4, 1, 4);
+    stage.run(10);
+    let broker = stage.catalog.shards()[&ShardId(1)].replicas[0];
+    stage.catalog.apply(Command::Drain(broker)).unwrap();
+    stage.run(REDIRECTS_FOR.as_secs());
+    assert!(!stage.catalog.relies_on(broker) && !stage.catalog.is_retired(broker));
+    stage.run(2);
+    assert!(stage.catalog.is_retired(broker));
+}
+
 #[test]
 fn a_former_voter_is_retired_only_once_its_removal_is_on_disk() {
     let (mut stage, broker) = (Stage::new(4, 1, 4), BrokerId(1));
@@ -32,8 +53,7 @@ fn a_former_voter_is_retired_only_once_its_removal_is_on_disk() {
     }
     let mut view = stage.view();
     view.own.catalog_voters_on_disk.insert(broker);
-    let steps = stage.planner.plan(stage.now, &view);
-    assert!(!steps.iter().any(|it| matches!(it.bare(), Command::Retire(_))));
+    assert_retires_nobody(&mut stage, &view);
     stage.run(1);
     assert!(stage.catalog.is_retired(broker));
 }
@@ -60,8 +80,7 @@ fn a_broker_is_not_retired_while_its_removal_from_a_shard_is_only_on_the_leaders
         let holding = crate::Holding { remains, unsealed_bytes: 0, former_voters: [broker].into() };
         view.brokers.get_mut(follower).unwrap().holdings.insert(log, holding);
     }
-    let steps = stage.planner.plan(stage.now, &view);
-    assert!(!steps.iter().any(|it| matches!(it.bare(), Command::Retire(_))));
+    assert_retires_nobody(&mut stage, &view);
     stage.run(1);
     assert!(stage.catalog.is_retired(broker));
 }

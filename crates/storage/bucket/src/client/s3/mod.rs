@@ -107,10 +107,11 @@ impl S3Bucket {
         let send = |connection, pace: Option<Pacer>, sent_at: SentAt, watch: Standstill| async move {
             self.count().puts += 1;
             let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
-            let uplink = if pace.is_some() { self.uplink.clone() } else { Uplink::default() };
+            let (uplink, may_wait) = (self.uplink.clone(), pace.is_some());
             let pieces = pace.unwrap_or_else(at_once).dole_out(parts.to_vec());
             // To give way is no standstill, or a full link would get hedges too.
-            let pieces = watch.watch(pieces.then(move |piece| uplink.clone().pass(piece)));
+            let pieces =
+                watch.watch(pieces.then(move |piece| uplink.clone().pass(piece, may_wait)));
             let pieces = pieces.inspect(move |_| sent_at.renew()).map(Ok::<_, Infallible>);
             let put = async {
                 let head = self.http.send(connection, request, Body::wrap_stream(pieces)).await?;
