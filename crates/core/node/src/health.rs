@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Detector, Quarantines, Suspects, TICK, limping_among};
+use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::traffic::{Strain, is_full};
 use weir_machine::output::Output;
-use weir_types::{BrokerId, LogId, Moment, ShardId};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId};
 
 use crate::gathering::Pressure;
 use crate::peer_table::PeerTable;
-use crate::{Health, NodeConfig};
+use crate::{Health, NodeConfig, PlanRules, version_6};
 
 /// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
@@ -26,7 +26,9 @@ pub(crate) struct HealthMonitor {
     /// Its suspects or its link have changed, and the other brokers should hear of that at once.
     pub has_news: bool,
     me: BrokerId,
-    link_is_full_until: Moment,
+    plan: PlanRules,
+    /// What its link carried when it was last full, and until when that counts.
+    full_link: Option<(u64, Moment)>,
     quarantines: Quarantines,
     /// The leaders that got their shards as hosts.
     hosts: BTreeMap<ShardId, BrokerId>,
@@ -42,7 +44,8 @@ impl HealthMonitor {
             pressure: Pressure::default(),
             has_news: false,
             me: config.me,
-            link_is_full_until: now,
+            plan: config.plan,
+            full_link: None,
             quarantines: Quarantines::default(),
             hosts: BTreeMap::new(),
             tick_at: now,
@@ -54,13 +57,14 @@ impl HealthMonitor {
         self.tick_at
     }
 
-    pub fn note_full_link(&mut self, now: Moment, has_shrunk: bool) {
-        self.has_news |= self.has_full_link(now) == has_shrunk;
-        self.link_is_full_until = if has_shrunk { now } else { now + LINK_STAYS_FULL_FOR };
+    pub fn note_full_link(&mut self, now: Moment, carries: u64, has_shrunk: bool) {
+        self.has_news |= self.full_link(now).is_some() == has_shrunk;
+        self.full_link = (!has_shrunk).then_some((carries, now + LINK_STAYS_FULL_FOR));
     }
 
-    pub fn has_full_link(&self, now: Moment) -> bool {
-        now < self.link_is_full_until
+    /// See [`BrokerReport::full_link`](crate::BrokerReport::full_link).
+    pub fn full_link(&self, now: Moment) -> Option<u64> {
+        self.full_link.filter(|&(_, until)| now < until).map(|(carries, _)| carries)
     }
 
     /// Probes the brokers that vote in a log with this one, if that is due.
@@ -84,10 +88,16 @@ impl HealthMonitor {
     }
 
     /// Works out the verdicts from what every broker has said.
-    pub fn judge(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable) -> Health {
+    pub fn judge(
+        &mut self,
+        now: Moment,
+        catalog: &Catalog,
+        peers: &PeerTable,
+        version: ClusterVersion,
+    ) -> Health {
         let (limping, everywhere) = match peers.brokers.values().all(|it| it.suspects.is_empty()) {
             true => Default::default(),
-            false => self.verdicts(juries(catalog, peers), peers),
+            false => self.verdicts(juries(catalog, peers), peers, version),
         };
         self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
         for (&id, info) in catalog.shards() {
@@ -105,14 +115,18 @@ impl HealthMonitor {
         &self,
         juries: impl Iterator<Item = Jury>,
         peers: &PeerTable,
+        version: ClusterVersion,
     ) -> (BTreeMap<LogId, BTreeSet<BrokerId>>, Suspects) {
         let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
+        // Its load has filled its link, and would fill its successor's too.
+        let is_excused = |broker, symptom: Symptom| match version.tells_full_from_sick() {
+            true => symptom.is_of_the_link() && is_full(&peers.brokers, &peers.logs, broker),
+            false => version_6::is_full(&self.plan, &peers.logs, broker, symptom),
+        };
         let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
         for Jury { log, voters, members } in juries {
             let mut here = limping_among(&members, &voters, suspects_of);
-            here.retain(|&broker, symptom| {
-                !(symptom.is_of_the_link() && is_full(&peers.brokers, &peers.logs, broker))
-            });
+            here.retain(|&broker, symptom| !is_excused(broker, *symptom));
             limping.insert(log, here.keys().copied().collect());
             everywhere.extend(here);
         }
@@ -188,8 +202,7 @@ fn juries(catalog: &Catalog, peers: &PeerTable) -> impl Iterator<Item = Jury> {
 
 #[cfg(test)]
 mod tests {
-    use weir_health::Symptom;
-    use weir_types::Incarnation;
+    use weir_types::{Incarnation, PartitionId, TopicId};
 
     use super::*;
     use crate::{BrokerReport, LogReport, Traffic};
@@ -200,7 +213,8 @@ mod tests {
             pressure: Pressure::default(),
             has_news: false,
             me: BrokerId(0),
-            link_is_full_until: Moment::START,
+            plan: PlanRules::default(),
+            full_link: None,
             quarantines: Quarantines::default(),
             hosts: BTreeMap::new(),
             tick_at: Moment::START,
@@ -244,9 +258,63 @@ mod tests {
             let voters = Vec::from_iter(voters.map(BrokerId));
             Jury { log, members: voters.iter().copied().collect(), voters }
         });
-        let (limping, _) = monitor().verdicts(juries, &peers);
+        let (limping, _) = monitor().verdicts(juries, &peers, ClusterVersion::SEVENTH);
         let loses = [shard(0), shard(1), LogId::Catalog].map(|log| limping[&log].contains(&ill));
         assert_eq!(loses, [true, false, true]);
+    }
+
+    /// Broker 0 is a suspect. The others lead 20 MB/s each.
+    struct Case {
+        mb_per_s: u64,
+        partitions: u64,
+        symptom: Symptom,
+        full_at_mb_per_s: Option<u64>,
+    }
+
+    const LOADED: Case = Case {
+        mb_per_s: 60,
+        partitions: 20,
+        symptom: Symptom::SlowLargeMessages,
+        full_at_mb_per_s: None,
+    };
+
+    fn limps(version: ClusterVersion, case: Case) -> bool {
+        let (suspect, mut peers) = (BrokerId(0), led_by([0, 1, 2]));
+        for (report, mb_per_s) in peers.logs.values_mut().zip([case.mb_per_s, 20, 20]) {
+            let rate = mb_per_s * 1_000_000;
+            let busiest = vec![(PartitionId::new(TopicId(0), 0), rate / case.partitions)];
+            report.traffic = Some(Traffic { rate, busiest, ..Traffic::default() });
+        }
+        for (&broker, report) in &mut peers.brokers {
+            match broker == suspect {
+                true => report.full_link = case.full_at_mb_per_s.map(|it| it * 1_000_000),
+                false => report.suspects = [(suspect, case.symptom)].into(),
+            }
+        }
+        let (log, voters) = (LogId::Shard(ShardId(0), Incarnation(0)), [0, 1, 2].map(BrokerId));
+        let jury = Jury { log, voters: voters.into(), members: voters.into() };
+        monitor().verdicts([jury].into_iter(), &peers, version).0[&log].contains(&suspect)
+    }
+
+    #[test]
+    fn at_version_6_a_slow_link_is_put_down_to_a_load_far_above_the_mean_that_can_be_shared_out() {
+        let limps = |case| limps(ClusterVersion::SIXTH, case);
+        assert!(!limps(LOADED));
+        assert!(limps(Case { mb_per_s: 28, ..LOADED }));
+        assert!(limps(Case { partitions: 1, ..LOADED }));
+        assert!(limps(Case { symptom: Symptom::SlowAnswers, ..LOADED }));
+    }
+
+    #[test]
+    fn a_slow_link_is_put_down_to_load_only_if_it_is_full_and_carries_a_fair_share() {
+        let limps = |case| limps(ClusterVersion::SEVENTH, case);
+        let full = Case { full_at_mb_per_s: Some(15), ..LOADED };
+        assert!(limps(LOADED));
+        assert!(!limps(Case { partitions: 1, symptom: Symptom::SlowAnswers, ..full }));
+        assert!(limps(Case { symptom: Symptom::SlowDisk, ..full }));
+        assert!(limps(Case { mb_per_s: 5, ..full }));
+        let replayed_from = Case { mb_per_s: 5, full_at_mb_per_s: Some(100), ..full };
+        assert!(!limps(replayed_from));
     }
 
     #[test]

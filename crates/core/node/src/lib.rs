@@ -14,6 +14,7 @@
 //! | `node` | all that it does once, with the modules below |
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `peer_table` | who is up, and who leads |
+//! | `returns` | who is back, but may still be shunned by clients |
 //! | `health` | who limps, and who is fit to lead |
 //! | `clocks` | the time of day, by every broker's clock |
 //! | `planner` | where the catalog's leader wants everything to be |
@@ -37,6 +38,7 @@ mod planner;
 mod returns;
 mod router;
 mod scrubber;
+mod version_6;
 
 pub use catalog_copy::{apply_to_catalog, first_changes};
 pub use lockstep::{Lockstep, Round};

@@ -75,7 +75,8 @@ impl PeerTable {
         let of_bucket = |it: &BrokerReport| (it.bucket.segment, it.bucket.has_found_a_restore);
         self.has_news |= known.is_some_and(|it| of_bucket(it) != of_bucket(&heartbeat.broker));
         self.has_news |= known.is_some_and(|it| it.gathers != heartbeat.broker.gathers);
-        self.has_news |= known.is_some_and(|it| it.has_full_link != heartbeat.broker.has_full_link);
+        self.has_news |=
+            known.is_some_and(|it| it.full_link.is_some() != heartbeat.broker.full_link.is_some());
         self.has_news |=
             known.is_some_and(|it| !it.reviving.keys().eq(heartbeat.broker.reviving.keys()));
         if heartbeat.broker.catalog_version > self.open_incarnations.0 {

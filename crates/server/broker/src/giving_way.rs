@@ -1,6 +1,7 @@
 //! Holds back what a consumer's connection writes, while fetches give way to replication (`link_watch`).
 //!
-//! Invariant: a small answer, such as a heartbeat's, never waits for the link. Nothing waits without a limit.
+//! Invariant: a small answer, such as a heartbeat's, never waits for the link. A large one waits at
+//! most a second for each piece.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -93,5 +94,18 @@ mod tests {
 
         tokio::time::sleep(Duration::from_secs(10)).await;
         assert_eq!(write(&mut connection, &large).await.1, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hundreds_of_replays_that_meet_a_limit_at_once_hold_no_consumer_for_long() {
+        let (fetches, large) = (Uplink::default(), vec![0; 1_000_000]);
+        fetches.give_way(10e6);
+        for _ in 0..400 {
+            write(&mut GivingWay::new(fetches.clone()), &large).await;
+        }
+        let mut tailing = GivingWay::new(fetches);
+        write(&mut tailing, &[0; 2000]).await;
+        let (_, took) = write(&mut tailing, &[0; 2000]).await;
+        assert!(took <= Duration::from_secs(1), "{took:?}");
     }
 }

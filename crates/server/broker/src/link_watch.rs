@@ -36,7 +36,8 @@ pub(crate) async fn watch(node: NodeHandle, uploads: Uplink) {
         carried.note(elapsed, replicated, uploads.rate() + fetches.rate(), look.is_full);
         let is_full = matters && look.is_full;
         if is_full {
-            node.tell(Event::LinkFull { has_shrunk: carried.has_shrunk() });
+            let (carries, has_shrunk) = (carried.all as u64, carried.has_shrunk());
+            node.tell(Event::LinkFull { carries, has_shrunk });
         }
         if is_shedding(&view, node.me) && view.is_full(node.me) {
             // Those partitions pause until all that the shard has is sealed, and their move ends the overload.

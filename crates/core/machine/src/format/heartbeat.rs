@@ -247,7 +247,7 @@ impl Format for BrokerReport {
             hears,
             reaches,
             gathers,
-            has_full_link,
+            full_link,
         } = self;
         let holdings =
             holdings.iter().map(|(log, Holding { remains, unsealed_bytes, former_voters })| {
@@ -280,7 +280,7 @@ impl Format for BrokerReport {
             reached_runs: reaches.to_proto(),
             admin_address: admin.clone(),
             gathered_shards: gathers.to_proto(),
-            has_full_link: *has_full_link,
+            full_link_bytes_per_second: *full_link,
         }
     }
 
@@ -301,7 +301,7 @@ impl Format for BrokerReport {
             reaches: brokers_from_proto(proto.reaches, proto.reached_runs)?,
             admin: proto.admin_address,
             gathers: live(proto.gathered_shards)?,
-            has_full_link: proto.has_full_link,
+            full_link: proto.full_link_bytes_per_second,
         })
     }
 }

@@ -81,7 +81,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         reaches: (0..2).map(BrokerId).collect(),
         admin: Some("b:9142".into()),
         gathers: [weir_types::ShardId(3)].into(),
-        has_full_link: false,
+        full_link: None,
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),
@@ -196,7 +196,7 @@ fn every_message_encodes_as_its_sample_does() {
     archiving.broker.bucket.segment = Some(SegmentEnd { number, through: CatalogVersion(90) });
     check_frame("broker-heartbeat-with-a-segment", Body::Heartbeat(archiving.into()));
     let mut full = heartbeat(BucketStanding::Confirmed);
-    full.broker.has_full_link = true;
+    full.broker.full_link = Some(60_000_000);
     full.leading.values_mut().flat_map(|it| &mut it.traffic).for_each(|it| it.fetched = 27_000);
     check_frame("broker-heartbeat-with-a-full-link", Body::Heartbeat(full.into()));
 }

@@ -33,6 +33,8 @@ pub enum Event {
     Saturated(Option<&'static str>),
     /// Entries for several peers are waiting for this broker's link.
     LinkFull {
+        /// In bytes a second.
+        carries: u64,
         /// It carries clearly less than it used to, so the cause is a fault and not the load.
         has_shrunk: bool,
     },

@@ -45,17 +45,16 @@ pub fn is_full(
     logs: &BTreeMap<LogId, LogReport>,
     broker: BrokerId,
 ) -> bool {
-    if !brokers.get(&broker).is_some_and(|it| it.has_full_link) {
-        return false;
-    }
+    let Some(carries) = brokers.get(&broker).and_then(|it| it.full_link) else { return false };
     let mut loads = BTreeMap::<_, u64>::new();
     for report in logs.values() {
         let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
         *loads.entry(leader).or_default() += traffic.load();
     }
     let mean = loads.values().sum::<u64>() / loads.len().max(1) as u64;
-    // A new leader has yet to measure its load.
-    loads.get(&broker).is_none_or(|load| load + load / 4 >= mean)
+    // No shard counts replays. A new leader has yet to measure its load.
+    let load = loads.get(&broker).map(|&led| led.max(carries / SENDS_OF_A_PRODUCED_BYTE));
+    load.is_none_or(|load| load + load / 4 >= mean)
 }
 
 /// How well a broker keeps up, by the mean wait of its producers.

@@ -209,8 +209,8 @@ pub struct BrokerReport {
     pub reaches: BrokerSet,
     /// The shards that it offers to lead, as their host.
     pub gathers: BTreeSet<ShardId>,
-    /// Its link has lately been full, and carries no less than it used to.
-    pub has_full_link: bool,
+    /// The bytes a second at which its link has lately been full, unless that is less than it used to carry.
+    pub full_link: Option<u64>,
 }
 
 impl LogReport {

@@ -66,7 +66,7 @@ impl Node {
             return;
         }
         self.health.probe(now, &self.copy.catalog, &self.peer_table, &mut self.out);
-        let health = self.health.judge(now, &self.copy.catalog, &self.peer_table);
+        let health = self.health.judge(now, &self.copy.catalog, &self.peer_table, self.out.version);
         health.inform(LogId::Catalog, &mut self.copy.replica);
         self.peer_table.has_news |= health != self.peer_table.health;
         self.peer_table.health = health;

@@ -213,10 +213,10 @@ impl Machine for Node {
                 self.bucket_check.has_segment(end);
             }
             Event::Saturated(what) => self.health.pressure.saturated = what,
-            Event::LinkFull { has_shrunk } => {
+            Event::LinkFull { carries, has_shrunk } => {
                 self.health.pressure.link_is_full();
                 if self.out.version.tells_full_from_sick() {
-                    self.health.note_full_link(now, has_shrunk);
+                    self.health.note_full_link(now, carries, has_shrunk);
                 }
                 self.housekeeping_at = now;
             }

@@ -126,7 +126,7 @@ impl Node {
                 hears,
                 reaches,
                 gathers: self.gatherer.offered.clone(),
-                has_full_link: self.health.has_full_link(now),
+                full_link: self.health.full_link(now),
             },
             incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),

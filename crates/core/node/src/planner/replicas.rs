@@ -109,6 +109,7 @@ impl<'a> Layout<'a> {
             let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
             let best = swaps.filter_map(|(at, out)| {
                 let spare = self.best_spare(&self.logs[at], Some(out))?;
+                let gain = self.gain(&self.logs[at], out, spare)?;
                 let fits =
                     || is_roomy || self.has_room(spare, &self.logs[at], SPREAD_BELOW_FULLNESS);
                 if self.is_doubtful(&self.logs[at], spare) || !fits() {
@@ -116,7 +117,7 @@ impl<'a> Layout<'a> {
                 }
                 // Moving a follower costs no client anything.
                 let follows = self.logs[at].wanted[0] != out;
-                Some((self.gain(&self.logs[at], out, spare)?, follows, at, out, spare))
+                Some((gain, follows, at, out, spare))
             });
             let Some((_, _, at, out, spare)) = best.max() else { return };
             self.replace(at, Some(out), Some(spare));

@@ -22,6 +22,9 @@ const SETTLES_IN: Duration = Duration::from_millis(100);
 /// By then the limit is the rate that was too much.
 const RECOVERS_IN: Duration = Duration::from_secs(2);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(8);
+/// Senders learn of a limit only after a write, which may have filled a socket's buffer. Hundreds of
+/// those would otherwise keep everybody waiting for long after the link has emptied.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// Clones are handles on the same link.
 #[derive(Clone, Debug, Default)]
@@ -63,7 +66,9 @@ impl Uplink {
     pub fn has_sent(&self, bytes: usize) -> Option<Instant> {
         let (now, mut state) = (Instant::now(), self.state());
         state.count(now, bytes);
-        state.book(now, bytes).and(state.next)
+        state.book(now, bytes)?;
+        state.next = state.next.min(Some(now + LONGEST_WAIT));
+        state.next
     }
 
     pub fn lift_limit(&self) {

@@ -63,7 +63,7 @@ impl<'a> Loads<'a> {
         }
         for (broker, load) in &mut brokers {
             // Its consumers wait, so that its producers need not.
-            let has_full_link = view.brokers.get(broker).is_some_and(|it| it.has_full_link);
+            let has_full_link = view.brokers.get(broker).is_some_and(|it| it.full_link.is_some());
             load.strain = if has_full_link { Strain::Behind } else { view.strain(*broker) };
             load.takes_more = fit.contains(broker)
                 && view.health.is_fit_to_lead(*broker)
