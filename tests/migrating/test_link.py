@@ -202,11 +202,6 @@ def test_gaps_of_compaction_that_cost_the_copy_no_deletion_do_not_hold_up_a_prom
     assert b"deleted" not in table_keys(pair.here)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a deleted key lives on"),
-    reason="nothing tells a running link that a gap once held a tombstone",
-)
 def test_a_link_that_was_away_misses_no_tombstone(pair):
     start_a_table(pair)
     pair.copy("table")
@@ -215,6 +210,30 @@ def test_a_link_that_was_away_misses_no_tombstone(pair):
         table = lambda: [it for it in pair.link.status()["partitions"] if it["topic"] == "table"]
         wait_until(lambda: all(it["stopped"] or it["copied"] == it["source_end"] for it in table()), "the link to stop or catch up")
         assert any(it["stopped"] for it in table()) or b"deleted" not in table_keys(pair.here), "a deleted key lives on"
+
+
+def test_a_link_stops_before_the_gap_of_a_missed_tombstone_until_the_key_is_written_again(pair, ports):
+    start_a_table(pair)
+    pair.copy("table")
+    delete_a_key_without_a_trace(pair)
+    metrics = f"127.0.0.1:{next(ports)}"
+    with pair.link.running(f"--metrics={metrics}"):
+        pair.there.write("table", [("other", "value")], partition=1)
+        wait_until(lambda: pair.here.read("table").get(1), "the other partitions to go on")
+        wait_until(lambda: 'weir_link_stopped_partitions{topic="table"} 1' in http(f"http://{metrics}/metrics"), "the link to stop")
+        assert contents(pair.target.bootstrap, "table")[0][1] == 2
+        assert "live on in Weir" in pair.link.why_stopped("table")
+        pair.there.write("table", [("deleted", "again")], partition=0)
+        pair.link.wait_caught_up("table")
+
+
+def test_a_promotion_crosses_the_gap_of_a_missed_tombstone_only_if_that_is_accepted(pair):
+    start_a_table(pair)
+    pair.copy("table")
+    delete_a_key_without_a_trace(pair)
+    assert "--accept-deleted-keys" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+    assert contents(pair.target.bootstrap, "table")[0][1] == 2
+    assert "Topic table was promoted" in pair.link.command("promote", "--quiet-for=0s", "--accept-deleted-keys")
 
 
 def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_it(pair):

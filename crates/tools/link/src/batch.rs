@@ -119,13 +119,20 @@ impl<'a> Batch<'a> {
 
     /// The batch for Weir, if it has a record at every offset and so needs no unpacking.
     pub fn as_it_is(self) -> Option<Bytes> {
-        let Range { start, end } = self.offsets();
-        let is_dense = i64::from(self.count()) == end - start;
-        (is_dense && self.attributes() & DELETE_HORIZON == 0).then(|| {
+        (self.is_dense() && self.attributes() & DELETE_HORIZON == 0).then(|| {
             let mut bytes = self.0.to_vec();
             put(&mut bytes, at::ATTRIBUTES, self.kept_attributes().to_be_bytes());
             finish(bytes)
         })
+    }
+
+    pub fn is_dense(self) -> bool {
+        let Range { start, end } = self.offsets();
+        i64::from(self.count()) == end - start
+    }
+
+    pub fn size(self) -> usize {
+        self.0.len()
     }
 
     /// Some of its records, in a batch that begins at `base`.

@@ -4,6 +4,7 @@
 //! committed records of those offsets.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -144,6 +145,41 @@ impl Fetched {
         Ok((records, next))
     }
 
+    /// Drops the batches from the first that has a gap which may not be crossed, in it or before it. True if there is one.
+    pub fn cut_at_a_gap(
+        &mut self,
+        mut next: i64,
+        may_cross: impl Fn(Range<i64>) -> bool,
+    ) -> Result<bool> {
+        let (mut kept, mut is_cut) = (0, false);
+        for batch in self.judged() {
+            let (batch, is_committed) = batch?;
+            let Range { start, end } = batch.offsets();
+            let mut is_barred_from = |held: Range<i64>| {
+                let gap = next..held.start;
+                next = next.max(held.end);
+                !gap.is_empty() && !may_cross(gap)
+            };
+            // What an aborted batch has lost was aborted too.
+            is_cut = if batch.is_dense() || !(is_committed || batch.is_control()) {
+                is_barred_from(start..end)
+            } else {
+                batch.records()?.iter().any(|it| is_barred_from(it.offset..it.offset + 1))
+                    || is_barred_from(end..end)
+            };
+            // A Weir's marker in the place of compacted records may have a tombstone's offset.
+            if batch.is_control() && !batch.is_a_true_marker() {
+                is_cut |= !may_cross(end - 1..end);
+            }
+            if is_cut {
+                break;
+            }
+            kept += batch.size();
+        }
+        self.records.truncate(kept);
+        Ok(is_cut)
+    }
+
     /// Each batch, and whether it has committed records, by the rule of Kafka's own consumer.
     fn judged(&self) -> impl Iterator<Item = Result<(Batch<'_>, bool)>> {
         let (mut to_come, mut aborting) = (self.aborted.clone(), BTreeSet::new());
@@ -167,7 +203,6 @@ impl Fetched {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::ops::Range;
 
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
@@ -293,6 +328,29 @@ mod tests {
             }
             assert_eq!((end, copied), (log.end, log.committed), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_fetch_is_cut_before_the_first_gap_that_may_not_be_crossed() {
+        let mut log = Log::default();
+        for (offsets, left) in
+            [(0..2, &[0, 1][..]), (4..6, &[4, 5]), (6..10, &[7, 8]), (10..11, &[10])]
+        {
+            let record = |&offset| Record { offset, time: 0, body: vec![1, 1, 0].into() };
+            let records = Vec::from_iter(left.iter().map(record));
+            log.push(
+                offsets.clone(),
+                batch::of_source(offsets, &records, Compression::None, (None, false)),
+            );
+        }
+        let reached = |from, barred| {
+            let mut fetched = log.fetch(from, usize::MAX);
+            let is_cut = fetched.cut_at_a_gap(from, |gap| !gap.contains(&barred)).unwrap();
+            is_cut.then(|| fetched.committed_from(from).unwrap().1)
+        };
+        let barred_at = [1, 2, 3, 6, 7, 9].map(|barred| reached(0, barred));
+        assert_eq!(barred_at, [None, Some(2), Some(2), Some(6), None, Some(6)]);
+        assert_eq!([reached(7, 6), reached(7, 9)], [None, Some(7)]);
     }
 
     #[test]

@@ -7,19 +7,25 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use weir_client::{Client, Partition};
 
+use crate::assurance::Assurance;
 use crate::batch::Record;
 use crate::cluster::{Clusters, Leader};
-use crate::records::{self, Bound, PARTITION_BYTES};
+use crate::copier::Fetched;
+use crate::records::{self, Asked, Bound, PARTITION_BYTES};
 use crate::standing::Stop;
-use crate::survey::{WAIT_MS, layout_of, offsets};
-use crate::topics::{self, Linked};
+use crate::survey::{WAIT_MS, is_lasting, layout_of, offsets};
+use crate::topics::{self, Linked, LinkedTopic};
 
-const COMPARED_AT_ONCE: usize = 8;
+pub const COMPARED_AT_ONCE: usize = 8;
+/// A comparison that fails begins again, so it outlasts an election even where its client would not.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The keys that have a value in the copy, by their digests, each with that value's offset.
 #[derive(Default)]
@@ -33,36 +39,64 @@ pub async fn find(clusters: &Clusters, linked: &Linked) -> Result<BTreeMap<Parti
     let is_compared =
         |it: &Partition| linked[&it.topic].is_compacted && linked[&it.topic].is_current;
     let compared = stream::iter(topics::partitions(linked).filter(is_compared)).map(async |it| {
-        let stop = compare(clusters, &it, linked[&it.topic].may_be_trimmed).await;
-        let stop = stop.with_context(|| format!("the keys of {it} cannot be compared"))?;
+        let stop = compare(clusters, &it, &linked[&it.topic], None).await;
+        let stop = stop.with_context(|| format!("the keys of {it} cannot be compared"))?.err();
         anyhow::Ok(stop.map(|stop| (it, stop)))
     });
     let found: Vec<_> = compared.buffer_unordered(COMPARED_AT_ONCE).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
 }
 
-async fn compare(
-    Clusters { source, weir }: &Clusters,
-    partition: &Partition,
-    may_be_trimmed: bool,
+/// What a link would find that is about to fetch from `next`. It compares only if there is a gap.
+pub async fn find_ahead(
+    clusters: &Clusters,
+    (partition, leader, next): Asked<'_, i64>,
+    topic: &LinkedTopic,
 ) -> Result<Option<Stop>> {
-    let mut keys = LiveKeys::default();
-    read(weir, partition, |it| keys.copied(it)).await.context("in Weir")?;
-    if keys.offsets.is_empty() {
+    if !fetch(&clusters.source, (partition, leader, next)).await?.cut_at_a_gap(next, |_| false)? {
         return Ok(None);
     }
-    read(source, partition, |it| keys.at_source(it)).await.context("at the source")?;
+    Ok(compare(clusters, partition, topic, None).await?.err())
+}
+
+/// The assurance is for the source's offsets from `copied_to` on, or else for none that it has so far.
+pub async fn compare(
+    Clusters { source, weir }: &Clusters,
+    partition: &Partition,
+    topic: &LinkedTopic,
+    copied_to: Option<i64>,
+) -> Result<Result<Assurance, Stop>> {
+    let (began, mut keys, mut tombstones) = (SystemTime::now(), LiveKeys::default(), Vec::new());
+    let copy_end = read(weir, partition, 0, |it| keys.copied(it)).await.context("in Weir")?;
+    let from = copied_to.unwrap_or(i64::MAX);
+    let first_read = if keys.offsets.is_empty() { from } else { 0 };
+    let end = read(source, partition, first_read, |it| {
+        keys.forget(it);
+        tombstones.extend((it.offset >= from && it.is_a_tombstone()).then_some(it.offset));
+    });
+    let end = end.await.context("at the source")?;
+    if !keys.offsets.is_empty() {
+        // A link may have copied a tombstone meanwhile, just before it expired.
+        read(weir, partition, copy_end, |it| keys.forget(it)).await.context("in Weir")?;
+    }
     // What retention or a trim has taken there goes here too, when the link follows it.
-    let start = match may_be_trimmed {
+    let start = match topic.may_be_trimmed {
         true => offset(source, partition, Bound::Start).await.context("at the source")?,
         false => 0,
     };
-    Ok(keys.left_from(start))
+    let assurance = Assurance::of_comparison(from..end, tombstones, began, topic.delete_retention);
+    Ok(keys.left_from(start).map_or(Ok(assurance), Err))
 }
 
-/// Every committed record. It goes on to the newest end, since a record that compaction takes meanwhile has a later one.
-async fn read(client: &Client, partition: &Partition, mut each: impl FnMut(&Record)) -> Result<()> {
-    let (mut next, mut known) = (0, None::<Leader>);
+/// Every committed record from `next` on, and then where it ended. It goes on to the newest end, since a record that
+/// compaction takes meanwhile has a later one.
+async fn read(
+    client: &Client,
+    partition: &Partition,
+    mut next: i64,
+    mut each: impl FnMut(&Record),
+) -> Result<i64> {
+    let (mut known, mut advanced_at) = (None::<Leader>, Instant::now());
     let mut end = offset(client, partition, Bound::StableEnd).await?;
     while next < end {
         let attempt = async |_| {
@@ -79,18 +113,28 @@ async fn read(client: &Client, partition: &Partition, mut each: impl FnMut(&Reco
                         .clone()
                 }
             };
-            let asked = std::iter::once((partition, &leader, next));
-            let mut fetched = records::fetch(client, asked, PARTITION_BYTES, WAIT_MS).await;
-            let fetched = fetched.remove(partition).expect("it was asked")?;
+            let fetched = fetch(client, (partition, &leader, next)).await?;
             let (records, reached) = fetched.committed_from(next)?;
             ensure!(reached > next, "offset {next} was not served");
             records.iter().for_each(&mut each);
             (next, end, known) = (reached, end.max(fetched.stable_end), Some(leader));
             Ok(())
         };
-        client.persist(attempt).await?;
+        match client.persist(attempt).await {
+            Ok(()) => advanced_at = Instant::now(),
+            Err(error) if is_lasting(&error) || advanced_at.elapsed() > PATIENCE => {
+                return Err(error);
+            }
+            Err(_) => sleep(PATIENCE / 300).await,
+        }
     }
-    Ok(())
+    Ok(next)
+}
+
+async fn fetch(client: &Client, asked: Asked<'_, i64>) -> Result<Fetched> {
+    let mut fetched =
+        records::fetch(client, std::iter::once(asked), PARTITION_BYTES, WAIT_MS).await;
+    fetched.remove(asked.0).expect("it was asked")
 }
 
 async fn offset(client: &Client, partition: &Partition, bound: Bound) -> Result<i64> {
@@ -106,8 +150,8 @@ impl LiveKeys {
         }
     }
 
-    /// A tombstone counts too, since it can still be copied.
-    fn at_source(&mut self, record: &Record) {
+    /// For a record that the source has, or had just now. A tombstone counts too, since it can still be copied.
+    fn forget(&mut self, record: &Record) {
         if let Some(key) = self.digest(record) {
             self.offsets.remove(&key);
         }
@@ -136,7 +180,7 @@ mod tests {
         };
         let mut keys = LiveKeys::default();
         copy.iter().for_each(|it| keys.copied(&record(it)));
-        source.iter().for_each(|it| keys.at_source(&record(it)));
+        source.iter().for_each(|it| keys.forget(&record(it)));
         keys.left_from(start)
     }
 

@@ -6,10 +6,11 @@
 //! | subject | modules |
 //! |---|---|
 //! | reaching a cluster | `properties`, `key_stores`, `cluster`, `records` |
-//! | decisions, without I/O | `batch`, `copier`, `standing` |
-//! | copying | `survey`, `lane`, `topics`, `groups`, `rights` |
-//! | the commands | `run`, `metrics`, `status`, `promote`, `differences`, `deleted_keys` |
+//! | decisions, without I/O | `batch`, `copier`, `standing`, `assurance` |
+//! | copying | `survey`, `lane`, `deleted_keys`, `topics`, `groups`, `rights` |
+//! | the commands | `run`, `metrics`, `status`, `promote`, `differences` |
 
+mod assurance;
 mod batch;
 mod cluster;
 mod copier;

@@ -87,13 +87,14 @@ pub async fn promote(
         let accepted = options.accepted_groups.as_ref();
         let check_groups = differences::check_groups(clusters, &linked, &first.groups, accepted);
         if !is_dry_run {
-            catch_up(clusters, &linked, &first.ends, weir.patience).await?;
+            let lane = Lane::new(options.accepts_deleted_keys);
+            catch_up(lane, clusters, &linked, &first.ends, weir.patience).await?;
         }
-        // Until all is copied, another tombstone may expire.
+        // This rests on no clock, unlike the lane's own check.
         if !options.accepts_deleted_keys
             && let Some((partition, why)) = deleted_keys::find(clusters, &linked).await?.pop_first()
         {
-            bail!("{partition}: {why}. To keep those keys, give --accept-deleted-keys");
+            bail!("{partition}: {why}");
         }
         if is_dry_run {
             return check_groups.await;
@@ -215,16 +216,17 @@ fn check_goes_on(PartitionStatus { partition, stopped, .. }: &PartitionStatus) -
 }
 
 /// It copies what is missing itself, so no link need be running.
-async fn catch_up(
-    clusters: &Clusters,
+async fn catch_up<'a>(
+    mut lane: Lane<'a>,
+    clusters: &'a Clusters,
     linked: &Linked,
     ends: &Offsets,
     patience: Duration,
 ) -> Result<()> {
-    let (mut lane, mut least, mut deadline) =
-        (Lane::default(), i64::MAX, Instant::now() + patience);
+    let (mut least, mut deadline) = (i64::MAX, Instant::now() + patience);
     lane.assign(linked, ends.keys().cloned());
     loop {
+        let began = Instant::now();
         lane.round(clusters, linked).await;
         lane.statuses().try_for_each(check_goes_on)?;
         let left = |it: &PartitionStatus| ends[&it.partition] - it.copied.unwrap_or(-1);
@@ -232,6 +234,8 @@ async fn catch_up(
         let total = lane.statuses().map(left).fold(0, i64::saturating_add);
         if total < least {
             (least, deadline) = (total, Instant::now() + patience);
+        } else if lane.is_comparing() {
+            deadline += began.elapsed();
         }
         let why = behind.waiting.as_deref().unwrap_or("the source serves no more of it");
         ensure!(Instant::now() < deadline, "{} does not catch up: {why}", behind.partition);

@@ -2,6 +2,7 @@
 //!
 //! Only bad input at its start ends it. Any later failure is logged once, and tried again.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -112,18 +113,18 @@ async fn copy(
             BuildHasherDefault::<DefaultHasher>::default().hash_one(&it.topic) as usize % lanes;
         (first + it.index as usize) % lanes == number
     };
+    let clusters = OnceCell::new();
     let (mut lane, mut linked, mut posted) = (Lane::default(), Arc::default(), Instant::now());
-    let mut clusters = None;
     news.mark_changed();
     loop {
         if news.has_changed().unwrap_or(false) {
             linked = news.borrow_and_update().clone();
             lane.assign(&linked, topics::partitions(&linked).filter(is_own));
         }
-        match &clusters {
+        match clusters.get() {
             Some(clusters) => lane.round(clusters, &linked).await,
             None => match Clusters::connect(source, weir).await {
-                Ok(connected) => clusters = Some(connected),
+                Ok(connected) => drop(clusters.set(connected)),
                 Err(error) => {
                     tracing::warn!("{error:#}");
                     sleep(CHORES_EVERY).await;

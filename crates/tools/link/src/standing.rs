@@ -41,7 +41,8 @@ pub enum Stop {
     Lost { offsets: Range<i64>, unread_by: String },
     #[error(
         "keys that the source has deleted live on in Weir, since their tombstones expired before they were copied \
-         ({count}, the first at offset {first}); delete Weir's topic, and run the link with --reuse-names"
+         ({count}, the first at offset {first}); delete Weir's topic and run the link with --reuse-names, or keep \
+         those keys with `promote --accept-deleted-keys`"
     )]
     DeletedKeys { count: usize, first: i64 },
 }

@@ -1,14 +1,24 @@
 //! Says how far each linked partition is copied, and what is not. It asks the clusters, and needs no running link.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use serde::Serialize;
+use tokio::time::sleep;
 use weir_client::Partition;
 
 use crate::cluster::{Clusters, Endpoint};
+use crate::records::Outcomes;
 use crate::rights::Rights;
+use crate::standing::Stop;
 use crate::survey::{Surveyed, is_lasting, survey_patiently};
-use crate::topics::{Mode, Selection, Topics};
+use crate::topics::{Linked, Mode, Selection, Topics};
 use crate::{Notes, deleted_keys};
+
+/// Unless it is asked for. It reads a partition whole, and a link that crosses gaps by right has no need of it.
+const COMPARES_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
 pub struct Status {
@@ -43,17 +53,47 @@ pub async fn status(
     topics.sync(&clusters, selection, Mode::Look, &mut notes).await?;
     Rights::default().sync(&clusters, false, &mut notes).await;
     let mut surveyed = survey_patiently(&clusters, &topics.linked).await?;
-    if compares_keys {
-        for (partition, stop) in deleted_keys::find(&clusters, &topics.linked).await? {
-            if let Some(Ok(it)) = surveyed.get_mut(&partition)
-                && it.next.is_ok()
-            {
-                it.next = Err(stop);
-            }
+    let stops = match compares_keys {
+        true => deleted_keys::find(&clusters, &topics.linked).await?,
+        false => stops_at_gaps(&clusters, &topics.linked, &surveyed, &mut notes).await,
+    };
+    for (partition, stop) in stops {
+        if let Some(Ok(it)) = surveyed.get_mut(&partition)
+            && it.next.is_ok()
+        {
+            it.next = Err(stop);
         }
     }
     let partitions = surveyed.into_iter().map(|(partition, it)| PartitionStatus::of(partition, it));
     Ok(Status { partitions: partitions.collect(), open: topics.open, notes })
+}
+
+/// A link stops before a gap in which it has missed a tombstone, so only a partition that is behind can have done so.
+async fn stops_at_gaps(
+    clusters: &Clusters,
+    linked: &Linked,
+    surveyed: &Outcomes<Surveyed>,
+    notes: &mut Notes,
+) -> BTreeMap<Partition, Stop> {
+    let behind = Vec::from_iter(surveyed.iter().filter_map(|(partition, it)| {
+        let it = it.as_ref().ok().filter(|it| !it.weir.is_empty())?;
+        let next = *it.next.as_ref().ok().filter(|&&next| next < it.source.end)?;
+        linked[&partition.topic].is_compacted.then_some((partition, &it.from, next))
+    }));
+    let found = stream::iter(&behind).map(async |&asked| {
+        let stop = deleted_keys::find_ahead(clusters, asked, &linked[&asked.0.topic]).await;
+        Some((asked.0.clone(), stop.ok()?))
+    });
+    let found =
+        found.buffer_unordered(deleted_keys::COMPARED_AT_ONCE).take_until(sleep(COMPARES_FOR));
+    let found = BTreeMap::from_iter(found.collect::<Vec<_>>().await.into_iter().flatten());
+    notes.extend(behind.iter().filter(|it| !found.contains_key(it.0)).map(|it| {
+        format!(
+            "topic {}: its keys could not be compared in a moment; if it does not catch up, see the link's log, or give --compare-keys",
+            it.0.topic
+        )
+    }));
+    found.into_iter().filter_map(|(partition, stop)| Some((partition, stop?))).collect()
 }
 
 impl PartitionStatus {

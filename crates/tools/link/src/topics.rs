@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
@@ -29,6 +30,8 @@ const TOPIC: i8 = 2;
 const SET_ON_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 const TOPICS_A_REQUEST: usize = 200;
+/// Kafka's and Weir's default.
+const DELETE_RETENTION_MS: u64 = 86_400_000;
 
 /// These decide which records a topic keeps and takes, so they are copied also where the source's brokers set them.
 const INHERITED: [&str; 8] = [
@@ -60,6 +63,7 @@ pub struct LinkedTopic {
     pub partitions: usize,
     pub is_compacted: bool,
     pub may_be_trimmed: bool,
+    pub delete_retention: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -230,7 +234,9 @@ impl LinkedTopic {
         let policy = settings.get("cleanup.policy").map_or("delete", String::as_str);
         let (is_compacted, may_be_trimmed) =
             (policy.contains("compact"), policy.contains("delete"));
-        Self { source, id, is_current, partitions, is_compacted, may_be_trimmed }
+        let given = settings.get("delete.retention.ms").map(|it| it.parse().unwrap_or(0));
+        let delete_retention = Duration::from_millis(given.unwrap_or(DELETE_RETENTION_MS));
+        Self { source, id, is_current, partitions, is_compacted, may_be_trimmed, delete_retention }
     }
 }
 
