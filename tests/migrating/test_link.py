@@ -442,14 +442,36 @@ def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster)
     assert pair.has_a_copy()
 
 
+@pytest.mark.parametrize("down", ["source", "target"])
+def test_a_link_waits_for_a_cluster_that_is_down_when_it_starts(pair, down, capfd):
+    pair.write(10)
+    (broker,) = getattr(pair, down).brokers
+    broker.kill()
+    with pair.link.running():
+        wait_until(lambda: "waiting for a cluster that is down" in "".join(capfd.readouterr()), "the link to say so")
+        broker.restart()
+        getattr(pair, down).wait_in_sync()
+        pair.link.wait_caught_up("scans")
+    assert pair.has_a_copy()
+
+
+def test_a_link_refuses_a_bad_login_though_other_brokers_are_down(start_cluster, tmp_path, ports):
+    secrets = subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split()
+    target, down = start_cluster(*secrets, brokers=1, settings=QUICK), f"127.0.0.1:{next(ports)}"
+    (tmp_path / "password").write_text("a crayon")
+    login = [f"--tls-ca={tmp_path}/certificate.pem", f"--password-file={tmp_path}/password"]
+    assert "cannot log in" in Link(down, f"{target.bootstrap},{down}", *login).command("run", succeeds=False)
+    assert "whether it needs --tls-ca" in Link(down, f"{target.bootstrap},{down}").command("run", succeeds=False)
+
+
 def test_bad_input_gets_an_error_that_names_its_cause(pair, ports):
     here, there = f"--bootstrap={pair.target.bootstrap}", f"--from={pair.source.bootstrap}"
     pair.here.create("own")
     for words, cause in [
         (["link", "run", here], "--from HOST:PORT"),
         (["link", "run", here, "--from=kafka"], "in --from"),
-        (["link", "run", here, f"--from=127.0.0.1:{next(ports)}"], "cannot use the source"),
-        (["link", "run", there, f"--bootstrap=127.0.0.1:{next(ports)}"], "cannot use Weir"),
+        (["link", "status", here, f"--from=127.0.0.1:{next(ports)}"], "cannot use the source"),
+        (["link", "status", there, f"--bootstrap=127.0.0.1:{next(ports)}"], "cannot use Weir"),
         (["link", "run", here, f"--from={pair.target.bootstrap}"], "the same cluster"),
         (["link", "run", here, there, "--from-config=absent.properties"], "cannot read absent.properties"),
         (["link", "run", here, there, "--topics=(scans"], "--topics"),

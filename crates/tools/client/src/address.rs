@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use rustls::pki_types::ServerName;
 use weir_input::HostPort;
 
+use crate::Unreached;
+
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
     host: Arc<str>,
@@ -26,7 +28,7 @@ impl Address {
         for entry in list {
             let host = entry.host.as_str();
             let sockets = (host, entry.port).to_socket_addrs();
-            let sockets = sockets.with_context(|| format!("{entry} in --bootstrap"))?;
+            let sockets = sockets.with_context(|| Unreached(format!("{entry} in --bootstrap")))?;
             addresses.extend(sockets.map(|socket| Address { host: host.into(), socket }));
         }
         Ok(addresses)

@@ -7,14 +7,15 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use futures::future::select_ok;
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::Request;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::refusal::is_final;
-use crate::{Address, Connection, Dialer, Partition};
+use crate::refusal::{is_down, is_final};
+use crate::{Address, Connection, Dialer, Partition, Unreached};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// For the brokers, so that their reason arrives before the client has given up.
@@ -155,8 +156,21 @@ impl Client {
             let connection = promptly(&address, self.dialer.connect(&address)).await?;
             anyhow::Ok((address, connection))
         };
-        let dials = (0..).zip(candidates).map(|candidate| Box::pin(dial(candidate)));
-        let ((address, connection), _) = select_ok(dials).await?;
+        let (mut dials, mut failures) =
+            (FuturesUnordered::from_iter((0..).zip(candidates).map(dial)), Vec::new());
+        let (address, connection) = loop {
+            match dials.next().await {
+                Some(Ok(found)) => break found,
+                Some(Err(error)) => failures.push(error),
+                // A broker that refuses the login says more than one that is down.
+                None => {
+                    return Err(failures
+                        .into_iter()
+                        .max_by_key(|it| (is_final(it), !is_down(it)))
+                        .expect("there is a candidate"));
+                }
+            }
+        };
         let known = &mut *self.known.borrow_mut();
         known.idle.insert(address.clone(), connection);
         Ok(known.responsive.insert(address).clone())
@@ -164,5 +178,5 @@ impl Client {
 }
 
 async fn promptly<T>(to: &Address, call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(ANSWER_WITHIN, call).await.map_err(|_| anyhow!("{to} does not answer"))?
+    timeout(ANSWER_WITHIN, call).await.map_err(|_| Unreached(format!("{to} does not answer")))?
 }

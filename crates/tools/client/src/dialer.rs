@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::connection::Socket;
-use crate::{Address, Connection, Login};
+use crate::{Address, Connection, Login, Unreached};
 
 /// How a process connects to its cluster's brokers.
 #[derive(Clone)]
@@ -22,7 +22,7 @@ pub struct Dialer {
 impl Dialer {
     pub async fn connect(&self, address: &Address) -> Result<Connection> {
         let socket = TcpStream::connect(address.socket).await;
-        let socket = socket.with_context(|| format!("connecting to {address}"))?;
+        let socket = socket.with_context(|| Unreached(format!("connecting to {address}")))?;
         socket.set_nodelay(true)?;
         let socket: Box<dyn Socket> = match &self.tls {
             Some(tls) => {

@@ -47,5 +47,5 @@ pub use offsets::{HOLES_TAG, Offsets, Position, Span, holes_in};
 pub use partition::{Partition, by_topic, topic_name};
 pub use producer::{Producer, partition_of_key};
 pub use record::{Record, records_in};
-pub use refusal::{Refusal, check, check_explained, is_final, is_out_of_range};
+pub use refusal::{Refusal, Unreached, check, check_explained, is_down, is_final, is_out_of_range};
 pub use tls::{Trust, trusting};

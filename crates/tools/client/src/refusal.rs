@@ -19,6 +19,11 @@ pub struct Refusal {
 #[error("{0}")]
 pub(crate) struct Final(pub String);
 
+/// No broker was heard at that address, which says nothing about the settings for it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unreached(pub String);
+
 pub fn check(code: i16) -> Result<(), Refusal> {
     check_explained(code, &None)
 }
@@ -39,6 +44,11 @@ pub fn is_final(error: &anyhow::Error) -> bool {
             // A repeat would find its work done, and report success.
             !passes(refusal.code) || refusal.advice.ends_with(NOT_ARCHIVED)
         })
+}
+
+/// Whether the cluster is down, or cannot answer just now. One that hangs up may be refusing the client's settings.
+pub fn is_down(error: &anyhow::Error) -> bool {
+    (error.is::<Unreached>() || error.is::<Refusal>()) && !is_final(error)
 }
 
 pub fn is_out_of_range(error: &anyhow::Error) -> bool {

@@ -8,7 +8,9 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use uuid::Uuid;
-use weir_client::{Address, CURRENT_TAG, Client, Dialer, Partition, topic_name};
+use weir_client::{
+    Address, CURRENT_TAG, Client, Dialer, Partition, Unreached, is_down, topic_name,
+};
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -67,7 +69,8 @@ impl Endpoint {
             let why = renamed.iter().fold(format!("{error:#}"), |it, (a, b)| it.replace(a, b));
             let advice =
                 "check --from, and security.protocol and the ssl settings in --from-config";
-            anyhow!("cannot use the source at {} ({advice}): {why}", self.bootstrap)
+            let said = format!("cannot use the source at {} ({advice}): {why}", self.bootstrap);
+            if is_down(&error) { Unreached(said).into() } else { anyhow!(said) }
         })
     }
 
@@ -79,7 +82,12 @@ impl Endpoint {
 
 impl Clusters {
     pub async fn connect(source: &Endpoint, weir: &Endpoint) -> Result<Self> {
-        let (source, weir) = (source.connect_to_source().await?, weir.connect_to_weir().await?);
+        let (source, weir) = match (source.connect_to_source().await, weir.connect_to_weir().await)
+        {
+            // A source that is down must not hide a bad setting for Weir.
+            (Err(down), Err(error)) if is_down(&down) && !is_down(&error) => return Err(error),
+            (source, weir) => (source?, weir?),
+        };
         let id = async |client| anyhow::Ok(Layout::patiently(client, Some(&[])).await?.cluster_id);
         ensure!(
             id(&source).await? != id(&weir).await?,

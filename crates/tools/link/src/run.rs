@@ -1,6 +1,6 @@
 //! Runs a link until it is stopped: a thread for each lane of partitions, and chores for all that is not records.
 //!
-//! Only bad input at its start ends it. Any later failure is logged once, and tried again.
+//! Only bad input at its start ends it. It waits for a cluster that is down, and any later failure is logged once, and tried again.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use weir_client::Partition;
+use weir_client::{Partition, is_down};
 
 use crate::Notes;
 use crate::cluster::{Clusters, Endpoint};
@@ -49,10 +49,14 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
             listener.with_context(|| format!("cannot listen on {address}; check --metrics"))?,
         ));
     }
-    let clusters = &Clusters::connect(source, weir).await?;
     let (mut topics, mode) =
         (Topics::default(), Mode::Create { reuses_names: options.reuses_names });
-    topics.sync(clusters, selection, mode, &mut Notes::new()).await?;
+    let clusters = &once_both_are_up(async || {
+        let clusters = Clusters::connect(source, weir).await?;
+        topics.sync(&clusters, selection, mode, &mut Notes::new()).await?;
+        Ok(clusters)
+    })
+    .await?;
     tracing::info!("{} topics of {} are linked", topics.linked.len(), source.bootstrap);
 
     let (publisher, linked) = watch::channel(Arc::new(topics.linked.clone()));
@@ -98,6 +102,27 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
             Ok(())
         }) => match never {},
         never = show_progress(&board) => match never {},
+    }
+}
+
+/// A broker hangs up when it stops, but also on a client without TLS or a login. So any failure but that of a
+/// cluster which is down gets one more try.
+async fn once_both_are_up<T>(mut start: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let (mut was_refused, mut logged_at) = (false, None::<Instant>);
+    loop {
+        let error = match start().await {
+            Ok(started) => return Ok(started),
+            Err(error) => error,
+        };
+        let was_refused_before = std::mem::replace(&mut was_refused, !is_down(&error));
+        if was_refused && was_refused_before {
+            return Err(error);
+        }
+        if !was_refused && logged_at.is_none_or(|it| it.elapsed() >= PROGRESS_EVERY) {
+            tracing::warn!("waiting for a cluster that is down: {error:#}");
+            logged_at = Some(Instant::now());
+        }
+        sleep(CHORES_EVERY).await;
     }
 }
 
