@@ -181,7 +181,36 @@ def test_a_light_user_still_writes_at_a_follower_when_a_flood_there_has_filled_t
     flood.purge()
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="it has overtaken"), reason="a known issue")
+def test_only_the_broker_that_a_zone_is_told_of_takes_its_batches_without_a_sequence(start_cluster: Start) -> None:
+    def write(to: Broker, **fields: object) -> int:
+        with wire.Connection(to.kafka, client_id=client_id) as it:
+            return int(it.produce("scans", 0, raw_kafka.batch(raw_kafka.record(b"a scan"), **fields)).error)
+
+    cluster = start_cluster("--racks=3", shards=1, settings=SMALL_LOG)
+    leader, follower = leader_and_follower(cluster)
+    wire.create_topic(cluster.bootstrap, "scans")
+    client_id = f"zone={rack_of(follower)}"
+    wait_until(lambda: write(follower) == 0, "the follower to take it")
+    assert write(leader) == NOT_LEADER
+    producer = any_request.ask(leader.kafka, "InitProducerId", 1, TransactionalId=None)["ProducerId"]
+    assert write(leader, sequence=(producer, 0, 0)) == 0
+    follower.kill()
+    wait_until(lambda: write(leader) == 0, "the leader to take it")
+
+
+def test_a_producer_without_idempotence_goes_on_in_its_zone_while_its_follower_comes_and_goes(start_cluster: Start) -> None:
+    cluster = start_cluster("--racks=3", shards=1, settings=SMALL_LOG)
+    _, follower = leader_and_follower(cluster)
+    topic, errors = Topic(cluster, partitions=1), list[object]()
+    producer = topic.producer(**{"client.id": f"zone={rack_of(follower)}", "enable.idempotence": False})
+    for change in lambda: None, lambda: follower.kill(signal.SIGTERM), follower.restart, cluster.wait_in_sync:
+        change()
+        for _ in range(20):
+            producer.produce("scans", "a scan", on_delivery=lambda error, _: errors.append(error))
+            assert producer.flush(120) == 0
+    assert errors == [None] * 80
+
+
 def test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns(start_cluster: Start) -> None:
     def delay(api: int) -> None:
         if api == raw_kafka.PRODUCE:
@@ -218,3 +247,4 @@ def test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns
         may_pass.set()
         producer.flush(120)
     assert offsets != {"second": 0, "first": 1}, "it has overtaken the first"
+    assert offsets["second"] == 0 and len(offsets) == 2
