@@ -468,8 +468,7 @@ def test_guesses_on_many_connections_are_slowed_down_and_lock_nobody_out(own_clu
         refusals = guessers.map(is_refused, [b"ops", b"admin"] * 300)
         for login in [van, as_admin] * 20:
             own_cluster.logged_in(address, login).close()
-        # Ten a second are answered at once, and the others after 3 s.
-        assert 0 < sum(list(refusals)[::2]) <= 51 + (10 + 20 / 3) * (time.monotonic() - began)
+        assert 0 < sum(list(refusals)[::2]) <= 51 + 10 * (time.monotonic() - began)
 
 
 def is_guess_refused(cluster, user):
@@ -479,18 +478,12 @@ def is_guess_refused(cluster, user):
     return False
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="too many guesses"),
-    reason="each connection gets an answer in 3 s, however many there are",
-)
 def test_more_connections_make_no_more_guesses(own_cluster):
     began = time.monotonic()
     with ThreadPoolExecutor(100) as guessers:
         refused = sum(guessers.map(lambda user: is_guess_refused(own_cluster, user), [b"ops"] * 600))
     seconds = time.monotonic() - began
-    # This is what twenty connections are held to.
-    assert refused <= 51 + (10 + 20 / 3) * seconds, f"too many guesses: {refused} in {seconds:.0f} s"
+    assert 0 < refused <= 51 + 10 * seconds, f"too many guesses: {refused} in {seconds:.0f} s"
 
 
 def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):

@@ -151,12 +151,23 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
     async fn run(&mut self) -> Result<Principal, Closed> {
         let method = self.handshake().await?;
         let token = self.receive_token().await?;
+        let mut began = Instant::now();
         let outcome = match method {
-            Method::Scram(mechanism) => self.scram(mechanism, &token).await?,
+            Method::Scram(mechanism) => {
+                let outcome = self.scram(mechanism, &token).await?;
+                // Its client chooses how long the exchange takes.
+                began = Instant::now();
+                outcome
+            }
             Method::Plain => self.plain(&token).await.map(|identity| (identity, String::new())),
             Method::Bearer => return self.bearer(&token).await,
         };
-        self.security.pace(self.from, &self.user, outcome.is_ok()).await;
+        if !self.security.may_tell(began, self.from, &self.user, outcome.is_ok()).await {
+            // A refusal would end a client whose password is right.
+            return Err(Closed::LoginFailed(
+                "its address has tried too many passwords for its user",
+            ));
+        }
         if let Ok((identity, last_word)) = outcome {
             return self.send_token(&last_word).await.map(|()| identity);
         }

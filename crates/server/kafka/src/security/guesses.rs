@@ -1,6 +1,6 @@
-//! Notices that one address tries too many passwords for one user, on however many connections.
+//! Holds the wrong passwords of one address for one user to a pace, on however many connections.
 //!
-//! Beyond the limit a right password waits as long as a wrong one, or the difference would tell.
+//! They wait in one line. While that is full, a right password fares like a wrong one, or the difference would tell.
 //!
 //! Invariant: nobody's failures hold up another user, another address, or a user at an address from which
 //! it has logged in before. So the limit locks no fleet out for the sake of one van's old password.
@@ -12,7 +12,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const BETWEEN_GUESSES: Duration = Duration::from_millis(100);
+/// So many are answered at once.
 const BURST: u32 = 50;
+/// The last of them waits for 5 s, which is well within the time that clients allow for a login.
+const PLACES_IN_LINE: u32 = 50;
 /// To keep them all at their limit would take over 600,000 logins a second.
 const SLOTS: usize = 1 << 16;
 /// A slot remembers so many of those that have logged in.
@@ -38,21 +41,29 @@ impl Guesses {
         Self { hasher: RandomState::new(), slots: vec![slot; SLOTS] }
     }
 
-    /// Whether the client may learn at once how its attempt went.
-    pub fn may_tell(&mut self, now: Instant, from: IpAddr, user: &str, is_right: bool) -> bool {
+    /// How long the client must wait to learn how its attempt went. `None` if it may not learn that at all.
+    pub fn attempt(
+        &mut self,
+        now: Instant,
+        from: IpAddr,
+        user: &str,
+        is_right: bool,
+    ) -> Option<Duration> {
         let hash = self.hasher.hash_one((network_of(from), user));
         let (slot, digest) = (&mut self.slots[hash as usize % SLOTS], (hash >> 32) as u32 | 1);
+        let owed = slot.paid_at.saturating_duration_since(now) + BETWEEN_GUESSES;
         if let Some(place) = slot.known.iter().position(|&it| it == digest) {
             slot.known[..=place].rotate_right(1);
-        } else if slot.paid_at >= now + BETWEEN_GUESSES * BURST {
-            return false;
+        } else if owed > BETWEEN_GUESSES * (BURST + PLACES_IN_LINE) {
+            return None;
         } else if is_right {
             slot.known.rotate_right(1);
             slot.known[0] = digest;
         } else {
-            slot.paid_at = slot.paid_at.max(now) + BETWEEN_GUESSES;
+            slot.paid_at = now + owed;
+            return Some(owed.saturating_sub(BETWEEN_GUESSES * BURST));
         }
-        true
+        Some(Duration::ZERO)
     }
 }
 
@@ -68,19 +79,34 @@ fn network_of(address: IpAddr) -> IpAddr {
 mod tests {
     use super::*;
 
+    const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
+
     #[test]
     fn a_guesser_is_held_to_its_pace_and_holds_up_nobody_else() {
         let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
         let mut guesses = Guesses::new(now);
-        assert!(guesses.may_tell(now, here, "van", true));
-        let mut told =
-            |at, user| (0..1000).filter(|_| guesses.may_tell(at, here, user, false)).count();
+        assert_eq!(guesses.attempt(now, here, "van", true), AT_ONCE);
+        let mut waits = |at, user| {
+            let waits = (0..1000).filter_map(|_| guesses.attempt(at, here, user, false));
+            Vec::from_iter(waits.map(|it| it.as_millis() / 100))
+        };
         let later = now + Duration::from_secs(1);
-        assert_eq!([told(now, "ops"), told(later, "ops"), told(later, "van")], [50, 10, 1000]);
-        assert!(!guesses.may_tell(later, here, "ops", true));
-        assert!(guesses.may_tell(later, here, "van", true));
+        assert_eq!(waits(now, "ops"), Vec::from_iter([0; 50].into_iter().chain(1..=50)));
+        assert_eq!(waits(later, "ops"), Vec::from_iter(41..=50));
+        assert_eq!(waits(later, "van"), [0; 1000]);
+        let mut is_let_in = |from, user| guesses.attempt(later, from, user, true) == AT_ONCE;
+        assert!(is_let_in(here, "van"));
         // Any one of them may share the guesser's slot.
-        assert!(["a", "b", "c"].iter().any(|user| guesses.may_tell(later, here, user, true)));
-        assert!((1..4).any(|it| guesses.may_tell(later, [10, 0, 0, it].into(), "ops", true)));
+        assert!(["a", "b", "c"].iter().any(|user| is_let_in(here, user)));
+        assert!((1..4).any(|it| is_let_in([10, 0, 0, it].into(), "ops")));
+        assert_eq!(guesses.attempt(later, here, "ops", true), None);
+    }
+
+    #[test]
+    fn a_fleet_behind_one_address_logs_in_at_once_though_some_vans_have_an_old_password() {
+        let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
+        let mut guesses = Guesses::new(now);
+        assert!((0..99).all(|_| guesses.attempt(now, here, "van", false).is_some()));
+        assert!((0..3000).all(|van| guesses.attempt(now, here, "van", van % 10 < 9) == AT_ONCE));
     }
 }

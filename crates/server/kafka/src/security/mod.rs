@@ -28,7 +28,7 @@ use crate::security::guesses::Guesses;
 const HASHES_AT_ONCE: usize = 2;
 /// About 6 MB. Beyond that they are all forgotten, and each costs one hash again.
 const MOST_REMEMBERED_PASSWORDS: usize = 100_000;
-/// Well within the time that clients allow for a login. KafkaJS ends if one is broken off.
+/// From the start of an attempt that learns nothing, so that the time to judge it tells nothing either.
 const AFTER_TOO_MANY_GUESSES: Duration = Duration::from_secs(3);
 
 /// Shared by all of a broker's threads.
@@ -91,12 +91,22 @@ impl Security {
         self.newer_rules.with_newest(catalog, |it| self.gate.claim_plain(it, user))
     }
 
-    /// Waits until a client may learn that its password is right, or wrong.
-    pub(crate) async fn pace(&self, from: IpAddr, user: &str, is_right: bool) {
+    /// Waits until a client may learn that its password is right, or wrong. False if it may not.
+    pub(crate) async fn may_tell(
+        &self,
+        began: Instant,
+        from: IpAddr,
+        user: &str,
+        is_right: bool,
+    ) -> bool {
         let guesses = || self.guesses.lock().expect("a panic ends the process");
-        if !guesses().may_tell(Instant::now(), from, user, is_right) {
-            tokio::time::sleep(AFTER_TOO_MANY_GUESSES).await;
+        let wait = guesses().attempt(Instant::now(), from, user, is_right);
+        match wait {
+            Some(Duration::ZERO) => {}
+            Some(wait) => tokio::time::sleep(wait).await,
+            None => tokio::time::sleep_until(began + AFTER_TOO_MANY_GUESSES).await,
         }
+        wait.is_some()
     }
 
     /// For the admin port: whether this is the password of a user who may describe the cluster.
@@ -108,9 +118,10 @@ impl Security {
         from: IpAddr,
     ) -> bool {
         let (identity, verifiers) = self.claim_plain(catalog, user);
+        let began = Instant::now();
         let is_right = self.check(verifiers, password.into()).await.is_ok();
-        self.pace(from, user, is_right).await;
-        is_right
+        self.may_tell(began, from, user, is_right).await
+            && is_right
             && Pass::new(identity, from, catalog.incarnation(), self.newer_rules.clone()).allows(
                 catalog,
                 Operation::Describe,
