@@ -12,6 +12,7 @@ from beside import heavy_user, light_users, send_for
 from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.restores import lose_every_disk_and_restore
+from kits.single_links import SMALL, between, catalog_leader, relays_between, within
 from stock import CLIENTS, KAFKA_GO, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, SARAMA
 from test_transactions import SETTINGS, TRANSACTIONAL_BATCH, RawProducer
 from topic import Topic, check_read_once, records_of, tool
@@ -112,6 +113,24 @@ def test_quotas_survive_a_restore(start_cluster):
     cluster.wait_sealed()
     lose_every_disk_and_restore(cluster)
     assert listed(cluster) == [{"entity": {"user": "backfill"}, "rates": {"producer_byte_rate": 1e6}}]
+
+
+@pytest.mark.parametrize("ways", [1, 2])
+def test_what_is_used_at_one_end_of_a_cut_link_is_owed_at_the_other(start_cluster, ports, ways):
+    def told_to_wait(broker, size):
+        data = [{"Name": "scans", "PartitionData": [{"Records": raw_kafka.batch(raw_kafka.record(bytes(size)))}]}]
+        return wire.ask(broker.kafka, "Produce", 9, TransactionalId=None, Acks=-1, TimeoutMs=2000, TopicData=data)["ThrottleTimeMs"]
+
+    cluster = start_cluster(shards=1, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        wire.create_topic(cluster.brokers[0].kafka, "scans")
+        quota(cluster, "set --for-each-user producer_byte_rate=10000")
+        third = catalog_leader(cluster)
+        one, other = [it for it in cluster.brokers if it is not third]
+        with network.cut(between(one, [other])[:ways]):
+            wait_until(lambda: "does not reach" in json.dumps(third.status()), "the cut to show")
+            assert told_to_wait(one, 290_000) > 20_000
+            assert within(10, lambda: told_to_wait(other, 1000) > 10_000)
 
 
 @pytest.mark.xfail(

@@ -46,6 +46,7 @@ pub use node::Node;
 pub use router::{RequestKey, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
+pub use weir_machine::interface::message::Relayed;
 pub use weir_machine::interface::message::{Body, Proposal};
 pub use weir_machine::interface::query::WORK_IN_A_TURN;
 pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;

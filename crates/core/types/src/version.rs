@@ -134,6 +134,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a report on quotas may go round a cut link.
+    pub fn relays_quota_use(self) -> bool {
+        self >= Self::SEVENTH
+    }
+
     /// Whether a follower may stand in for its leader, for the clients in its zone.
     pub fn has_proxies(self) -> bool {
         self >= Self::SEVENTH

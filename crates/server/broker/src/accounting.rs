@@ -2,7 +2,7 @@
 
 use tokio::sync::mpsc;
 use weir_kafka::Accounts;
-use weir_node::{Body, PeerMessage};
+use weir_node::{Body, PeerMessage, Relayed};
 
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, QuotaReport};
@@ -30,10 +30,20 @@ async fn settle(accounts: &Accounts, node: &NodeHandle, links: &Links) {
         let view = node.view();
         // There is nothing to report without a quota, and no quota before cluster version 5.
         let used = accounts.settle(view.catalog.client_quotas());
-        let peers = view.catalog.brokers().keys().filter(|&&id| id != node.me && view.is_up(id));
-        for &peer in peers.filter(|_| !used.is_empty()) {
+        let (me, version) = (node.me, view.version_heard_of());
+        let reported = weir_node::Links(&view.brokers);
+        for &to in view.catalog.brokers().keys().filter(|&&it| it != me && !used.is_empty()) {
             let body = Body::QuotaUse(used.clone());
-            links.send(peer, PeerMessage { version: view.version_heard_of(), body });
+            // Each end of a cut link would otherwise give the whole rate.
+            let goes_round = version.relays_quota_use() && !reported.reaches(me, to);
+            match goes_round.then(|| reported.detour(node.clock.now(), me, to)).flatten() {
+                Some(third) => {
+                    let body = Body::Relayed(Relayed { from: me, to, body: Box::new(body) });
+                    links.send(third, PeerMessage { version, body });
+                }
+                None if view.is_up(to) => links.send(to, PeerMessage { version, body }),
+                None => {}
+            }
         }
     }
 }

@@ -115,6 +115,7 @@ fn relayed_from_proto(proto::Relayed { from, to, body }: proto::Relayed) -> Deco
         Some(RelayedKind::BoundsRequest(request)) => ask_ends(request)?,
         Some(RelayedKind::BoundsResponse(response)) => Body::Ends(live(response)?),
         Some(RelayedKind::Transactions(notes)) => Body::Transactions(live(notes)?),
+        Some(RelayedKind::QuotaUse(it)) => quota_use(it)?,
         None => return Ok(Body::Unread),
     };
     Ok(Body::Relayed(Relayed { from: live(from)?, to: live(to)?, body: Box::new(body) }))
@@ -126,6 +127,7 @@ fn relayed_to_proto(Relayed { from, to, body }: &Relayed) -> proto::Relayed {
         Kind::BoundsRequest(request) => RelayedKind::BoundsRequest(request),
         Kind::BoundsResponse(response) => RelayedKind::BoundsResponse(response),
         Kind::Transactions(notes) => RelayedKind::Transactions(notes),
+        Kind::QuotaUse(it) => RelayedKind::QuotaUse(it),
         _ => unreachable!("nothing else is relayed"),
     };
     proto::Relayed { from: from.to_proto(), to: to.to_proto(), body: Some(body) }

@@ -205,7 +205,10 @@ fn every_message_encodes_as_its_sample_does() {
 fn a_report_on_quotas_keeps_its_encoding() {
     let (kind, name) = (weir_catalog::QuotaKind::ConsumerByteRate, |it: &str| Some(it.to_owned()));
     let key = weir_catalog::QuotaKey { kind, user: name("ops"), client_id: name("van") };
-    check_frame("quota-use", Body::QuotaUse(vec![(key, 1e6)]));
+    let body = Body::QuotaUse(vec![(key, 1e6)]);
+    check_frame("quota-use", body.clone());
+    let (from, to, body) = (BrokerId(1), BrokerId(2), Box::new(body));
+    check_frame("relayed-quota-use", Body::Relayed(Relayed { from, to, body }));
 }
 
 /// A frame whose head has a field that this build does not know, after whatever it does know.

@@ -80,7 +80,7 @@ impl PeerMessage {
     }
 }
 
-/// A proposal, or what two shards say to each other, on its way through a third broker.
+/// A proposal, a report on quotas, or what two shards say to each other, on its way through a third broker.
 #[derive(Clone, Debug)]
 pub struct Relayed {
     pub from: BrokerId,

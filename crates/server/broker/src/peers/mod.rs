@@ -35,7 +35,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
-use weir_node::{Body, Envelope, Event, PeerMessage, View};
+use weir_node::{Body, Envelope, Event, PeerMessage, Relayed, View};
 use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion};
 
 pub(crate) use self::link::Links;
@@ -355,6 +355,12 @@ async fn receive(
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
         match message.map_err(io::Error::other)? {
             PeerMessage { body: Body::QuotaUse(report), .. } => {
+                drop(quota_reports.try_send(report))
+            }
+            PeerMessage { body: Body::Relayed(Relayed { to, body, .. }), .. }
+                if to == node.me && matches!(*body, Body::QuotaUse(_)) =>
+            {
+                let Body::QuotaUse(report) = *body else { unreachable!("it has just matched") };
                 drop(quota_reports.try_send(report))
             }
             message => node.post(Envelope::message(from, message)),
