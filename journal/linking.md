@@ -46,10 +46,10 @@ The link lowers an offset only if it saw the fall or the group is reading at the
 | A transactional partition nearly always ends with a marker, and any two markers counted as the same. So a truncation went unseen. | A gap's marker had the source's time already, and that is now compared. |
 | When a copy was deleted and made anew under a running link, its idle partitions still counted as copied. | A lane keeps the id of Weir's topic. |
 | ACLs and quotas outlived their end at the source. | A link follows what it sees change, and the promotion refuses over any other allowance. |
-| A tombstone that the source drops while no link runs is missed. | The promotion compares the keys of both partitions, and refuses. |
+| A tombstone that the source drops while no link runs is missed. | The promotion compares the keys of both partitions, and refuses. A running link [stops before the gap](bugs/a-tombstone-that-a-link-missed.md). |
 
 A link could stop at a gap of compaction that is older than `delete.retention.ms`, but it would then stop whenever it is restarted during a first copy. That needs the time of linking, for which the setting has no room.
-Records' times are also their producers' to choose. Comparing keys needs no clock and no state, but it reads both partitions whole, so a running link does not do it. Its speed has not been measured.
+Records' times are also their producers' to choose. Comparing keys needs no clock and no state, but it reads both partitions whole, so a running link does it only where it must. Its speed has not been measured.
 Always lowering a group to the source's offset would need no flag, but a group that reads the copy on Weir and is down for a moment would then repeat records.
 Making Weir's ACLs equal to the source's would take away those that the operator gave. So both ask the operator.
 A team may shut its producers out of the source with ACLs, and a link copies that. So a link that has no linked topic left stops copying rights.

@@ -74,3 +74,10 @@ A quota is for a user, a client id or a pair of them, and either part may be the
 the user's own quotas come first, then the default user's, and then those for client ids alone. A default gives that rate to each user or client id. A client that has not logged in is the user `ANONYMOUS`.
 
 A quota takes effect at once, and survives a restore. For fair shares on a secured cluster, a client that has not logged in counts as `ANONYMOUS/` and its id.
+
+## Across a cut link
+
+Two brokers that did not hear each other each gave the whole rate, and up to 1.7 times the quota was seen.
+One cure is to charge a silent peer at its last rate. It was not built, because a silent peer is usually dead. Its clients then move, and would be charged twice just after a failover.
+From cluster version 7 a report goes through a third broker that reaches both, as other messages do. That is exact, and costs nothing while the links are whole.
+It does not help a broker that reaches nobody, but that one can store no write. `test_what_is_used_at_one_end_of_a_cut_link_is_owed_at_the_other` shows it.

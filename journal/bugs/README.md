@@ -612,3 +612,5 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Overlapping writes hid a failure, and damage on a single broker](two-flaws-of-overlapping-writes.md).
 - [Overload caused elections](overload-and-elections.md).
 - [Bringing clients back from a silent machine](a-silent-machine.md).
+- [A link copied past a tombstone that had expired](a-tombstone-that-a-link-missed.md).
+- [Two brokers took one producer's batches](two-brokers-took-one-producers-batches.md).
