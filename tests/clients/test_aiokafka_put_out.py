@@ -174,14 +174,6 @@ def test_a_member_whose_session_ran_out_skips_nothing_of_a_new_topic(topic, inst
         check_nothing_is_skipped(topic)
 
 
-def test_at_version_6_a_member_whose_session_ran_out_stores_no_old_position(start_cluster):
-    cluster = start_cluster(brokers=1, settings=SETTINGS | {"tuning.newest_version": "6"})
-    with Topic(cluster.bootstrap).create() as topic, reader(topic, BRIEF, listens=True) as consumer:
-        outlast_its_session(topic, consumer)
-        topic.wait_for_members(1)
-        assert not topic.committed(), "the old topic's position was stored"
-
-
 def test_a_member_whose_session_ran_out_goes_on_in_a_new_topic_with_fewer_partitions(topic):
     """Its last commit names partitions that are gone. As an outsider it would repeat that for ever."""
     with reader(topic, BRIEF) as consumer:
@@ -197,34 +189,40 @@ def test_a_member_whose_session_ran_out_goes_on_in_a_new_topic_with_fewer_partit
         assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == first_offset_of(topic)
 
 
+def commit_until_it_is_taken(topic, consumer):
+    outlast_its_session(topic, consumer)
+    deadline = time.monotonic() + 60
+    while run(consumer, "commit()") == "refused":
+        assert time.monotonic() < deadline, "it is refused for good"
+
+
 def test_aiokafka_that_keeps_committing_as_it_rejoins_skips_nothing_of_a_new_topic(topic):
     with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
-        outlast_its_session(topic, consumer)
-        deadline = time.monotonic() + 60
-        while run(consumer, "commit()") == "refused":
-            assert time.monotonic() < deadline, "it is refused for good"
+        commit_until_it_is_taken(topic, consumer)
         check_nothing_is_skipped(topic)
         # It goes on in the new topic, from the start.
         assert run(consumer, "first_offset()") == first_offset_of(topic)
         wait_until(lambda: run(consumer, "commit()") == "taken", "its commit")
 
 
+@contextlib.contextmanager
 def commit_behind_its_sync(topic, mishap):
     with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
         run(consumer, f"commit_behind_the_next_sync({mishap!r})")
         outlast_its_session(topic, consumer)
         assert run(consumer, "outcome_behind()") in ("taken", "refused")
-        check_nothing_is_skipped(topic, but=mishap == "waits")
+        yield
 
 
 @pytest.mark.parametrize("mishap", [pytest.param(None, id="no mishap"), "reconnects", "asks", "waits"])
 def test_a_commit_that_overlaps_a_rejoin_skips_nothing_of_a_new_topic(topic, mishap):
-    commit_behind_its_sync(topic, mishap)
+    with commit_behind_its_sync(topic, mishap):
+        check_nothing_is_skipped(topic, but=mishap == "waits")
 
 
 @contextlib.contextmanager
-def unaware_of_a_new_topic(start_cluster):
-    cluster = start_cluster(shards=1, settings=SETTINGS)
+def unaware_of_a_new_topic(start_cluster, cluster_settings=SETTINGS):
+    cluster = start_cluster(shards=1, settings=cluster_settings)
     cluster.wait_in_sync()
     # Only its commit can tell it what has happened.
     settings = {"enable_auto_commit": False, "session_timeout_ms": 200_000, "heartbeat_interval_ms": 60_000}
@@ -291,3 +289,48 @@ def test_a_member_that_left_for_being_idle_skips_nothing_of_a_new_topic(topic):
         replace_with_a_longer_one(topic)
         run(consumer, "commit()")
         check_nothing_is_skipped(topic)
+
+
+# --- At cluster version 6 a new topic begins at 0, so its group must get no old position at all.
+
+AT_VERSION_6 = SETTINGS | {"tuning.newest_version": "6"}
+
+
+@pytest.fixture
+def topic_at_version_6(start_cluster):
+    with Topic(start_cluster(brokers=1, settings=AT_VERSION_6).bootstrap).create() as topic:
+        yield topic
+
+
+def check_no_position_is_stored(topic):
+    assert not topic.committed(), "the old topic's position was stored"
+
+
+@pytest.mark.parametrize("instance", [None, "till"])
+def test_at_version_6_a_member_whose_session_ran_out_stores_no_old_position(topic_at_version_6, instance):
+    topic = topic_at_version_6
+    with reader(topic, BRIEF | {"group_instance_id": instance}, listens=True) as consumer:
+        outlast_its_session(topic, consumer)
+        topic.wait_for_members(1)
+        check_no_position_is_stored(topic)
+
+
+def test_at_version_6_aiokafka_that_keeps_committing_as_it_rejoins_stores_no_old_position(topic_at_version_6):
+    topic = topic_at_version_6
+    with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
+        commit_until_it_is_taken(topic, consumer)
+        check_no_position_is_stored(topic)
+        assert run(consumer, "first_offset()") == "0"
+
+
+def test_at_version_6_a_commit_that_overlaps_a_rejoin_stores_no_old_position(topic_at_version_6):
+    with commit_behind_its_sync(topic_at_version_6, None):
+        check_no_position_is_stored(topic_at_version_6)
+
+
+def test_at_version_6_aiokafka_that_the_last_coordinator_put_out_stores_no_old_position(start_cluster):
+    with unaware_of_a_new_topic(start_cluster, AT_VERSION_6) as (cluster, topic, consumer):
+        assert run(consumer, "commit()") == "refused"
+        kill_the_coordinator(cluster)
+        run(consumer, "commit()")
+        check_no_position_is_stored(topic)

@@ -94,6 +94,15 @@ def assert_nothing_is_lost(cluster, topic):
     assert sum(map(len, topic.read().values())) == topic.count()
 
 
+def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_single, tmp_path):
+    """The bucket has also lost what the growth sealed, so those records cannot be read."""
+    cluster, _, topic = fork(start_single, tmp_path, "forgets the growth")
+    assert_it_stops_and_is_replaced(cluster)
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
+    wait_until(lambda: "the bucket lacks this cluster's archive" in troubles_of(cluster.brokers[1]), "the status to say so")
+    assert topic.bounds(0) == (0, topic.count())
+
+
 def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_single, tmp_path):
     cluster, cluster_id, topic = fork(start_single, tmp_path, "is down")
     spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)

@@ -170,9 +170,10 @@ def test_a_restore_keeps_a_transaction_whose_records_and_commit_are_all_in_the_b
     assert read(cluster) == ["credit", "debit", "next"]
 
 
-def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster):
+@pytest.mark.parametrize("version", [6, 7])
+def test_a_member_that_lives_through_a_restore_commits_nothing_past_the_lost_output(start_cluster, version):
     """Even though the operator wrongly says that it has been stopped."""
-    cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
+    cluster = start_cluster(f"--set=tuning.newest_version={version}", brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":
         wire.create_topic(cluster.bootstrap, topic)
     settings = {"bootstrap.servers": cluster.bootstrap, "group.id": "copiers", "session.timeout.ms": 300_000}
@@ -334,8 +335,10 @@ def replicas_beside_the_catalog(status):
 
 
 @pytest.mark.parametrize("beside_an_id", [False, True])
-def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster, beside_an_id):
-    cluster = start_cluster(brokers=6, shards=6, settings=ON | {"log.capacity": "128MiB", "seal.interval": "300ms"})
+@pytest.mark.parametrize("version", [6, 7])
+def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_that_loses_nothing(start_cluster, beside_an_id, version):
+    settings = ON | {"log.capacity": "128MiB", "seal.interval": "300ms"}
+    cluster = start_cluster(f"--set=tuning.newest_version={version}", brokers=6, shards=6, settings=settings)
     cluster.wait_in_sync()
     status = cluster.status()
     sound = replicas_beside_the_catalog(status)
@@ -376,7 +379,8 @@ def test_a_copier_that_drops_its_poll_when_fenced_skips_nothing_after_a_revival_
         replace_disks(*[it for it in cluster.brokers if it.id not in sound][1:])
         said = wait_until(revived, "the revival")
         cluster.wait_in_sync()
-        run_the_printed_command(said)  # Wrongly, since the copier runs on.
+        if version > 6:
+            run_the_printed_command(said)  # Wrongly, since the copier runs on.
         copy_one(producer)
         order("third")
         wait_until(lambda: copy_one(begin(cluster, "copier")) == b"third", "the last copy")

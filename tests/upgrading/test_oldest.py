@@ -107,6 +107,27 @@ def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_doe
 
 
 @needs_previous
+def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_changes_nothing(start_cluster):
+    """The bucket still has a history that it can read, and that lacks the latest records."""
+    cluster = start_cluster(binary=PREVIOUS, brokers=1, shards=1, settings=QUICK_SEALS)
+    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+    topic.write(10)
+    cluster.wait_sealed()
+    older_clusters.roll(cluster, WEIR)
+    older_clusters.finish(cluster, 7)
+    topic.write(10)
+    wait_until(lambda: cluster.verify()["records"] == 20, "the seal")
+    broker.kill()
+    broker.wipe()
+
+    objects, restore = set(cluster.bucket.dir.rglob("*")), ["restore", "--accept-data-loss", "--brokers=1"]
+    for command in ["verify"], [*restore, "--original"], [*restore, "--skip-missing", "--era=1"]:
+        old = subprocess.run([PREVIOUS, *command, f"--config={cluster.dir}/broker-0.toml"], capture_output=True, text=True)
+        assert old.returncode != 0 and "use a newer one" in old.stdout + old.stderr, old
+    assert set(cluster.bucket.dir.rglob("*")) == objects, "the previous release has changed the bucket"
+
+
+@needs_previous
 def test_the_fixtures_of_the_previous_release_have_not_changed():
     changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", COMMIT, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""

@@ -367,6 +367,13 @@ mod tests {
     }
 
     #[test]
+    fn a_growth_is_still_one_after_the_upgrade_and_a_restart() {
+        let mut catalog = grown(ClusterVersion::OLDEST);
+        catalog.upgrade(ClusterVersion::NEWEST, catalog.version).unwrap();
+        assert!(Catalog::decode(&catalog.encode()).unwrap().began_by_growing());
+    }
+
+    #[test]
     fn only_a_disaster_puts_in_doubt_whether_a_users_rights_have_changed() {
         let mut catalog = grown(ClusterVersion::OLDEST);
         let deleted_at = catalog.version();

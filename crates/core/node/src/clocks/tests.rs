@@ -240,6 +240,10 @@ fn a_time_that_is_in_doubt_is_not_handed_to_the_next_process() {
     let mut it = Broker::new(true);
     it.read(0, -DAY, silent);
     assert_eq!(it.clocks.time().reached_here, None);
+
+    let mut it = Broker::resumed();
+    it.read(0, -DAY, silent);
+    assert_eq!(it.clocks.time().reached_here, Some(time(0)), "the last process's time is");
 }
 
 #[test]

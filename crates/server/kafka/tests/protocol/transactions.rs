@@ -113,6 +113,20 @@ async fn transactions_and_kip_890_are_advertised_only_by_a_broker_that_offers_th
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn no_transaction_reaches_a_shard_through_a_broker_that_has_them_off() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let found = client.call(&FindCoordinatorRequest::default().with_key_type(1), 3).await;
+    assert!(found.error_message.unwrap().contains("transactions are off"));
+    assert_eq!(client.call(&init(), 5).await.error_code, 53);
+    assert_eq!(client.call(&end(0), 5).await.error_code, 53);
+    assert_eq!(client.call(&commit(), 5).await.topics[0].partitions[0].error_code, 53);
+    let produced = client.call(&write(&[("scans", 0, record(3, 0))]), 12).await;
+    assert_eq!(produced.responses[0].partition_responses[0].error_code, 87);
+    assert!(fake.asked.borrow().is_empty());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_produce_names_its_transactor_and_takes_only_that_ones_batches() {
     let fake = Fake::by_hand();
     let mut client = client(&fake);
