@@ -5,6 +5,7 @@ happened before, and what must come of it. The sections run in the order of thei
 One that has no method runs last, on weir-0.
 """
 
+import inspect
 import json
 import os
 import re
@@ -57,6 +58,9 @@ def commands_by_section():
 
 class Operator:
     """Has a method for each section, which takes that section's commands."""
+
+    # Its other methods.
+    HELPERS = "__init__ wait_for write all_is_well check_records wait_sealed add_machine settled_status another_section".split()
 
     def __init__(self, site):
         self.site, self.brokers = site, {}
@@ -251,11 +255,11 @@ class Operator:
 
 def test_the_guide_can_be_followed_from_its_first_command_to_its_last(tmp_path):
     sections = commands_by_section()
-    assert {"install", "a_restore", "an_upgrade"} <= set(sections)
+    methods = [name for name, it in vars(Operator).items() if inspect.isfunction(it) and name not in Operator.HELPERS]
+    assert [it for it in methods if it not in sections] == [], "a section was renamed, and would lose its checks"
     with Site(tmp_path) as site:
         operator = Operator(site)
-        known = [title for title in vars(Operator) if title in sections]
-        for title in known + [title for title in sections if title not in known]:
+        for title in methods + [title for title in sections if title not in methods]:
             print("==>", title)
             getattr(operator, title, operator.another_section)(*sections[title])
         operator.all_is_well()
