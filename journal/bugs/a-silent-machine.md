@@ -37,7 +37,10 @@ Nine plain producers each sent 9,000 records a second through a freeze: four on 
 That was so on loopback with a plain close too, so the half close rests on reasoning. Even with `retries=0`, librdkafka sent the refused batch again.
 
 **The silent leader's own partitions can be reordered, without idempotence.** That showed in 1 of 240 runs on two crowded cores, and in none of 60 on free ones. In both its partitions, the newest records came before those that had been waiting at the frozen broker.
-One Metadata tells librdkafka both of the successor and that the old broker is gone, and it seems to act on the first before it takes back the old broker's requests. We did not trace that inside the client.
+When a partition changes brokers, librdkafka waits for its requests at the old one only if it is idempotent (`RD_KAFKA_OP_PARTITION_JOIN` in `rdkafka_broker.c`). Otherwise it sends the next records at once.
+Its own mock cluster shows that without Weir. With a request held at the old leader, 2.16 reordered in 4 of 26 runs where Metadata named a successor and still listed the old broker. It reordered in none of 26 where the same Metadata left that broker out, and in none of 52 with idempotence.
+Weir's Metadata is of the first kind for about a second: in three freezes it named the successor after 0.3 to 0.4 s, and left the frozen broker out after 1.4 to 1.5 s. So the likeliest cause is a Metadata from that second, though the run that failed was not traced.
+Our first guess was wrong: the client drops a broker that Metadata leaves out before it reads the leaders.
 Left alone, it would have waited for 60 s. Neither librdkafka nor Weir promises a plain producer its order through a retry, so the help stays.
 
 **Not built: REBOOTSTRAP_REQUIRED (KIP-1102).** By its source, Java 4 closes every connection at that error in Metadata, and so would leave the silent broker. But it then knows only its bootstrap addresses.
