@@ -62,15 +62,33 @@ These are single runs, on a machine whose calm p99 was about 100 ms.
 | `scripts/full-links thrice`, before | There was no election, and the cluster took 93 to 115 MB/s. |
 | the same, after | There was no election, and it took 98 to 137 MB/s. |
 
+## Replays
+
+Fetches give way at the socket, so it does not matter whether their bytes came from the log or the bucket. A review found that a connection learns of a limit only after a write, and that each such write was booked in full.
+So 400 writes of 1 MB under a limit of 10 MB/s booked the link for 40 s, though the limit lasts 8. A turn is now at most a second away, which lets each connection write 64 KiB a second whatever the limit.
+
+Each build ran `scripts/full-links replays --lasts 16` three times in turn, at a load average of 120 to 170 on 32 cores. The calm p99 was 16 to 70 ms.
+
+| build | ack p99, ms | elections | the least that the cluster took of 35 MB/s |
+|---|---|---|---|
+| 987be365 | 9,191; 1,467; 7,352 | 0; 2; 3 | 9; 24; 9 |
+| fetches give way | 528; 277; 424 | 0; 0; 0 | 33; 33; 34 |
+
+So producers keep their rate, but still wait several times as long. The replays pay for it: in the first pair they read 80 MB/s, against 264, which leaves much of the links unused.
+Consumers at the tail get no more than any replay does, and fell 14 s behind with either build.
+
+On three healthy brokers that took `workloads/even.toml` at scale 3, a produce cost 194, 206 and 249 µs of processor time, against 205, 212 and 223 at 987be365. That machine was too crowded to show a difference of under a tenth.
+
 ## What it meets
 
-- **An upgrade.** The three new fields are sent only at cluster version 7. Until then no broker counts as full, so the old excuse is gone and the new one is not yet there.
+- **An upgrade.** The three new fields are sent only at cluster version 7. Until then the old guess from the rates applies (`node/version_6.rs`), and fetches do not give way. The first build dropped that guess at once, and was reverted for it.
 - **A move, and a slow bucket.** Fetches stay at their floor only while the link has been full in the last 4 s, so a move that waits for the bucket does not hold them.
-- **A replay.** Cold reads give way like any fetch, but are not counted as load, since they do not follow a shard's partitions for long.
+- **A replay.** Cold reads give way like any fetch, but the balancer does not count them as load, since they do not follow a shard's partitions for long. They do count in what a full link carries, or a light leader whose link they had filled would pass for faulty.
 
 ## What is left
 
 - A link's own queue fills before any socket's does. So the hot partition's neighbours wait for that queue, which was 20 ms here, until they have left.
+- Consumers at the tail do not go before replays, and the limit on fetches leaves part of the link unused.
 - A round moves 23 partitions of a shard. A shard with thousands is protected by fetches giving way, and not by moves.
 - A link that has lost a fifth of its speed or less passes for full. Its consumers then lag, and no broker is named.
 - A stall that is spent in the queue for a processor, as under a container's limit, is still found only by probes.

@@ -230,4 +230,4 @@ That gains nothing with SCRAM, or where every client has a user of its own. The 
 **Replays on a full link: not cured.** We had their fetches take turns, at a rate that falls with each sign of a full link, as uploads do. Responses were cut to 1 MiB in turn, and to 64 KiB for a fetch that found none within its wait.
 On the machines nothing changed, and a bare round trip still took 244 ms at p99. We did not find out whether the sign was ever given, since it needs unsent bytes in two peers' sockets.
 Two faults are known. Over a third of the bytes were served from the log and not the bucket, and those took no turns. And in simulated time the rate settled at two fifths of what the link could spare, which fails the trial's own test.
-It is in the history, with its revert. A next attempt should pace every reader that is far behind, and go by the peers' round trips. Until then only quotas and `cold.bandwidth` bound a replay's share of a link.
+It is in the history, with its revert. A next attempt should pace every reader that is far behind, and go by the peers' round trips. [A later one](full-or-sick.md#replays) paces every reader, by the same sign.
