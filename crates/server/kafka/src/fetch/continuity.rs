@@ -8,18 +8,14 @@
 use weir_catalog::Catalog;
 use weir_types::batches;
 
-use super::{Part, Served};
-use crate::Backend;
+use super::Served;
 use crate::call::Call;
 
 /// A mismatch is a bug in the broker. The partition is then as if its records were not ready.
-pub(super) fn withhold_mismatches<B: Backend>(call: &Call<B>, parts: &mut [Part]) {
-    let view = call.view();
-    for served in parts.iter_mut().flat_map(|part| &mut part.outcome) {
-        if !is_continuous(served, &view.catalog) {
-            served.records.clear();
-            call.wire.meters.tally().withheld_a_mismatch();
-        }
+pub(super) fn withhold_a_mismatch<B>(call: &Call<B>, catalog: &Catalog, served: &mut Served) {
+    if !is_continuous(served, catalog) {
+        served.records.clear();
+        call.wire.meters.tally().withheld_a_mismatch();
     }
 }
 

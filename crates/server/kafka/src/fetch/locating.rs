@@ -33,32 +33,27 @@ pub(super) fn locate<B: Backend>(call: &Call<B>, view: &View, positions: &mut [P
     }
 }
 
-/// Takes back what its user has lost the right to read while the fetch waited, or what has lost its name.
-pub(super) fn locate_again<B: Backend>(
-    call: &Call<B>,
-    judged_on: CatalogVersion,
-    parts: &mut [Part],
-) {
-    let view = call.view();
+/// Whether names or rights may have changed while the fetch waited.
+pub(super) fn is_outdated<B>(call: &Call<B>, view: &View, judged_on: CatalogVersion) -> bool {
     // The archive's rules change no version, so neither this fetch nor its session may have met them.
     let has_newer_rules =
         call.client.pass.as_ref().is_some_and(|pass| {
             pass.revocations_known_through(&view.catalog) > view.catalog.version()
         });
-    if view.catalog.version() == judged_on && !has_newer_rules {
-        return;
-    }
-    for part in parts {
-        let Ok(served) = &part.outcome else { continue };
-        let code = match call.topic_by_key(&view, Operation::Read, &part.topic).topic {
-            Ok(Some(topic)) if topic.id == served.asked.partition.topic => continue,
-            // Its client looks the name up anew.
-            Ok(Some(_)) => Code::NotLeaderOrFollower,
-            Ok(None) => Code::UnknownTopicOrPartition,
-            Err(code) => code,
-        };
-        part.outcome = Err(unless_in_doubt(&view, code));
-    }
+    view.catalog.version() != judged_on || has_newer_rules
+}
+
+/// Takes back what its user has lost the right to read, or what has lost its name.
+pub(super) fn locate_again<B: Backend>(call: &Call<B>, view: &View, part: &mut Part) {
+    let Ok(served) = &part.outcome else { return };
+    let code = match call.topic_by_key(view, Operation::Read, &part.topic).topic {
+        Ok(Some(topic)) if topic.id == served.asked.partition.topic => return,
+        // Its client looks the name up anew.
+        Ok(Some(_)) => Code::NotLeaderOrFollower,
+        Ok(None) => Code::UnknownTopicOrPartition,
+        Err(code) => code,
+    };
+    part.outcome = Err(unless_in_doubt(view, code));
 }
 
 /// Leaves out a partition that is named again: the node's work grows with the square of repeats.

@@ -1,14 +1,17 @@
 //! Fetch: the node serves the tail, the cold reader the rest, and a session spares both ends from
 //! repeating what has not changed. A consumer that names its rack may be sent to another replica.
 //!
-//! `gather` collects the records, and `unready` says what a client hears of those that came too late.
+//! `policy` says what may be done for the client, `gather` collects the records, and `finish` makes each
+//! partition ready to leave.
 
 mod committed;
 mod continuity;
+mod finish;
 mod gather;
 mod locating;
 mod memory;
 mod passed_over;
+mod policy;
 mod portions;
 mod racks;
 mod response;
@@ -19,21 +22,17 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_catalog::QuotaKind;
 use weir_node::{Fetch, FetchPace, FetchPartition};
-use weir_types::timing;
 
 pub use racks::{BytesByRack, ReaderRack};
 
-use self::unready::IfUnready;
+use self::policy::Policy;
+use crate::accounts::Account;
 use crate::call::Call;
 use crate::fetcher::{Part, Positions, Quiet, Served, Session};
 use crate::quirks::reconnecting;
 use crate::response::{Response, hold_until_sent};
 use crate::{Backend, Closed};
 
-/// A consumer that is back sooner loses little by a short response.
-const LEAST_SLOW_ABSENCE: Duration = Duration::from_millis(100);
-/// One that is back sooner may care for latency, so it is not held beyond its own wait.
-const LEAST_LONG_ABSENCE: Duration = Duration::from_secs(2);
 /// A response of this size is worth a round of heartbeats of its own.
 const LEAST_LIMITED: usize = 32 << 10;
 /// A smaller response holds up nobody, and is not worth a move to another thread.
@@ -42,41 +41,11 @@ const LEAST_REPLAYED_BYTES: usize = 64 << 10;
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
     let held_since = account.has_quotas().then(Instant::now);
-    let heartbeat = call.client.member.awaited_coordinators.until_a_heartbeat();
-    let place = &call.client.fetcher.place_in_line;
-    let reconnecting = || reconnecting::recognise(call.client.profile.get(), &call.frame);
-    let has_turn =
-        account.wait_for_turn_to_fetch(call.wire.thread, place, reconnecting, heartbeat).await;
+    let has_turn = wait_for_turn(call, &account).await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
-    let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
-    // A client may allow its fetch little more than that, so a quota's hold is part of it.
-    let max_wait = held_since.map_or(max_wait, |since| max_wait.saturating_sub(began - since));
-    let room = call.account.for_response().min(call.client.account().largest_fetch());
-    let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
-    let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());
-    let reader_rack = ReaderRack::of(&view, me, rack.as_deref());
-    let is_in_this_zone = call.client.is_in_this_zone(call.wire);
-    let profile = call.client.profile.get();
-    let stays_at_the_leader =
-        profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
-    let withholds_aborted = profile.may_show_aborted_records(call.version(), request.session_epoch);
-    let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
-    let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
-    let fills_until = began + patience(call.client.fetcher.answered.get(), began, max_wait);
-    let mut limits = Limits {
-        min_bytes: request.min_bytes.min(max_bytes),
-        max_bytes,
-        deadline,
-        held_until: fills_until.max(deadline + if_unready.hold()),
-        fills_until,
-        may_follow: (reader_rack == ReaderRack::Same || is_in_this_zone)
-            && view.may_serve_as_follower(me),
-        takes_it_for_the_leader: is_in_this_zone,
-        committed_only: request.committed_only,
-        pace: FetchPace::default(),
-    };
-
+    let view = call.view();
+    let mut policy = Policy::of(call, &view, &mut request, held_since, began);
     let (mut session, user) = (call.client.fetcher.session.take(), || call.client.user());
     let continues = match call.wire.sessions.update(&mut session, &request, user) {
         Ok(continues) => continues,
@@ -90,7 +59,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         return Ok(response);
     }
     let (mut named, mut none_quiet);
-    let positions = match session.as_mut().filter(|_| continues) {
+    let mut positions = match session.as_mut().filter(|_| continues) {
         Some(session) => session.positions(&view, |some| locating::locate(call, &view, some)),
         None => {
             named = request.positions();
@@ -104,86 +73,89 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let judged_on = view.catalog.version();
     drop(request);
     // Boxed, or every fetch would carry room for their state.
-    if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
-        && !stays_at_the_leader
-    {
-        Box::pin(racks::send_to_followers(call, positions.all, rack)).await;
-        let sent = positions.all.iter_mut().enumerate().filter(|(_, it)| it.redirect.is_some());
-        sent.for_each(|(place, position)| positions.quiet.activate(place, position));
+    if let Some(rack) = policy.rack.as_deref().filter(|_| policy.sends_to_followers) {
+        Box::pin(racks::send_to_followers(call, &mut positions, rack)).await;
     }
     positions.quiet.subscribe(&view, positions.all);
     drop(view);
-    let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
+    let (crowd, fetcher) = (&call.wire.config.crowd, &call.client.fetcher);
     let (pace, in_crowd) =
-        crowd.join(call.client.account().key, positions.all.len(), is_busy.get());
-    let is_at_its_limit = &call.client.fetcher.is_at_its_limit;
-    if !is_at_its_limit.get() {
-        limits.pace = pace;
+        crowd.join(call.client.account().key, positions.all.len(), fetcher.is_busy.get());
+    if !fetcher.is_at_its_limit.get() {
+        policy.limits.pace = pace;
     }
     let mut cold_copies = None;
-    let mut parts = gather::gather(call, positions, limits, &mut cold_copies).await;
+    let mut parts = gather::gather(call, positions, policy.limits, &mut cold_copies).await;
     drop(in_crowd);
-    for compacted in
-        parts.iter_mut().flat_map(|it| &mut it.outcome).filter(|it| !it.gaps.is_empty())
-    {
-        compacted.reach(call.view().catalog.history().compacted_end(compacted.asked.partition));
+    reach_compacted_ends(call, &mut parts);
+    if policy.limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
+        Box::pin(committed::complete(call, &mut parts, policy.limits)).await;
     }
-    if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
-        Box::pin(committed::complete(call, &mut parts, limits)).await;
-    }
-    locating::locate_again(call, judged_on, &mut parts);
-    continuity::withhold_mismatches(call, &mut parts);
-    let (taken, took) = (record_bytes(&parts), began.elapsed());
-    let cold_bytes: usize = served(&parts).map(|it| it.cold_bytes).sum();
-    let is_from_the_tail = taken > 0 && cold_bytes == 0;
-    let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
-    let goes_on = || !is_from_the_tail && served(&parts).any(Served::is_behind);
-    call.client.fetcher.is_replaying.update(|was| is_bulk || (was && goes_on()));
-    is_busy.set(is_from_the_tail && took <= crowd.busy_within());
-    is_at_its_limit.set(taken >= LEAST_LIMITED && served(&parts).any(is_limited));
-    call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
-    if limits.may_follow {
-        racks::refuse_the_long_unserved(call, &mut parts, began);
-    }
-    if_unready.apply(&mut parts, limits, taken);
-    if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
-        Box::pin(racks::send_back(call, &mut parts, deadline)).await;
-    }
-    // Clients that stop at the oldest version may not know markers. kafka-python 2.0 shows one as a record.
-    if call.version() > 4 && !profile.may_mistake_a_lone_marker(call.version()) {
-        parts.iter_mut().for_each(Part::lead_out_of_a_hole);
-    }
-    if withholds_aborted {
-        parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(committed::withhold_aborted);
-    }
-    call.wire
-        .config
-        .bytes_by_rack
-        .add(if is_in_this_zone { ReaderRack::Same } else { reader_rack }, taken);
-    let usage = response::count(&parts, took, &mut call.wire.meters.tally());
-    call.client.account().count(call.wire.thread, usage);
-    call.client.account().charge(QuotaKind::ConsumerByteRate, || taken as f64);
 
-    session.iter_mut().for_each(|it| it.omit_unchanged(&mut parts, continues));
-    let session_id = session.as_ref().map_or(0, Session::id);
-    call.client.fetcher.session.replace(session);
-    parts.retain(|part| !part.is_left_out);
-    call.client.fetcher.answered.set(Some(Instant::now()));
-    let mut response = response::write(call, session_id, &parts);
+    let (taken, took) = (finish::check(call, judged_on, &mut parts), began.elapsed());
+    note_habits(call, &parts, taken, took);
+    fetcher.backlog.borrow_mut().read_ahead(call, &parts, policy.limits, taken, began);
+    if finish::word(call, &policy, &mut parts, taken, began) {
+        Box::pin(racks::pause_without_a_leader(policy.limits.deadline)).await;
+    }
+    count(call, &policy, &parts, taken, took);
+    let mut response = respond(call, session, continues, parts);
     if let Some(held) = cold_copies.filter(|it| it.num_permits() > 0) {
         hold_until_sent(&mut response, held);
     }
     Ok(response)
 }
 
-/// How long a fetch that has its `min_bytes` may wait for the other records that exist.
-///
-/// Kafka fills every response, and a consumer that fetches rarely keeps up only by that. A wait in proportion to
-/// its absence slows it by a fifth at most, even while the bucket is down.
-fn patience(last_answered: Option<Instant>, now: Instant, max_wait: Duration) -> Duration {
-    let absence = last_answered.map(|at| now - at).filter(|&it| it >= LEAST_SLOW_ABSENCE);
-    let most = |absence| if absence < LEAST_LONG_ABSENCE { max_wait } else { unready::HOLD };
-    absence.map_or(Duration::ZERO, |it| (it / 4).min(most(it)))
+/// Returns false if the fetch is to be answered without records, since its user is over its quota.
+fn wait_for_turn<'a, B>(call: &'a Call<B>, account: &'a Account) -> impl Future<Output = bool> {
+    let heartbeat = call.client.member.awaited_coordinators.until_a_heartbeat();
+    let place = &call.client.fetcher.place_in_line;
+    let reconnecting = || reconnecting::recognise(call.client.profile.get(), &call.frame);
+    account.wait_for_turn_to_fetch(call.wire.thread, place, reconnecting, heartbeat)
+}
+
+/// It comes before the search for aborts, which goes by these ends.
+fn reach_compacted_ends<B: Backend>(call: &Call<B>, parts: &mut [Part]) {
+    for compacted in
+        parts.iter_mut().flat_map(|it| &mut it.outcome).filter(|it| !it.gaps.is_empty())
+    {
+        compacted.reach(call.view().catalog.history().compacted_end(compacted.asked.partition));
+    }
+}
+
+/// Notes what kind of reader this is, which decides the pace and the thread of its next fetch.
+fn note_habits<B>(call: &Call<B>, parts: &[Part], taken: usize, took: Duration) {
+    let fetcher = &call.client.fetcher;
+    let cold_bytes: usize = served(parts).map(|it| it.cold_bytes).sum();
+    let is_from_the_tail = taken > 0 && cold_bytes == 0;
+    let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
+    let goes_on = || !is_from_the_tail && served(parts).any(Served::is_behind);
+    fetcher.is_replaying.update(|was| is_bulk || (was && goes_on()));
+    fetcher.is_busy.set(is_from_the_tail && took <= call.wire.config.crowd.busy_within());
+    fetcher.is_at_its_limit.set(taken >= LEAST_LIMITED && served(parts).any(is_limited));
+}
+
+/// For the operator, and against its user's quota.
+fn count<B>(call: &Call<B>, policy: &Policy, parts: &[Part], taken: usize, took: Duration) {
+    call.wire.config.bytes_by_rack.add(policy.counts_as, taken);
+    let usage = response::count(parts, took, &mut call.wire.meters.tally());
+    call.client.account().count(call.wire.thread, usage);
+    call.client.account().charge(QuotaKind::ConsumerByteRate, || taken as f64);
+}
+
+/// Writes what is news to the client, and gives its connection the session back.
+fn respond<B: Backend>(
+    call: &Call<B>,
+    mut session: Option<Session>,
+    continues: bool,
+    mut parts: Vec<Part>,
+) -> Response {
+    session.iter_mut().for_each(|it| it.omit_unchanged(&mut parts, continues));
+    let session_id = session.as_ref().map_or(0, Session::id);
+    call.client.fetcher.session.replace(session);
+    parts.retain(|part| !part.is_left_out);
+    call.client.fetcher.answered.set(Some(Instant::now()));
+    response::write(call, session_id, &parts)
 }
 
 /// A consumer gets at most its limit of a partition in each fetch. Once it takes half of that from the tail, it keeps

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 use weir_node::{Lookup, View};
-use weir_types::{BrokerId, PartitionId, ShardId};
+use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::{Part, served};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
-use crate::fetcher::Position;
+use crate::fetcher::Positions;
 use crate::leaders::listed_replicas;
 use crate::names::locate_at;
 
@@ -65,12 +65,12 @@ impl BytesByRack {
 /// that is out of them stays here, since only a leader says so.
 pub(super) async fn send_to_followers<B: Backend>(
     call: &Call<'_, B>,
-    positions: &mut [Position],
+    positions: &mut Positions<'_>,
     rack: &str,
 ) {
     let (view, now) = (call.view(), Instant::now());
     let mut leaving = Vec::new();
-    for position in positions {
+    for position in positions.all.iter_mut() {
         let Ok((partition, offset)) = position.located else { continue };
         if let Some(follower) = follower_for(call, &view, partition, rack)
             && !call.client.fetcher.redirects.borrow_mut().should_stay(now, partition, offset)
@@ -92,53 +92,48 @@ pub(super) async fn send_to_followers<B: Backend>(
             redirects.note(now, partition, offset);
         }
     }
+    let sent = positions.all.iter_mut().enumerate().filter(|(_, it)| it.redirect.is_some());
+    sent.for_each(|(place, position)| positions.quiet.activate(place, position));
 }
 
-/// Refuses the parts that wait for the bucket at a follower, once one has done so for too long, over however
-/// many fetches. The trouble may be this broker's alone.
-pub(super) fn refuse_the_long_unserved<B: Backend>(
-    call: &Call<B>,
-    parts: &mut [Part],
-    began: Instant,
-) {
-    let unserved = |part: &Part| {
-        let it = part.outcome.as_ref().ok().filter(|it| it.is_cold && it.records.is_empty())?;
-        leader_elsewhere(call, it.asked.partition).map(|_| (it.asked.partition, it.asked.offset))
-    };
+/// Where the part stands, if it waits for the bucket at a follower.
+pub(super) fn unserved<B: Backend>(call: &Call<B>, part: &Part) -> Option<(PartitionId, Offset)> {
+    let it = part.outcome.as_ref().ok().filter(|it| it.is_cold && it.records.is_empty())?;
+    leader_elsewhere(call, it.asked.partition).map(|_| (it.asked.partition, it.asked.offset))
+}
+
+/// Whether one part has been [`unserved`] for too long, over however many fetches. The trouble may be this
+/// broker's alone.
+pub(super) fn is_long_unserved<B: Backend>(call: &Call<B>, parts: &[Part], began: Instant) -> bool {
     // If the bucket has served one, the others only lack room or time.
     let has_failed = served(parts).all(|it| it.cold_bytes == 0 || it.records.is_empty());
-    let waiting = || parts.iter().filter_map(unserved).filter(|_| has_failed);
+    let waiting = || parts.iter().filter_map(|it| unserved(call, it)).filter(|_| has_failed);
     let watched = &call.client.fetcher.unserved;
     let still = watched.get().filter(|&(id, offset, _)| waiting().any(|it| it == (id, offset)));
     watched.set(still.or_else(|| waiting().next().map(|(id, offset)| (id, offset, began))));
-    if watched.get().is_some_and(|(.., since)| since.elapsed() >= LONGEST_WAIT_AT_A_FOLLOWER) {
-        let refused = parts.iter_mut().filter(|part| unserved(part).is_some());
-        refused.for_each(|part| part.outcome = Err(Code::NotLeaderOrFollower));
-    }
+    watched.get().is_some_and(|(.., since)| since.elapsed() >= LONGEST_WAIT_AT_A_FOLLOWER)
 }
 
-/// Names another replica for each part that was refused here for not being the leader.
+/// Names another replica, if the part was refused here for not being the leader. Returns whether that is a guess.
 ///
 /// The error alone sends Java, librdkafka and sarama back to the leader. franz-go would only fetch
 /// metadata, find the same leader in it, and stay for half an hour.
-pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], by: Instant) {
-    let is_refused = |part: &&mut Part| matches!(part.outcome, Err(Code::NotLeaderOrFollower));
-    let mut is_a_guess = false;
-    for part in parts.iter_mut().filter(is_refused) {
-        let view = call.view();
-        // If the epoch has moved on, the hint of the new leader serves the client better.
-        let current =
-            locate_at(&view, part.topic.find(&view), part.wanted.index, part.wanted.epoch);
-        let Some(shard) = current.ok().and_then(|it| view.catalog.shard_of(it)) else { continue };
-        if !leads(call, &view, shard) {
-            let leader = view.leader(shard).map(|leader| leader.broker);
-            is_a_guess |= leader.is_none();
-            part.preferred = leader.or_else(|| next_replica(&view, shard, call.wire.config.me));
-        }
+pub(super) fn send_back<B: Backend>(call: &Call<B>, part: &mut Part) -> bool {
+    if !matches!(part.outcome, Err(Code::NotLeaderOrFollower)) {
+        return false;
     }
-    if is_a_guess && parts.iter().all(|part| part.records().is_empty()) {
-        sleep_until(by.min(Instant::now() + PAUSE_WITHOUT_A_LEADER)).await;
-    }
+    let view = call.view();
+    // If the epoch has moved on, the hint of the new leader serves the client better.
+    let current = locate_at(&view, part.topic.find(&view), part.wanted.index, part.wanted.epoch);
+    let shard = current.ok().and_then(|it| view.catalog.shard_of(it));
+    let Some(shard) = shard.filter(|&it| !leads(call, &view, it)) else { return false };
+    let leader = view.leader(shard).map(|leader| leader.broker);
+    part.preferred = leader.or_else(|| next_replica(&view, shard, call.wire.config.me));
+    leader.is_none()
+}
+
+pub(super) async fn pause_without_a_leader(by: Instant) {
+    sleep_until(by.min(Instant::now() + PAUSE_WITHOUT_A_LEADER)).await;
 }
 
 /// `None` if this broker leads the partition, or knows no leader.

@@ -45,14 +45,13 @@ impl IfUnready {
         if self == Self::LeaveOut { Duration::ZERO } else { HOLD }
     }
 
-    pub fn apply(self, parts: &mut [Part], limits: Limits, taken: usize) {
-        for part in parts.iter_mut().filter(|part| !part.needs_action()) {
-            if part.outcome.as_ref().is_ok_and(|served| limits.passes_over(served, taken)) {
-                match self {
-                    Self::LeaveOut | Self::HoldThenLeaveOut => part.is_left_out = true,
-                    Self::HoldThenRefuse if taken == 0 => part.outcome = Err(codes::UNREADY),
-                    Self::HoldThenRefuse => {}
-                }
+    pub fn apply(self, part: &mut Part, limits: &Limits, taken: usize) {
+        let is_passed_over = |served| limits.passes_over(served, taken);
+        if !part.needs_action() && part.outcome.as_ref().is_ok_and(is_passed_over) {
+            match self {
+                Self::LeaveOut | Self::HoldThenLeaveOut => part.is_left_out = true,
+                Self::HoldThenRefuse if taken == 0 => part.outcome = Err(codes::UNREADY),
+                Self::HoldThenRefuse => {}
             }
         }
     }
