@@ -157,29 +157,8 @@ impl ShardRevival {
     pub fn poll(&mut self, turn: &mut Turn, log: LogId, replica: Option<&mut ShardReplica>) {
         let LogId::Shard(id, incarnation) = log else { return };
         let recorded = turn.catalog.recorded_end(id);
-        // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
-        // `Revive`, and may prove more of the log to be committed.
-        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
-        let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
-        // The log itself may have changed too, under a leader that came and went, or by a repair.
         let log_end = replica.as_ref().and_then(|replica| replica.raft.remains().last);
-        let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
-        if (is_outdated || has_changed) && !self.is_busy() {
-            *self = Self { known: recorded, ..Self::default() };
-        }
-        if let Step::Record(_, seal) = &self.step
-            && recorded >= seal.range.to
-        {
-            self.try_at = turn.now;
-        }
-        let closure = turn.catalog.shards().get(&id).and_then(|info| info.closed);
-        let closed_at = closure
-            .filter(|it| it.by == turn.config.me && turn.view.own.given_up.are_closures_durable)
-            .map(|it| it.at);
-        if std::mem::replace(&mut self.seals.closed_at, closed_at).is_none() && closed_at.is_some()
-        {
-            self.try_at = turn.now;
-        }
+        self.take_in_changes(turn, id, log_end);
         if turn.now < self.try_at {
             return;
         }
@@ -189,28 +168,7 @@ impl ShardRevival {
             return self.propose(turn, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
-            Step::Begin
-                if replica.as_ref().is_some_and(|it| it.headers_show_another_log(turn.catalog)) =>
-            {
-                self.fail(turn.now, &DOES_NOT_CONTINUE);
-                Step::Begin
-            }
-            // The entries after the damage can be kept, once that has been downloaded.
-            Step::Begin
-                if replica
-                    .as_ref()
-                    .filter(|it| !it.raft.damage().is_empty())
-                    .is_some_and(|it| it.checkpoint_in_the_bucket(turn.catalog).is_some()) =>
-            {
-                self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());
-                Step::Begin
-            }
-            Step::Begin => {
-                self.log_end = log_end;
-                let rest = replica.and_then(|replica| rest_of(turn, replica));
-                self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
-                rest.map_or(Step::Revive, Step::Read)
-            }
+            Step::Begin => self.begin(turn, replica, log_end),
             // A log that lacks the last recorded entry is behind it, or was replaced from there on.
             Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
             Step::Read(rest) => {
@@ -242,18 +200,7 @@ impl ShardRevival {
             }
             Step::Upload(rest, range) => {
                 let replica = replica.expect("a revival begins again when its replica goes");
-                let span = LogSpan {
-                    from: rest.from,
-                    to: range.to,
-                    log_digest: range.log_digest,
-                    ..LogSpan::default()
-                };
-                let contents = UploadContents {
-                    runs: range.runs(|topic| turn.catalog.retention_class(topic)).into(),
-                    checkpoint: range.after.clone(),
-                    ..UploadContents::default()
-                };
-                replica.uploader.start(turn, UploadOwner::Revival, span, contents);
+                start_upload(turn, replica, rest.from, &range);
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
@@ -267,6 +214,55 @@ impl ShardRevival {
             }
             busy @ (Step::Reading(_) | Step::Uploading(..)) => busy,
         };
+    }
+
+    /// Begins again if its work is outdated, and ends its pause if what it waited for has come.
+    fn take_in_changes(&mut self, turn: &Turn, id: ShardId, log_end: Option<Position>) {
+        let recorded = turn.catalog.recorded_end(id);
+        // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
+        // `Revive`, and may prove more of the log to be committed.
+        let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
+        let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
+        // The log itself may have changed too, under a leader that came and went, or by a repair.
+        let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
+        if (is_outdated || has_changed) && !self.is_busy() {
+            *self = Self { known: recorded, ..Self::default() };
+        }
+        if let Step::Record(_, seal) = &self.step
+            && recorded >= seal.range.to
+        {
+            self.try_at = turn.now;
+        }
+        let closure = turn.catalog.shards().get(&id).and_then(|info| info.closed);
+        let closed_at = closure
+            .filter(|it| it.by == turn.config.me && turn.view.own.given_up.are_closures_durable)
+            .map(|it| it.at);
+        if std::mem::replace(&mut self.seals.closed_at, closed_at).is_none() && closed_at.is_some()
+        {
+            self.try_at = turn.now;
+        }
+    }
+
+    fn begin(
+        &mut self,
+        turn: &mut Turn,
+        replica: Option<&mut ShardReplica>,
+        log_end: Option<Position>,
+    ) -> Step {
+        if replica.as_ref().is_some_and(|it| it.headers_show_another_log(turn.catalog)) {
+            self.fail(turn.now, &DOES_NOT_CONTINUE);
+            return Step::Begin;
+        }
+        // The entries after the damage can be kept, once that has been downloaded.
+        let damaged = replica.as_ref().filter(|it| !it.raft.damage().is_empty());
+        if damaged.is_some_and(|it| it.checkpoint_in_the_bucket(turn.catalog).is_some()) {
+            self.failure = Some(WAITS_FOR_A_CHECKPOINT.into());
+            return Step::Begin;
+        }
+        self.log_end = log_end;
+        let rest = replica.and_then(|replica| rest_of(turn, replica));
+        self.known = rest.as_ref().map_or(self.recorded, |rest| rest.committed.max(self.recorded));
+        rest.map_or(Step::Revive, Step::Read)
     }
 
     pub fn read(&mut self, now: Moment, range: Result<Salvaged, ReadBackError>) {
@@ -329,4 +325,14 @@ impl ShardRevival {
         self.try_at = now + TRY_AGAIN_AFTER;
         self.failure = Some(error.to_string());
     }
+}
+
+fn start_upload(turn: &mut Turn, replica: &mut ShardReplica, from: LogIndex, range: &Salvaged) {
+    let span = LogSpan { from, to: range.to, log_digest: range.log_digest, ..LogSpan::default() };
+    let contents = UploadContents {
+        runs: range.runs(|topic| turn.catalog.retention_class(topic)).into(),
+        checkpoint: range.after.clone(),
+        ..UploadContents::default()
+    };
+    replica.uploader.start(turn, UploadOwner::Revival, span, contents);
 }

@@ -243,6 +243,25 @@ pub struct Packed<T> {
     pub strains_since: Moment,
 }
 
+/// What the next entry may take.
+struct EntryRoom {
+    /// In bytes of all batches, and of heavy users' batches.
+    most: usize,
+    most_heavy: usize,
+    /// In the weight of those that give way.
+    window: usize,
+    /// These four are of its first batch.
+    first_size: usize,
+    is_light: bool,
+    since: Moment,
+    strains_since: Moment,
+    /// What is left of the log's quota for all users, and for heavy ones.
+    room: f64,
+    heavy_room: f64,
+    /// `None` unless producers are being slowed.
+    stretch: Option<f64>,
+}
+
 impl<T> Default for ProposalQueue<T> {
     fn default() -> Self {
         let (refused, compressor) = Default::default();
@@ -454,37 +473,8 @@ impl<T> ProposalQueue<T> {
         mut admission: Option<&mut Admission>,
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
-        let room = Room::Records.left(fullness) * quota as f64;
-        let is_short = fullness > Room::SLOW_FROM;
-        let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
-        let heavy_room = (room - kept).max(0.0);
-        self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
-        let first = self.queue.next()?;
-        let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
-        if first.flow().gives_way() && self.window == 0 {
-            return None;
-        }
-        let is_free = |pacing: &Pacing, room: f64, size: usize| {
-            now >= pacing.slowed_until && footprint(size + ENTRY_OVERHEAD) as f64 <= room
-        };
-        let (pacing, its_room) =
-            if is_light { (&mut self.light, room) } else { (&mut self.heavy, heavy_room) };
-        let fits = is_free(pacing, its_room, first_size)
-            .then(|| disk_room(footprint(first_size + ENTRY_OVERHEAD)))
-            .flatten();
-        pacing.note(now, fits.is_some());
-        let fits = fits? - footprint(ENTRY_OVERHEAD);
-        let strains_since = since.max(pacing.has_room_since.expect("it has room"));
-        let stretch = self.stretch(fullness, quota);
-        let share = SHARE_OF_ROOM / stretch.unwrap_or(1.0);
-        let most = ENTRY_BYTES.min((room * share).min(fits as f64) as usize).max(first_size);
-        let most_heavy = match is_light {
-            true if now < self.heavy.slowed_until => 0,
-            true => (heavy_room * SHARE_OF_ROOM) as usize,
-            false => ((heavy_room * SHARE_OF_ROOM) as usize).max(first_size),
-        };
-        // The first batch goes whatever its weight.
-        let window = if is_light { self.window } else { self.window.max(first.weight()) };
+        let room = self.room_for_an_entry(now, fullness, quota, disk_room)?;
+        let EntryRoom { most, most_heavy, window, first_size, since, strains_since, .. } = room;
         let held_back = self.giving_way.saturating_sub(window);
         let expected = most.min(self.bytes - held_back);
         self.refused.expire(now);
@@ -529,16 +519,7 @@ impl<T> ProposalQueue<T> {
         let compressed =
             format.may_compress.then(|| self.compressor.compress(&plain, &frames)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
-        if is_light {
-            self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
-        }
-        if let Some(stretch) = stretch.or(is_short.then_some(1.0)) {
-            let has_heavy = now < self.heavy.slowed_until + LIGHT_IS_IDLE_AFTER;
-            let of_light = if has_heavy { (stretch / LEAD_OF_THE_LIGHT).max(1.0) } else { stretch };
-            let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
-            self.light.slow(now, of_light * stored(size - heavy_size) / room);
-            self.heavy.slow(now, stretch * stored(heavy_size) / heavy_room);
-        }
+        self.slow_after(now, &room, data.len(), size, heavy_size);
         Some(Packed {
             data,
             plain_bytes,
@@ -550,6 +531,82 @@ impl<T> ProposalQueue<T> {
             since,
             strains_since,
         })
+    }
+
+    /// `None` if the batch whose turn it is must wait.
+    fn room_for_an_entry(
+        &mut self,
+        now: Moment,
+        fullness: f64,
+        quota: u64,
+        disk_room: impl FnOnce(u64) -> Option<u64>,
+    ) -> Option<EntryRoom> {
+        let room = Room::Records.left(fullness) * quota as f64;
+        let is_short = fullness > Room::SLOW_FROM;
+        let kept = if is_short { self.kept_for_the_light(now) * quota as f64 } else { 0.0 };
+        let heavy_room = (room - kept).max(0.0);
+        self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
+        let first = self.queue.next()?;
+        let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
+        if first.flow().gives_way() && self.window == 0 {
+            return None;
+        }
+        let is_free = |pacing: &Pacing, room: f64, size: usize| {
+            now >= pacing.slowed_until && footprint(size + ENTRY_OVERHEAD) as f64 <= room
+        };
+        let (pacing, its_room) =
+            if is_light { (&mut self.light, room) } else { (&mut self.heavy, heavy_room) };
+        let fits = is_free(pacing, its_room, first_size)
+            .then(|| disk_room(footprint(first_size + ENTRY_OVERHEAD)))
+            .flatten();
+        pacing.note(now, fits.is_some());
+        let fits = fits? - footprint(ENTRY_OVERHEAD);
+        let strains_since = since.max(pacing.has_room_since.expect("it has room"));
+        let stretch = self.stretch(fullness, quota);
+        let share = SHARE_OF_ROOM / stretch.unwrap_or(1.0);
+        let most = ENTRY_BYTES.min((room * share).min(fits as f64) as usize).max(first_size);
+        let most_heavy = match is_light {
+            true if now < self.heavy.slowed_until => 0,
+            true => (heavy_room * SHARE_OF_ROOM) as usize,
+            false => ((heavy_room * SHARE_OF_ROOM) as usize).max(first_size),
+        };
+        // The first batch goes whatever its weight.
+        let window = if is_light { self.window } else { self.window.max(first.weight()) };
+        let stretch = stretch.or(is_short.then_some(1.0));
+        Some(EntryRoom {
+            most,
+            most_heavy,
+            window,
+            first_size,
+            is_light,
+            since,
+            strains_since,
+            room,
+            heavy_room,
+            stretch,
+        })
+    }
+
+    /// Paces each kind of user by its part of an entry. That is `entry_bytes` long, and has batches of `size`.
+    fn slow_after(
+        &mut self,
+        now: Moment,
+        room: &EntryRoom,
+        entry_bytes: usize,
+        size: usize,
+        heavy_size: usize,
+    ) {
+        let &EntryRoom { is_light, room, heavy_room, stretch, .. } = room;
+        if is_light {
+            self.light_writes_until = now + LIGHT_IS_IDLE_AFTER;
+        }
+        if let Some(stretch) = stretch {
+            let has_heavy = now < self.heavy.slowed_until + LIGHT_IS_IDLE_AFTER;
+            let of_light = if has_heavy { (stretch / LEAD_OF_THE_LIGHT).max(1.0) } else { stretch };
+            let stored = |part: usize| footprint(entry_bytes) as f64 * part as f64 / size as f64;
+            self.light.slow(now, of_light * stored(size - heavy_size) / room);
+            self.heavy.slow(now, stretch * stored(heavy_size) / heavy_room);
+        }
     }
 
     /// How many times [`SLOW_OVER`] the room must last, for producers to go at the rate of sealing.

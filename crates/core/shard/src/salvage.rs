@@ -120,18 +120,7 @@ impl Salvage {
         if shard.last_cut() < last.index {
             shard.cut_at(last);
         }
-        let mut aborted = AbortedByPartition::new();
-        for (id, all) in shard.unsealed().iter().flat_map(|range| range.aborted.iter()) {
-            let place = |offset| match self.certainty {
-                Certainty::Uncertain(_) if offset >= firsts[id] => offset + UNSEALED_OFFSET_LIMIT,
-                _ => offset,
-            };
-            let placed =
-                |it: &Aborted| Aborted { marker: place(it.marker), first: place(it.first), ..*it };
-            for kept in all.iter().filter(|it| Some(&it.marker) >= trimmed.get(id)) {
-                aborted.entry(*id).or_default().push(placed(kept));
-            }
-        }
+        let aborted = self.certainty.place_aborts(&shard, &firsts, &trimmed);
         if self.certainty != Certainty::Committed {
             let Ledger { partitions, clock, census, .. } = &mut shard.ledger;
             for (id, &end) in &trimmed {
@@ -167,6 +156,28 @@ fn without_first(batch: &Stripped, count: u32) -> Vec<u8> {
 }
 
 impl Certainty {
+    /// `firsts` has where each partition's records in the range begin, and `trimmed` where those that are kept do.
+    fn place_aborts(
+        self,
+        shard: &Shard,
+        firsts: &BTreeMap<PartitionId, Offset>,
+        trimmed: &BTreeMap<PartitionId, Offset>,
+    ) -> AbortedByPartition {
+        let mut aborted = AbortedByPartition::new();
+        for (id, all) in shard.unsealed().iter().flat_map(|range| range.aborted.iter()) {
+            let place = |offset| match self {
+                Self::Uncertain(_) if offset >= firsts[id] => offset + UNSEALED_OFFSET_LIMIT,
+                _ => offset,
+            };
+            let placed =
+                |it: &Aborted| Aborted { marker: place(it.marker), first: place(it.first), ..*it };
+            for kept in all.iter().filter(|it| Some(&it.marker) >= trimmed.get(id)) {
+                aborted.entry(*id).or_default().push(placed(kept));
+            }
+        }
+        aborted
+    }
+
     fn place(self, outcome: AppendOutcome, term: Term) -> (AppendOutcome, Term) {
         match (self, outcome) {
             (Self::Uncertain(term), AppendOutcome::Appended(at, shift)) => {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
-use weir_transaction::{MovedParts, Part, Transactions};
+use weir_transaction::{MovedParts, Part, Parts, Transactions};
 use weir_types::format::{self, Undecodable};
 use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
 
@@ -34,6 +34,49 @@ struct Known {
     unbroken_from: Offset,
 }
 
+/// A ledger with what of the donor's still holds, and the parts of its open transactions.
+fn take_what_lasts(donor: &mut Ledger) -> (Ledger, Parts) {
+    let Ledger {
+        // The assignment is held against these lists, to set offsets aside or bring them back.
+        groups,
+        topics,
+        deleted_topics,
+        clock,
+        transactions,
+        // Only their producers are taken, by the caller.
+        partitions: _,
+        // The assignment brings these.
+        adopted: _,
+        writable: _,
+        is_too_old: _,
+        is_assigned: _,
+        is_at_version_7: _,
+        outgoing_moves: _,
+        last_undeletion: _,
+        unarchived: _,
+        unarchived_arrivals: _,
+        // These follow from the partitions.
+        census: _,
+        sweep: _,
+        arriving: _,
+        // These hold only at the donor's place in its log.
+        dated_cuts: _,
+        odd_millis: _,
+        allowance: _,
+        log_digest: _,
+    } = donor;
+    let mut ledger = Ledger {
+        groups: std::mem::take(groups),
+        topics: std::mem::take(topics),
+        deleted_topics: std::mem::take(deleted_topics),
+        clock: *clock,
+        ..Ledger::default()
+    };
+    let Transactions { ids, parts, fallbacks } = std::mem::take(transactions);
+    (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
+    (ledger, parts)
+}
+
 impl StandIn {
     /// The catalog knows where each partition ends, and `donor`, which is another checkpoint of the
     /// shard, has its groups. Its producers are taken too, but only with the batches that are
@@ -45,44 +88,7 @@ impl StandIn {
         donor: Option<&[u8]>,
     ) -> Result<Self, Undecodable> {
         let mut donor: Ledger = donor.map(format::decode).transpose()?.unwrap_or_default();
-        let Ledger {
-            // The assignment is held against these lists, to set offsets aside or bring them back.
-            groups,
-            topics,
-            deleted_topics,
-            clock,
-            transactions,
-            // Only their producers are taken, further down.
-            partitions: _,
-            // The assignment brings these.
-            adopted: _,
-            writable: _,
-            is_too_old: _,
-            is_assigned: _,
-            is_at_version_7: _,
-            outgoing_moves: _,
-            last_undeletion: _,
-            unarchived: _,
-            unarchived_arrivals: _,
-            // These follow from the partitions.
-            census: _,
-            sweep: _,
-            arriving: _,
-            // These hold only at the donor's place in its log.
-            dated_cuts: _,
-            odd_millis: _,
-            allowance: _,
-            log_digest: _,
-        } = &mut donor;
-        let mut ledger = Ledger {
-            groups: std::mem::take(groups),
-            topics: std::mem::take(topics),
-            deleted_topics: std::mem::take(deleted_topics),
-            clock: *clock,
-            ..Ledger::default()
-        };
-        let Transactions { ids, parts: donated_parts, fallbacks } = std::mem::take(transactions);
-        (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
+        let (mut ledger, donated_parts) = take_what_lasts(&mut donor);
         for partition in &mut assignment.partitions {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }

@@ -240,8 +240,33 @@ fn choose_survivor(status: &Status, target: Target, from: Option<BrokerId>) -> R
 fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
     let survivors = target.survivors(status)?;
     let copy = survivors.copies.iter().find(|copy| copy.broker == from);
-    let size = |bytes| ByteSize(bytes).display().si();
     println!("To revive {target}:");
+    say_what_is_kept(status, target, from, &survivors, copy);
+    let kept = copy.map(|copy| if target.0.is_some() { copy.last } else { copy.committed });
+    let cut_off = copy.map_or(0, |copy| copy.cut_off);
+    match (kept, survivors.last_reported) {
+        (Some(kept), reported) if cut_off > 0 => println!(
+            "  how much  {} entries or more: broker {from}'s log is damaged there, and the rest depends on that",
+            cut_off.max(reported.unwrap_or_default().0.saturating_sub(kept.0))
+        ),
+        (Some(kept), Some(reported)) => println!(
+            "  how much  {} entries, as far as its last leader reported; it may have gone on unheard",
+            reported.0.saturating_sub(kept.0)
+        ),
+        (_, None) => println!("  how much  unknown: broker {} never heard its leader", status.me),
+        (None, Some(_)) => {}
+    }
+    say_what_to_mind(status, target, from, &survivors)
+}
+
+fn say_what_is_kept(
+    status: &Status,
+    target: Target,
+    from: BrokerId,
+    survivors: &Survivors,
+    copy: Option<&CopyStatus>,
+) {
+    let size = |bytes| ByteSize(bytes).display().si();
     match (target.0.and_then(|id| status.shard(id)), copy) {
         (None, _) if survivors.best.is_none() => {
             println!("  keeps     the bucket's archive, and every shard's records");
@@ -288,20 +313,14 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
             }
         }
     }
-    let kept = copy.map(|copy| if target.0.is_some() { copy.last } else { copy.committed });
-    let cut_off = copy.map_or(0, |copy| copy.cut_off);
-    match (kept, survivors.last_reported) {
-        (Some(kept), reported) if cut_off > 0 => println!(
-            "  how much  {} entries or more: broker {from}'s log is damaged there, and the rest depends on that",
-            cut_off.max(reported.unwrap_or_default().0.saturating_sub(kept.0))
-        ),
-        (Some(kept), Some(reported)) => println!(
-            "  how much  {} entries, as far as its last leader reported; it may have gone on unheard",
-            reported.0.saturating_sub(kept.0)
-        ),
-        (_, None) => println!("  how much  unknown: broker {} never heard its leader", status.me),
-        (None, Some(_)) => {}
-    }
+}
+
+fn say_what_to_mind(
+    status: &Status,
+    target: Target,
+    from: BrokerId,
+    survivors: &Survivors,
+) -> Result<()> {
     let in_service = status.brokers.iter().filter(|broker| broker.up).count();
     if in_service < target.of(status)?.0.replicas.len() {
         println!(

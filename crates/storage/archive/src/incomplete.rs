@@ -348,14 +348,11 @@ impl Stretch {
     }
 
     /// Replays from `start` up to the first segment that is missing.
-    async fn go_back(
+    fn replay_what_arrived(
         &self,
         bucket: &dyn Bucket,
         start: &Catalog,
-        recent: &Recent<'_>,
-        prefixes: &KnownPrefixes<'_>,
-        latest: &Catalog,
-    ) -> Result<Arrived, ArchiveError> {
+    ) -> Result<(Catalog, Times), ArchiveError> {
         let (mut catalog, mut times, end) = (start.clone(), Times::default(), self.end);
         let last_era = Era::of_segment(end).first_segment();
         let has_snapshot = self.snapshots[0] >= last_era.max(ArchiveSegmentNumber(1));
@@ -378,6 +375,19 @@ impl Stretch {
             }
             times.note(&catalog);
         }
+        Ok((catalog, times))
+    }
+
+    /// Replays what has arrived, and takes out of it whatever needs an object that has not.
+    async fn go_back(
+        &self,
+        bucket: &dyn Bucket,
+        start: &Catalog,
+        recent: &Recent<'_>,
+        prefixes: &KnownPrefixes<'_>,
+        latest: &Catalog,
+    ) -> Result<Arrived, ArchiveError> {
+        let (mut catalog, mut times) = self.replay_what_arrived(bucket, start)?;
         times.note_earlier(&self.since, recent, start);
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
@@ -413,7 +423,7 @@ impl Stretch {
                     .collect();
                 return Ok(Arrived {
                     catalog,
-                    end,
+                    end: self.end,
                     segments_given_up,
                     missing,
                     given_up,

@@ -181,39 +181,8 @@ impl CatalogCopy {
     /// Applies what is committed, and returns the fates of this broker's own proposals.
     pub fn poll(&mut self, now: Moment, out: &mut Output) -> Vec<Settled> {
         let (mut settled, applied_before) = (Vec::new(), self.applied);
-        let at_once = match std::mem::take(&mut self.starts_its_log) {
-            true => usize::MAX,
-            false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
-        };
-        // A copy that is catching up counts as done once its replica is, so nothing of that may wait.
-        let may_wait = self.caught_up() && !self.is_replaying();
-        let mut committed =
-            out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
-        if self.is_beginning() {
-            out.outbox.messages.retain(|(_, it)| !matches!(it.body, Body::Replica(..)));
-        }
-        loop {
-            let version = self.catalog.cluster_version();
-            if version > self.knows || version.check_runs().is_err() {
-                return settled;
-            }
-            match self.decoding.pop() {
-                Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
-                Some(Ready::Entry(entry)) if may_wait && self.is_large(&entry) => {
-                    let Some(applied) = self.large_commands.apply(&self.catalog, &entry, out)
-                    else {
-                        self.decoding.put_back(entry);
-                        committed.for_each(|next| self.decoding.push(next, at_once, out));
-                        break;
-                    };
-                    settled.extend(self.apply(entry, Some(*applied), out));
-                }
-                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, None, out)),
-                None => match committed.next() {
-                    Some(next) => self.decoding.push(next, at_once, out),
-                    None => break,
-                },
-            }
+        if !self.apply_committed(now, out, &mut settled) {
+            return settled;
         }
         // Nothing waits for a log that is damaged, or has been dropped.
         self.replays_through.take_if(|through| {
@@ -253,6 +222,49 @@ impl CatalogCopy {
             });
         }
         settled
+    }
+
+    /// Returns false once it has come to a cluster version that this build does not run.
+    fn apply_committed(
+        &mut self,
+        now: Moment,
+        out: &mut Output,
+        settled: &mut Vec<Settled>,
+    ) -> bool {
+        let at_once = match std::mem::take(&mut self.starts_its_log) {
+            true => usize::MAX,
+            false => (self.replica.smallest_wanted_quota() / 64).min(DECODES_AT_ONCE) as usize,
+        };
+        // A copy that is catching up counts as done once its replica is, so nothing of that may wait.
+        let may_wait = self.caught_up() && !self.is_replaying();
+        let mut committed =
+            out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
+        if self.is_beginning() {
+            out.outbox.messages.retain(|(_, it)| !matches!(it.body, Body::Replica(..)));
+        }
+        loop {
+            let version = self.catalog.cluster_version();
+            if version > self.knows || version.check_runs().is_err() {
+                return false;
+            }
+            match self.decoding.pop() {
+                Some(Ready::Catalog(checkpoint, catalog)) => self.restore(checkpoint, *catalog),
+                Some(Ready::Entry(entry)) if may_wait && self.is_large(&entry) => {
+                    let Some(applied) = self.large_commands.apply(&self.catalog, &entry, out)
+                    else {
+                        self.decoding.put_back(entry);
+                        committed.for_each(|next| self.decoding.push(next, at_once, out));
+                        return true;
+                    };
+                    settled.extend(self.apply(entry, Some(*applied), out));
+                }
+                Some(Ready::Entry(entry)) => settled.extend(self.apply(entry, None, out)),
+                None => match committed.next() {
+                    Some(next) => self.decoding.push(next, at_once, out),
+                    None => return true,
+                },
+            }
+        }
     }
 
     pub fn elected_in(&self) -> Option<Term> {

@@ -7,7 +7,7 @@ use weir_log::{Entry, EntryKind};
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::output::Committed;
-use weir_shard::{AppendOutcome, BatchRow, LazyRecords, Tail};
+use weir_shard::{AppendOutcome, Applied, BatchRow, LazyRecords, Tail};
 use weir_types::{PartitionId, Term};
 
 use super::ShardReplica;
@@ -104,15 +104,21 @@ impl ShardReplica {
                 records.were_wanted().unwrap_or(follower.inflating.is_wanted);
         }
         self.keep_checkpoints(turn, &applied);
+        self.tell_the_leader(turn, entry, applied);
+    }
+
+    /// Or becomes the leader, if the entry opens this replica's own term.
+    fn tell_the_leader(&mut self, turn: &mut Turn, entry: &Entry, applied: Applied) {
+        let term = entry.position.term;
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
         // A replica that catches up applies the terms of hours in a moment.
-        if opens_a_term && position.term == self.raft.term() {
+        if opens_a_term && term == self.raft.term() {
             self.unrest.note_new_coordinator(turn.now);
         }
         if let Some(leader) = &mut self.leader {
             leader.applied(turn.now, &self.shard, applied);
-        } else if opens_a_term && self.raft.leading() == Some(position.term) {
-            self.begin_leading(turn, position.term);
+        } else if opens_a_term && self.raft.leading() == Some(term) {
+            self.begin_leading(turn, term);
         }
     }
 

@@ -136,61 +136,66 @@ impl ShardReplica {
                 turn.out.refuse(hopeless, Refusal::LogFull);
                 break;
             };
-            let Packed {
-                data,
-                plain_bytes: bytes,
-                weight,
-                records,
-                slots,
-                behind_refusals,
-                over_share,
-                since,
-                strains_since,
-            } = packed;
-            turn.out.refuse(behind_refusals, Refusal::LogFull);
-            turn.out.refuse(over_share, Refusal::TooManyProducers);
             let new_rows = admission.map_or(0, |it| it.promised - promised);
-            if slots.is_empty() {
-                continue;
-            }
-            // The commit of this entry will confirm the leader to the readers who are waiting.
-            leader.read_index.ask(&mut self.raft);
-            // If everything was sealed until now, the other brokers must hear that it is not.
-            self.has_news |= self.unsealed_bytes() == 0;
-            // A producer that waits for each acknowledgement has nobody to share an entry with.
-            let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
-            let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
-            self.next_entry_at = if is_shared { paced } else { turn.now };
-
-            self.note_packed(turn.now, bytes, data.len());
-            let proposed = Proposed { since, at: turn.now };
-            match self.raft.propose(data) {
-                Ok(position) => {
-                    self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
-                    let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
-                    if weight > 0 && self.proposal_queue.is_empty() {
-                        self.in_flight.window.caught_up(turn.now);
-                    }
-                    self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
-                    self.in_flight.push(OwnEntry {
-                        position,
-                        bytes,
-                        share,
-                        records,
-                        slots,
-                        new_rows,
-                        proposed,
-                        strains_since,
-                    });
-                }
-                Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
-            }
+            self.propose_packed(turn, packed, new_rows);
         }
         // Those for whom no entry came in time get a round of heartbeats.
         if let Some(leader) = &mut self.leader
             && leader.read_index.ask_at() <= turn.now
         {
             leader.read_index.ask(&mut self.raft);
+        }
+    }
+
+    /// `new_rows` is how many the entry may add to the producers' table.
+    fn propose_packed(&mut self, turn: &mut Turn, packed: Packed<ReplySlot>, new_rows: usize) {
+        let Packed {
+            data,
+            plain_bytes: bytes,
+            weight,
+            records,
+            slots,
+            behind_refusals,
+            over_share,
+            since,
+            strains_since,
+        } = packed;
+        turn.out.refuse(behind_refusals, Refusal::LogFull);
+        turn.out.refuse(over_share, Refusal::TooManyProducers);
+        if slots.is_empty() {
+            return;
+        }
+        // The commit of this entry will confirm the leader to the readers who are waiting.
+        self.leader.iter_mut().for_each(|it| it.read_index.ask(&mut self.raft));
+        // If everything was sealed until now, the other brokers must hear that it is not.
+        self.has_news |= self.unsealed_bytes() == 0;
+        // A producer that waits for each acknowledgement has nobody to share an entry with.
+        let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
+        let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
+        self.next_entry_at = if is_shared { paced } else { turn.now };
+
+        self.note_packed(turn.now, bytes, data.len());
+        let proposed = Proposed { since, at: turn.now };
+        match self.raft.propose(data) {
+            Ok(position) => {
+                self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
+                let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
+                if weight > 0 && self.proposal_queue.is_empty() {
+                    self.in_flight.window.caught_up(turn.now);
+                }
+                self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
+                self.in_flight.push(OwnEntry {
+                    position,
+                    bytes,
+                    share,
+                    records,
+                    slots,
+                    new_rows,
+                    proposed,
+                    strains_since,
+                });
+            }
+            Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
         }
     }
 

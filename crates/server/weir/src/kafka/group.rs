@@ -251,13 +251,17 @@ async fn describe(client: &Client, name: &str, with_ages: bool, json: bool) -> R
         (report["lag"], report["partitions"]) = (lag.into(), json!(progress));
         return print_json(&report);
     }
+    print_group(name, &group, &progress, lag, ages.into_values().max());
+    Ok(())
+}
 
+fn print_group(name: &str, group: &Group, progress: &[Progress], lag: i64, oldest_ms: Option<u64>) {
     let GroupListing { state, protocol, .. } = &group.listing;
     let members = counted(group.members.len(), "member");
     let at_least = if progress.iter().any(|it| it.lag.is_none()) { "at least " } else { "" };
     println!("Group {name} is {state}, with {members} and a lag of {at_least}{lag}.");
     let in_words = |ms: u64| weir_input::duration::show(Duration::from_secs(ms / 1000));
-    if let Some(&oldest @ 1..) = ages.values().max() {
+    if let Some(oldest @ 1..) = oldest_ms {
         println!("Its oldest unread record was written {} ago.", in_words(oldest));
     }
     match group.rewinding {
@@ -295,31 +299,49 @@ async fn describe(client: &Client, name: &str, with_ages: bool, json: bool) -> R
         [topic.clone(), index.to_string(), committed, end, lag, or_dash(it.member)]
     });
     print_table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER"], rows);
-    Ok(())
+}
+
+impl Seek {
+    /// Those that it is to move the group in.
+    async fn partitions(
+        &self,
+        client: &Client,
+        direction: Direction,
+        topics: &[Topic],
+        before: &Offsets,
+    ) -> Result<Vec<Partition>> {
+        let Self { name, topic, partition, .. } = self;
+        if direction == Direction::Back && before.is_empty() {
+            bail!("{name} has no offsets to rewind; see `weir group list`");
+        }
+        let mut partitions = match topic {
+            Some(topic) => client.topic(topic).await?.select(partition)?,
+            None if before.is_empty() => {
+                bail!("{name} has no offsets; check its name, or give --topic")
+            }
+            None => {
+                let read =
+                    topics.iter().filter(|topic| before.keys().any(|it| it.topic == topic.name));
+                read.map(|topic| topic.select(&[])).collect::<Result<Vec<_>>>()?.concat()
+            }
+        };
+        if direction == Direction::Back {
+            // Given an offset where it has none, the group could skip records.
+            partitions.retain(|it| before.contains_key(it));
+            ensure!(
+                !partitions.is_empty(),
+                "{name} has no offsets there; see `weir group describe`"
+            );
+        }
+        Ok(partitions)
+    }
 }
 
 async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> Result<()> {
-    let Seek { name, to, topic, partition, dry_run, confirmation } = args;
+    let Seek { ref name, to, dry_run, ref confirmation, .. } = args;
     let topics = client.topics().await?;
-    let before = client.committed(&name).await?;
-    if direction == Direction::Back && before.is_empty() {
-        bail!("{name} has no offsets to rewind; see `weir group list`");
-    }
-    let mut partitions = match &topic {
-        Some(topic) => client.topic(topic).await?.select(&partition)?,
-        None if before.is_empty() => {
-            bail!("{name} has no offsets; check its name, or give --topic")
-        }
-        None => {
-            let read = topics.iter().filter(|topic| before.keys().any(|it| it.topic == topic.name));
-            read.map(|topic| topic.select(&[])).collect::<Result<Vec<_>>>()?.concat()
-        }
-    };
-    if direction == Direction::Back {
-        // Given an offset where it has none, the group could skip records.
-        partitions.retain(|it| before.contains_key(it));
-        ensure!(!partitions.is_empty(), "{name} has no offsets there; see `weir group describe`");
-    }
+    let before = client.committed(name).await?;
+    let partitions = args.partitions(client, direction, &topics, &before).await?;
     let wanted = client.offsets_within_ends(&partitions, to).await?;
     let moves = |(it, to): &(Partition, i64)| match direction {
         Direction::Forward => before.get(it).is_none_or(|from| from < to),
@@ -335,7 +357,7 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
         }
     }
     if direction == Direction::Back
-        && let Err(why) = client.check_rewind(&name, &after).await
+        && let Err(why) = client.check_rewind(name, &after).await
     {
         // People look before they stop their consumers.
         ensure!(dry_run, why);
@@ -352,8 +374,8 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
             client.check_is_same(topic).await?;
         }
         match direction {
-            Direction::Forward => client.commit(&name, &topics, &after).await?,
-            Direction::Back => client.rewind(&name, &topics, &before, &after).await?,
+            Direction::Forward => client.commit(name, &topics, &after).await?,
+            Direction::Back => client.rewind(name, &topics, &before, &after).await?,
         }
     }
     if json {

@@ -23,7 +23,7 @@ use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
 use crate::format::manifest_encoder::ManifestEncoder;
 use crate::mark;
 use crate::volume::Volume;
-use crate::{Disk, LogError};
+use crate::{Disk, DiskFile, LogError};
 
 /// More than this takes several writes, each with a sync of its own.
 pub const LARGEST_WRITE: usize = 4 << 20;
@@ -324,7 +324,6 @@ impl SegmentWriter {
         }
         let active = self.active.expect("there is room, so there is a segment");
         let file = self.file(active)?;
-        let broker = self.volume.identity.broker;
         self.describe_segments(active);
         let framing = self.volume.framing(active);
         let manifest = self.encoder.encode(&self.manifest);
@@ -335,24 +334,7 @@ impl SegmentWriter {
             self.at + self.draft.len() <= self.volume.segment_size(),
             "a write fits its segment"
         );
-        let mut has_waited = false;
-        while let Err(source) = self.draft.write_to(&*file, self.at as u64) {
-            if !is_out_of_space(&source) {
-                return Err(mark::sync_failed(&*self.disk, broker, source));
-            }
-            // A file system that copies on write needs free space even within a file. Nothing
-            // counts on this write yet, so it is safe to make the whole of it again, or to leave it torn.
-            let dir = self.disk.location();
-            if !std::mem::replace(&mut has_waited, true) {
-                tracing::warn!(
-                    dir,
-                    "a write waits for space; free some, but delete no file of the log"
-                );
-            }
-            if !self.disk.wait_for_space() {
-                return Err(LogError::DiskFull { dir: dir.to_owned() });
-            }
-        }
+        self.write_draft(&*file)?;
         self.at += self.draft.len();
         self.make_sure_of(active)?;
 
@@ -372,7 +354,34 @@ impl SegmentWriter {
         self.number = self.number.next();
         self.changed = false;
         self.has_repeated = false;
+        self.publish(active);
+        Ok(())
+    }
 
+    fn write_draft(&mut self, file: &dyn DiskFile) -> Result<(), LogError> {
+        let mut has_waited = false;
+        while let Err(source) = self.draft.write_to(file, self.at as u64) {
+            if !is_out_of_space(&source) {
+                return Err(mark::sync_failed(&*self.disk, self.volume.identity.broker, source));
+            }
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again, or to leave it torn.
+            let dir = self.disk.location();
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(
+                    dir,
+                    "a write waits for space; free some, but delete no file of the log"
+                );
+            }
+            if !self.disk.wait_for_space() {
+                return Err(LogError::DiskFull { dir: dir.to_owned() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Shows readers the write that has just become durable.
+    fn publish(&mut self, active: SegmentId) {
         let mut segment_map = self.volume.segment_map();
         self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
         self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
@@ -386,7 +395,6 @@ impl SegmentWriter {
                 (None, _) => drop(segment_map.replicas.remove(&log)),
             }
         }
-        Ok(())
     }
 
     pub fn repeat_manifest(&mut self) -> Result<(), LogError> {

@@ -43,7 +43,8 @@ pub(super) fn render(
     clients::connections(&mut out, &totals.connections);
     clients::requests(&mut out, &totals.clients);
     clients::bytes(&mut out, parts, &totals.clients.all_topics);
-    logs(&mut out, parts, &status, own);
+    logs(&mut out, &status, own);
+    disk(&mut out, parts, own);
     bucket(&mut out, totals);
     // Only the catalog's leader tells of the history, so that a sum over the brokers is right.
     let sealed = (view.catalog_leader() == Some(parts.node.me)).then(|| sealed.get(&view.catalog));
@@ -107,7 +108,7 @@ fn acknowledgements(out: &mut Exposition, own: &Reading) {
 }
 
 /// Every broker says whether each log has a leader. Only that leader says the rest.
-fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
+fn logs(out: &mut Exposition, status: &Status, own: &Reading) {
     let shards = status.shards.iter().map(|shard| (shard.id.to_string(), &shard.log));
     let all: Vec<_> = shards.chain([("catalog".into(), &status.catalog)]).collect();
     let leads = |log: &LogStatus| log.leader == Some(status.me);
@@ -168,7 +169,9 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.log_ratio?))));
     out.family("weir_shard_bucket_bytes_ratio", "Likewise to the bucket, in the last range.")
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.bucket_ratio?))));
+}
 
+fn disk(out: &mut Exposition, parts: &Parts, own: &Reading) {
     out.family("weir_log_used_bytes", "Segments that hold something live.").is(own.log_used);
     out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
     let metrics = &own.totals.meters.node;
