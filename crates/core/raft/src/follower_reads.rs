@@ -56,7 +56,7 @@ impl FollowerReads {
     pub fn run(&mut self, raft: &mut RaftCore, is_follower: bool) -> Moment {
         let applied = raft.applied();
         while let Some((round, _)) = self.applying.pop_front_if(|(_, index)| *index <= applied) {
-            debug_assert!(
+            assert!(
                 self.confirmed < round && round <= self.sent,
                 "I4: rounds are confirmed in order, once they were sent"
             );

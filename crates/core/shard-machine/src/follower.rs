@@ -81,7 +81,7 @@ impl ShardFollower {
         if now >= self.ask_at {
             let (round, tickets) =
                 (raft.ask_leader_for_read_index(), std::mem::take(&mut self.unasked));
-            debug_assert!(
+            assert!(
                 round > raft.confirmed_by_leader(),
                 "I4: the leader is asked after the fetch arrived"
             );

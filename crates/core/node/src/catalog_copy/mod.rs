@@ -481,10 +481,10 @@ impl CatalogCopy {
         out: &mut Output,
     ) -> Option<Settled> {
         assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
-        debug_assert_eq!(
+        assert_eq!(
             entry.position.index,
             self.applied.index.next(),
-            "entries are applied once, in order"
+            "I1: entries are applied once, in order"
         );
         self.proposals.reached(entry.position);
         self.applied = entry.position;

@@ -47,7 +47,7 @@ impl ReadIndex {
     /// Returns the round to wait for, which will not end before `last` is applied.
     pub fn ask(&mut self, last: LogIndex) -> ReadRound {
         self.wanted = Some(last);
-        debug_assert!(self.confirmed <= self.started, "I4: no round is confirmed before it starts");
+        assert!(self.confirmed <= self.started, "I4: no round is confirmed before it starts");
         ReadRound(self.started.0 + 1)
     }
 

@@ -135,7 +135,7 @@ impl Reads {
             let Some(&(_, ticket)) = next else { break };
             self.due.pop_first();
             let read = self.reads.get_mut(&ticket).expect("it was due");
-            debug_assert!(
+            assert!(
                 read.is_confirmed,
                 "I4: no partition is looked at before its leader is confirmed"
             );

@@ -44,7 +44,7 @@ impl ShardReplica {
 
     fn apply(&mut self, turn: &mut Turn, entry: &Entry) {
         let (log, position) = (self.log(), entry.position);
-        assert!(position.index > self.shard.last_cut(), "an entry is applied once");
+        assert_eq!(position.index, self.applied.next(), "I1: entries are applied once, in order");
         self.applied = position.index;
         if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
             self.step_down(turn);

@@ -178,6 +178,8 @@ impl Maintenance<'_> {
         if batches.iter().all(Vec::is_empty) {
             return Ok(());
         }
+        let is_own = |key: &ObjectKey| key.range.cluster == archived.cluster();
+        assert!(batches.iter().flatten().all(is_own), "I8: a cluster deletes only its own objects");
         self.check_standing().await?;
         let per_second = self.config.deletes_per_second.max(1);
         // A request holds no more than a second's worth.
