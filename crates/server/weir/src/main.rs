@@ -68,24 +68,24 @@ enum Command {
     Consume(kafka::consume::Args),
     /// Create, list, describe, alter, trim and delete topics
     #[command(after_help = "Example:\n  weir topic create scans --partitions 100")]
-    Topic(kafka::topic::Args),
+    Topic(kafka::Args<kafka::topic::Command>),
     /// List consumer groups, show their lag, and advance, rewind, delete or undelete them
     #[command(after_help = "Example:\n  weir group describe billing")]
-    Group(kafka::group::Args),
+    Group(kafka::Args<kafka::group::Command>),
     /// List, describe and abort transactions
     #[command(after_help = "Example:\n  weir transaction list --open")]
-    Transaction(kafka::transaction::Args),
+    Transaction(kafka::Args<kafka::transaction::Command>),
     /// Create, list and delete users, and change their passwords
     #[command(after_help = "Example:\n  weir user create van-17")]
-    User(kafka::user::Args),
+    User(kafka::Args<kafka::user::Command>),
     /// Say what each user may do
     #[command(after_help = "Example:\n  weir acl create van-17 --operation write --topic scans")]
-    Acl(kafka::acl::Args),
+    Acl(kafka::Args<kafka::acl::Command>),
     /// Hold users and client ids to rates
     #[command(
         after_help = "Example:\n  weir quota set --for-user backfill producer_byte_rate=50MB"
     )]
-    Quota(kafka::quota::Args),
+    Quota(kafka::Args<kafka::quota::Command>),
     /// Copy another cluster's topics at their own offsets, and then take them over
     #[command(after_help = "Example:\n  weir link run --from kafka-0:9092 --bootstrap weir-0:9092")]
     Link(kafka::link::Args),

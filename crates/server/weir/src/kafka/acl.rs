@@ -8,23 +8,11 @@ use clap::ValueEnum;
 use weir_client::{Acl, Operation, Resource};
 use weir_input::user_name;
 
-use super::connecting::ClientArgs;
-use super::{Confirmation, note_if_none};
+use super::{Args, Confirmation, note_if_none};
 use crate::table::{counted, or_dash, print_json, print_table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Allow a user each of some operations on each of some resources, or deny them
     #[command(after_help = "Examples:
   weir acl create van-17 --operation write --topic scans
@@ -57,7 +45,7 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Parts {
+pub struct Parts {
     /// A producer needs write on its topic, and a consumer read on its topic and its group
     #[arg(long, short, value_delimiter = ',', ignore_case = true)]
     operation: Vec<Operation>,
@@ -84,7 +72,7 @@ struct Parts {
     deny: bool,
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     let matching = async |name: &Option<String>, parts: &Parts| {
         let mut acls = client.acls(name.as_deref().map(user_name)).await?;

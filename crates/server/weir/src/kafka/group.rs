@@ -12,24 +12,12 @@ use weir_client::{
     Client, Consumer, Group, GroupListing, Member, Offsets, Partition, Position, Topic,
 };
 
-use super::connecting::ClientArgs;
 use super::undelete::{self, Deleted};
-use super::{Confirmation, note_if_none, position, report};
+use super::{Args, Confirmation, note_if_none, position, report};
 use crate::table::{counted, or_dash, print_json, print_table, printable};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the groups
     #[command(after_help = "Example:\n  weir group list")]
     List {
@@ -91,7 +79,7 @@ enum Command {
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-struct Rewinds {
+pub struct Rewinds {
     /// Take commits below the group's offsets: seeks back, and resets by Kafka's tools
     #[arg(long)]
     allow_rewind: bool,
@@ -110,7 +98,7 @@ enum Direction {
 }
 
 #[derive(clap::Args)]
-struct Seek {
+pub struct Seek {
     name: String,
     /// `start`, `end`, an offset, -N to leave the last N, a time such as 2027-01-31T08:00:00Z, or an age such as 2h
     #[arg(long, value_name = "WHERE", value_parser = position, allow_negative_numbers = true)]
@@ -140,7 +128,7 @@ struct Progress<'a> {
     member: Option<&'a str>,
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     match command {
         Command::List { deleted: false } => list(&client, json).await,

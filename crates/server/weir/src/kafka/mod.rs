@@ -20,9 +20,22 @@ use anstream::{eprint, eprintln, println};
 use anyhow::{Result, ensure};
 use weir_client::Position;
 
+use self::connecting::ClientArgs;
 pub use self::connecting::PASSWORD_VARIABLE;
 use crate::table::print_json;
 use crate::time;
+
+// Of a command that has subcommands. Clap would show a doc comment here as that command's help.
+#[derive(clap::Args)]
+pub struct Args<Command: clap::Subcommand> {
+    #[command(subcommand)]
+    command: Command,
+    /// Report in JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
 
 /// `start`, `end`, an offset, so many before the end, or a time.
 fn position(text: &str) -> Result<Position, String> {
@@ -46,7 +59,7 @@ fn assignment(text: &str) -> Result<(String, String), &'static str> {
 
 /// For what destroys or skips something.
 #[derive(clap::Args)]
-struct Confirmation {
+pub struct Confirmation {
     /// Do not ask first. Nothing is asked unless the input is a terminal
     #[arg(long, short)]
     yes: bool,

@@ -4,26 +4,14 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use weir_client::{QuotaEntity, Quotas};
 
-use super::connecting::ClientArgs;
-use super::{assignment, note_if_none, report};
+use super::{Args, assignment, note_if_none, report};
 use crate::table::{or_dash, print_json, print_table};
 
 const USER: &str = "user";
 const CLIENT_ID: &str = "client-id";
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Hold a user, a client id or a pair of them to rates, which count for the whole cluster
     #[command(
         after_help = "Example:\n  weir quota set --for-user backfill producer_byte_rate=50MB"
@@ -51,7 +39,7 @@ enum Command {
 
 #[derive(clap::Args)]
 #[group(required = true)]
-struct Entity {
+pub struct Entity {
     /// For this user. `--user` is whom this command logs in as
     #[arg(long, value_name = "NAME")]
     for_user: Option<String>,
@@ -66,7 +54,7 @@ struct Entity {
     for_each_client: bool,
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     match command {
         Command::Set { entity, rates } => {

@@ -5,24 +5,12 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use weir_client::{Client, Placement, Position, Topic};
 
-use super::connecting::ClientArgs;
 use super::undelete::{self, Deleted};
-use super::{Confirmation, assignment, position};
+use super::{Args, Confirmation, assignment, position};
 use crate::table::{commas, counted, or_dash, print_json, print_table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Create a topic
     #[command(
         after_help = "Example:\n  weir topic create scans --partitions 100 --set retention.ms=86400000"
@@ -107,7 +95,7 @@ enum Command {
 
 #[derive(Clone, clap::Args)]
 #[group(required = true)]
-struct Changes {
+pub struct Changes {
     /// How many it should have in all. Keys then go to other partitions than before
     #[arg(long, short)]
     partitions: Option<i32>,
@@ -119,7 +107,7 @@ struct Changes {
     unset: Vec<String>,
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     let (name, done) = match command {
         Command::List { deleted: false } => return list(&client, json).await,

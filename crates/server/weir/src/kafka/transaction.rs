@@ -5,24 +5,12 @@ use anyhow::{Context, Result, ensure};
 use weir_client::{Client, Transaction};
 use weir_types::Timestamp;
 
-use super::connecting::ClientArgs;
-use super::{Confirmation, note_if_none, report};
+use super::{Args, Confirmation, note_if_none, report};
 use crate::table::{commas, or_dash, print_json, print_table, printable};
 use crate::time;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the transactional ids, each with the state of its last transaction
     #[command(after_help = "Example:\n  weir transaction list --open")]
     List {
@@ -42,7 +30,7 @@ enum Command {
     },
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     match command {
         Command::List { open } => {

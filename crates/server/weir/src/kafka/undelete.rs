@@ -10,7 +10,7 @@ use crate::table::{counted, or_dash, print_json, print_table};
 use crate::time;
 
 #[derive(clap::Args)]
-pub(super) struct Deleted {
+pub struct Deleted {
     pub name: String,
     /// Which deletion, if the name has had several. `list --deleted` shows their ids
     #[arg(long)]

@@ -7,23 +7,11 @@ use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use rpassword::prompt_password;
 
-use super::connecting::ClientArgs;
-use super::{note_if_none, report};
+use super::{Args, note_if_none, report};
 use crate::table::{commas, counted, print_json, print_table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// Report in JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    client: ClientArgs,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Create a user. Its password is asked for, or read from standard input
     #[command(after_help = "Example:\n  weir user create van-17 < password")]
     Create {
@@ -41,7 +29,7 @@ enum Command {
     Delete { name: String },
 }
 
-pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+pub async fn run(Args { command, json, client }: Args<Command>) -> Result<()> {
     let client = client.connect().await?;
     let existing = async |name: &str| {
         let user = client.users(Some(name)).await?.pop();
