@@ -43,7 +43,7 @@ mod version_6;
 pub use catalog_copy::{apply_to_catalog, first_changes};
 pub use lockstep::{Lockstep, Round};
 pub use node::Node;
-pub use router::{RequestKey, Router};
+pub use router::{Claim, RequestKey, Requests, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
 pub use weir_machine::interface::message::Relayed;

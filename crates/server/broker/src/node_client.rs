@@ -9,16 +9,15 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
-use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
-use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
+use weir_node::{Answers, Appended, Claim, Refusal, Reply, Request, Requests, Router, View};
 use weir_types::{
     Aborted, Batch, BrokerId, CatalogVersion, ColdRecords, Demand, Moment, Offset, PartitionId,
     RecordTime, Since, Timestamp,
@@ -49,9 +48,7 @@ struct OwnView {
 
 struct Shared {
     node: NodeHandle,
-    /// It knows each request by its place in `awaited`.
-    router: RefCell<Router<usize>>,
-    awaited: RefCell<Slab<Awaited>>,
+    requests: RefCell<Requests>,
     has_mail: Notify,
     /// `has_mail` has been notified since the last post.
     is_due: Cell<bool>,
@@ -59,59 +56,45 @@ struct Shared {
 
 pub(crate) struct Answer {
     shared: Rc<Shared>,
-    /// `None` if the request stands though nobody waits for it.
-    key: Option<RequestKey>,
-    /// In `awaited`, until the reply has been taken.
-    place: Option<usize>,
-}
-
-enum Awaited {
-    Asked(Option<Waker>),
-    Replied(Reply),
-    Abandoned,
+    claim: Claim,
 }
 
 impl NodeClient {
     pub fn open(
         node: NodeHandle,
         cold: ColdReader,
-        router: Router<usize>,
+        router: Router<(usize, ())>,
         answers: Arc<Mailbox<Answers>>,
         short_pauses: Rc<ShortPauses>,
     ) -> Self {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
-        let (awaited, has_mail, is_due) = Default::default();
+        let (has_mail, is_due) = Default::default();
         let pauses = PauseWatch::start(&Handle::current(), node.clone());
         let read_through = ReadThrough::start(node.clone());
-        let shared =
-            Rc::new(Shared { node, router: RefCell::new(router), awaited, has_mail, is_due });
+        let shared = Rc::new(Shared {
+            node,
+            requests: RefCell::new(Requests::new(router)),
+            has_mail,
+            is_due,
+        });
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
         Self { shared, view, cold, pauses, short_pauses, read_through }
     }
 
-    fn route(&self, route: impl FnOnce(&mut Router<usize>, usize) -> RequestKey) -> Answer {
+    fn route(&self, ask: impl FnOnce(&mut Requests) -> Claim) -> Answer {
         poll_coalescing::count_request();
-        let place = self.shared.awaited.borrow_mut().insert(Awaited::Asked(None));
-        let key = self.shared.with_router(|router| route(router, place));
-        Answer { shared: self.shared.clone(), key: Some(key), place: Some(place) }
+        Answer { claim: self.shared.with_requests(ask), shared: self.shared.clone() }
     }
 }
 
 impl Shared {
-    /// Does something with the router, and then whatever that has left to be done.
-    fn with_router<T>(&self, act: impl FnOnce(&mut Router<usize>) -> T) -> T {
-        let mut router = self.router.borrow_mut();
-        let result = act(&mut router);
-        let mut awaited = self.awaited.borrow_mut();
-        for (place, reply) in router.take_replies() {
-            match std::mem::replace(&mut awaited[place], Awaited::Replied(reply)) {
-                Awaited::Asked(waker) => waker.into_iter().for_each(Waker::wake),
-                Awaited::Abandoned => drop(awaited.remove(place)),
-                Awaited::Replied(_) => unreachable!("a request gets one reply"),
-            }
-        }
-        if router.has_mail() && !self.is_due.replace(true) {
+    /// Does something with them, and then whatever that has left to be done.
+    fn with_requests<T>(&self, act: impl FnOnce(&mut Requests) -> T) -> T {
+        let mut requests = self.requests.borrow_mut();
+        let result = act(&mut requests);
+        requests.hand_out_replies();
+        if requests.router.has_mail() && !self.is_due.replace(true) {
             self.has_mail.notify_one();
         }
         result
@@ -122,8 +105,9 @@ impl Shared {
 async fn post_mail(shared: Rc<Shared>) {
     loop {
         shared.has_mail.notified().await;
-        shared.router.borrow_mut().is_short_of_time = poll_coalescing::is_full();
-        shared.router.borrow_mut().take_mail().for_each(|envelope| shared.node.post(envelope));
+        let router = &mut shared.requests.borrow_mut().router;
+        router.is_short_of_time = poll_coalescing::is_full();
+        router.take_mail().for_each(|envelope| shared.node.post(envelope));
         shared.is_due.set(false);
     }
 }
@@ -134,7 +118,7 @@ async fn take_answers(shared: Rc<Shared>, mailbox: Arc<Mailbox<Answers>>) {
         mailbox.arrival().await;
         mailbox.take(&mut arrived);
         let now = shared.node.clock.now();
-        shared.with_router(|router| arrived.drain(..).for_each(|it| router.receive(now, it)));
+        shared.with_requests(|all| arrived.drain(..).for_each(|it| all.router.receive(now, it)));
     }
 }
 
@@ -151,11 +135,11 @@ impl Backend for NodeClient {
 
     fn ask(&self, request: Request) -> Answer {
         let (now, view) = (self.shared.node.clock.now(), self.view());
-        self.route(|router, place| router.route(now, &view.catalog, request, place))
+        self.route(|all| all.ask((), |router, by| router.route(now, &view.catalog, request, by)))
     }
 
     fn never_withdraw(&self, answer: &mut Answer) {
-        answer.key = None;
+        answer.claim.never_withdraw();
     }
 
     fn produce(
@@ -164,7 +148,9 @@ impl Backend for NodeClient {
         results: Vec<Result<Appended, Refusal>>,
     ) -> Answer {
         let view = self.view();
-        self.route(|router, place| router.produce(&view.catalog, batches, results, place))
+        self.route(|all| {
+            all.ask((), |router, by| router.produce(&view.catalog, batches, results, by))
+        })
     }
 
     fn wall(&self) -> Timestamp {
@@ -250,29 +236,15 @@ impl Future for Answer {
     type Output = Reply;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
-        let Self { shared, place, .. } = self.get_mut();
-        let mut awaited = shared.awaited.borrow_mut();
-        let at = place.expect("it is not polled once it is ready");
-        if let Awaited::Asked(waker) = &mut awaited[at] {
-            waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
-            return Poll::Pending;
-        }
-        let Awaited::Replied(reply) = awaited.remove(at) else { unreachable!("it is held here") };
-        *place = None;
-        Poll::Ready(reply)
+        let Self { shared, claim } = self.get_mut();
+        shared.requests.borrow_mut().poll(claim, context)
     }
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        let Some(place) = self.place else { return };
-        let was =
-            std::mem::replace(&mut self.shared.awaited.borrow_mut()[place], Awaited::Abandoned);
-        match was {
-            Awaited::Asked(_) => self
-                .shared
-                .with_router(|router| self.key.into_iter().for_each(|it| router.abandon(it))),
-            _ => drop(self.shared.awaited.borrow_mut().remove(place)),
+        if self.claim.is_open() {
+            self.shared.with_requests(|requests| requests.give_up(&mut self.claim));
         }
     }
 }

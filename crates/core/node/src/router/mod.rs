@@ -7,6 +7,7 @@
 //! which they were routed. A request's key is free again only when every part has been answered.
 
 mod blocks;
+mod requests;
 mod split_fetch;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use weir_shard::Framer;
 use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
 use self::blocks::Blocks;
+pub use self::requests::{Claim, Requests};
 use self::split_fetch::SplitFetch;
 use crate::{
     Answers, Appended, Envelope, Event, Fetch, Fetched, Lookup, Refusal, Reply, Request, RouterId,

@@ -1,5 +1,6 @@
 //! Where a running broker meets its clients and its maintenance: its router, and its machines' mailboxes.
 //!
+//! Its tasks wait for their replies in [`Requests`], as a broker's do.
 //! It checks P8's "no hang": every request gets exactly one reply, within a bound.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -8,12 +9,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
-use tokio::sync::oneshot::error::TryRecvError;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
+use tokio::task::coop::cooperative;
 use tokio::time::Instant;
 use weir_node::{
-    Answers, Envelope, Event, Reply, Request, RequestKey, Router, RouterId, ShardEvent, View,
+    Answers, Claim, Envelope, Event, Reply, Request, Requests, Router, RouterId, ShardEvent, View,
 };
 use weir_types::{Moment, ShardId};
 
@@ -35,8 +35,8 @@ struct State {
     /// What the process's clock showed at its last turns, and when, oldest first. As in a broker, the router and the
     /// Kafka port share that clock, however it races, stands or jumps.
     clock: VecDeque<(Moment, Instant)>,
-    /// `None` once the process has ended.
-    router: Option<Router<Requester>>,
+    requests: Requests<Requester>,
+    has_ended: bool,
 }
 
 pub struct Mailboxes {
@@ -45,40 +45,48 @@ pub struct Mailboxes {
 }
 
 struct Requester {
-    reply: oneshot::Sender<Reply>,
     what: &'static str,
     since: Instant,
 }
 
 struct Asked {
     node: Arc<NodeClient>,
-    key: Option<RequestKey>,
-    answer: oneshot::Receiver<Reply>,
+    /// `None` if the process had ended.
+    claim: Option<Claim>,
 }
 
 impl Asked {
     fn poll(&mut self, cx: &mut Context) -> Poll<Option<Reply>> {
-        self.answer.poll_unpin(cx).map(Result::ok)
+        let Some(claim) = &mut self.claim else { return Poll::Ready(None) };
+        let mut state = self.node.state();
+        match state.requests.poll(claim, cx) {
+            Poll::Pending if state.has_ended => Poll::Ready(None),
+            polled => polled.map(Some),
+        }
+    }
+
+    /// A task whose replies are always ready must still let the others run.
+    fn reply(mut self) -> impl Future<Output = Option<Reply>> {
+        cooperative(poll_fn(move |cx| self.poll(cx)))
     }
 }
 
 impl Drop for Asked {
     fn drop(&mut self) {
-        if let (Some(key), Err(TryRecvError::Empty)) = (self.key, self.answer.try_recv()) {
-            self.node.with_router(|_, _, router| router.abandon(key));
+        if let Some(claim) = self.claim.as_mut().filter(|it| it.is_open()) {
+            self.node.with_requests(|_, _, requests| requests.give_up(claim));
         }
     }
 }
 
 impl NodeClient {
     pub fn new(view: Arc<View>) -> Self {
-        let router = Some(Router::new(RouterId(0)));
         // As in a broker, a client may come before the first view's shards have started.
         let shards = view.catalog.shards().keys().map(|&shard| (shard, Vec::new())).collect();
         let mailboxes = Mailboxes { node: Vec::new(), shards };
-        let state =
-            State { mailboxes, view, clock: [(Moment::START, Instant::now())].into(), router }
-                .into();
+        let (clock, requests) =
+            ([(Moment::START, Instant::now())].into(), Requests::new(Router::new(RouterId(0))));
+        let state = State { mailboxes, view, clock, requests, has_ended: false }.into();
         Self { work: Notify::new(), new_view: Notify::new(), state }
     }
 
@@ -106,9 +114,10 @@ impl NodeClient {
     }
 
     /// The request is sent at once. Its reply is `None` if the process ends first.
-    pub fn ask(&self, request: Request) -> impl Future<Output = Option<Reply>> + use<> {
-        let (_, answer) = self.route(request);
-        async { answer.await.ok() }
+    pub fn ask(self: &Arc<Self>, request: Request) -> impl Future<Output = Option<Reply>> + use<> {
+        let mut asked = self.route(request);
+        asked.claim.iter_mut().for_each(Claim::never_withdraw);
+        asked.reply()
     }
 
     /// Likewise, but dropping the future withdraws a change that has not left.
@@ -116,20 +125,15 @@ impl NodeClient {
         self: &Arc<Self>,
         request: Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
-        let (key, answer) = self.route(request);
-        let mut asked = Asked { node: self.clone(), key, answer };
-        poll_fn(move |cx| asked.poll(cx))
+        self.route(request).reply()
     }
 
-    /// There is no key once the process has ended.
-    fn route(&self, request: Request) -> (Option<RequestKey>, oneshot::Receiver<Reply>) {
-        let ((reply, answer), mut key) = (oneshot::channel(), None);
-        let requester = Requester { reply, what: kind(&request), since: Instant::now() };
-        let route = |now, view: &View, router: &mut Router<_>| {
-            key = Some(router.route(now, &view.catalog, request, requester));
-        };
-        self.with_router(route);
-        (key, answer)
+    fn route(self: &Arc<Self>, request: Request) -> Asked {
+        let requester = Requester { what: kind(&request), since: Instant::now() };
+        let claim = self.with_requests(|now, view, requests| {
+            requests.ask(requester, |router, by| router.route(now, &view.catalog, request, by))
+        });
+        Asked { node: self.clone(), claim }
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -153,43 +157,58 @@ impl NodeClient {
 
     /// The router panics at an answer that it does not wait for, such as a second one (P8).
     pub fn answer(&self, answers: Answers) {
-        self.with_router(|now, _, router| router.receive(now, answers));
+        self.with_requests(|now, _, requests| requests.router.receive(now, answers));
     }
 
     pub fn check_nobody_hangs(&self, running_since: Instant) {
         let state = self.state();
-        let requesters = state.router.iter().flat_map(Router::requesters);
-        if let Some(Requester { what, since, .. }) = requesters.min_by_key(|it| it.since) {
+        if let Some(Requester { what, since, .. }) = state.requesters().min_by_key(|it| it.since) {
             let waited = running_since.max(*since).elapsed();
             assert!(waited < ANSWER_WITHIN, "P8: {what} has had no reply for {waited:?}");
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state().router.iter().flat_map(Router::requesters).next().is_none()
+        self.state().requesters().next().is_none()
     }
 
     pub fn close(&self) {
-        self.state().router = None;
+        let mut state = self.state();
+        if !std::mem::replace(&mut state.has_ended, true) {
+            state.requests.wake_those_who_wait();
+        }
     }
 
-    fn with_router(&self, act: impl FnOnce(Moment, &View, &mut Router<Requester>)) {
-        let State { mailboxes, view, clock, router: Some(router) } = &mut *self.state() else {
-            return;
+    /// `None` once the process has ended.
+    fn with_requests<T>(
+        &self,
+        act: impl FnOnce(Moment, &View, &mut Requests<Requester>) -> T,
+    ) -> Option<T> {
+        let State { mailboxes, view, clock, requests, has_ended: false } = &mut *self.state()
+        else {
+            return None;
         };
         let (shown, when) = *clock.back().expect("it begins with one");
-        act(shown + when.elapsed(), view, router);
+        let result = act(shown + when.elapsed(), view, requests);
+        let router = &mut requests.router;
         if router.has_mail() {
             let has_mailbox = |shard| mailboxes.shards.contains_key(shard);
             assert!(view.catalog.shards().keys().all(has_mailbox), "P8: a request may be lost");
             router.take_mail().for_each(|envelope| mailboxes.post(envelope));
             self.work.notify_one();
         }
-        router.take_replies().for_each(|(requester, reply)| drop(requester.reply.send(reply)));
+        requests.hand_out_replies();
+        Some(result)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn requesters(&self) -> impl Iterator<Item = &Requester> {
+        self.requests.router.requesters().map(|(_, it)| it).filter(|_| !self.has_ended)
     }
 }
 
