@@ -47,6 +47,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Libraries with advisories](libraries-with-advisories.md).
 - [Spreading a broker's shards over several threads](threads-for-shards.md). Sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
 - [Keeping I/O libraries out of the core's crates](a-core-that-links-no-io.md). Splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
+- [Folders, one policy for a fetch, and which invariants are asserted](the-shape-of-the-code.md).
 
 ## Replication and the disk
 
