@@ -35,3 +35,6 @@ A first version ended the shared time whenever the socket was empty. Four librdk
 
 **A second reader** confirmed the choice. To stop reading a connection after its answer, as Kafka does, is a hold by another name, because the requests in the socket time out all the same.
 So the rate can hold at any number of clients only if a produce is refused or given up, and each of those has lost, repeated or reordered records here.
+
+**A held write can outlast its transaction.** Two cures were weighed, and neither was built.
+To hold a write for only a part of its transaction's timeout needs that timeout, which only the coordinator knows. To hold the answer to EndTxn in place of the writes would let one long transaction write at any rate.

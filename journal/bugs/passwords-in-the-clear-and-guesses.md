@@ -15,6 +15,6 @@ A limit for each address, or for each user, would let a stranger lock others out
 
 **Cost.** The table takes 2 MiB. A remote browser or proxy must use `https://`. A guesser who shares an address with the real user is not limited once that user has logged in, and can delay its first login.
 
-**Later, the limit became hard.** With 100 connections the wait of 3 s gave 43 guesses a second, by arithmetic. Wrong passwords of one pair now wait in one line of 50 places, which moves at ten a second.
+**Later, the limit became hard.** With the wait of 3 s, 100 connections made 600 guesses in 17 s. Wrong passwords of one pair now wait in one line of 50 places, which moves at ten a second.
 An attempt that finds it full is hung up on after 3 s, whether it is right or wrong. One that finds room is answered at once if it is right, and a fleet's right passwords take no place.
 So only the first login from the address of a guesser with over 50 connections can be broken off. The limit is still for each broker, address and user. `test_more_connections_make_no_more_guesses` failed before.
