@@ -22,7 +22,7 @@ Output that another shard has kept is written again, as whenever a group's shard
 
 **Forgetting.** A late command to forget could remove a listing on which a newer commit rests. So a leader admits commits only by listings that it has made itself, and never opens one again that it has closed.
 
-**Bounds.** A shard's listings weigh 512 KiB at most, and each user has a share. A commit that finds no room is told to retry, and asks for a seal.
+**Bounds.** A shard's listings weigh 512 KiB at most, and each user has a share. A commit that finds no room asks for a seal, and waits for that no longer than for the bucket.
 
 ## A slow bucket, and one that is down
 
@@ -73,12 +73,50 @@ If the shard takes the commit while the catalog goes on trimming without it, a d
 | Take the commit, and let every trim wait for every shard | A dead shard stops all trims again. |
 | Take the commit, and let a trim ignore a silent shard that is not listed | It is rarer, but it destroys input, also that of applications at `earliest`. |
 | List the topic when a group joins, or asks for its offsets | Plain groups do the same, so their dead shard would stop trims. An application that starts during the outage still waits. |
-| The input's own shard logs the reader until the catalog has it | This is the full cure, since both the reader and the trim need that shard anyway. It needs two notes, a field of the ledger and a condition on moves. Not built. |
-| **Keep the wait, and give starts in all that the group reads** | Built. Starts were given only where the commit had offsets, which is how Streams skipped 36 records. It now reads history instead, which is still a known issue. |
+| The input's own shard logs the reader until the catalog has it | This is the full cure, since both the reader and the trim need that shard anyway. It needs two notes, a field of the ledger and a condition on moves. It was [built later](#the-inputs-shard-stands-in-for-the-catalog). |
+| Keep the wait, and give starts in all that the group reads | Built first, and since deleted. Starts had been given only where the commit had offsets, which is how Streams skipped 36 records. It then read history instead. |
 
-The starts are given when a commit is put off again after 5 s, whatever the reason. The timer of each listing is gone. A group's members do not tell Weir what they `assign`, so their other topics get none.
+Those starts were given when a commit had been put off for 5 s. A group's members do not tell Weir what they `assign`, so their other topics got none, and could still be skipped.
 
-**A restore that finds no trace** of a first commit does not fall to either rule. The hold stops the stale application, but the restarted one has no offset, exactly like a new one that wants the end.
+## The input's shard stands in for the catalog
+
+If a listing has not come within 1 s, the group's leader asks the shard of each partition in the commit to log it. That shard proposes the same listing, and forgets the reader once it sees that.
+Until then it fails every trim to an offset in the topic, and hands over none of the topic's partitions. A trim already began by asking that shard for the partition's end, so the answer has one more flag, and no new question was needed.
+The trim reads the catalog's list only afterwards. So it meets the note or the listing. The notes are exchanged within the 4 s that a first commit waits anyway.
+
+The starts after 5 s are deleted. Their other cause was a listing that found no room, and that commit now goes through after 4 s like the rest. A commit also no longer waits until its shard has completed its list after the upgrade.
+
+| simpler idea | verdict |
+|---|---|
+| Write the listing to the bucket | It is a third party too. But trims would have to read it, and a commit would still wait if both are down. |
+| Let the input's shard note every reader, and drop the catalog's list | Notes would have to travel with moves, and be made again after each revival. |
+| Carry the note along with a move | A move needs the catalog, which then takes the listing at once. To wait for that is one line. |
+| Ask the input's shard at once | Every first commit would cost two entries on each of its inputs' shards, and fail their trims for a moment. |
+
+| what can go wrong | what prevents it |
+|---|---|
+| The input's shard is revived, and its note is lost. | Every revival makes all shards list their topics again, and trims ask each until it has. A group's leader counts no note from before. |
+| The catalog is revived, and loses a listing for which the note was forgotten. | The same. A note also names the reader's incarnation of the catalog, so an older copy's listing does not end it. |
+| A later leader of the group's shard has an old catalog, and goes by an old note. | A shard completes its list only once its log has the disaster, and a leader whose catalog is behind its log takes no such commit. |
+| One shard has both the group and the input, and is lost with the cluster's very first commit. | Every revival holds transactions, as every restore does. |
+
+**The cost** is in the first and last rows. A cluster without transactions needs `weir resume --exactly-once-apps-stopped` before its first trim to an offset after a revival. And a shard that is dead during another's revival stops all such trims until it is back or revived.
+To keep the old rule, the cluster's first transactional producer would have had to wait for the catalog.
+
+**What still waits** is a commit whose input's shard is down. That is so with the catalog too, since an offset is checked against its partition's end. The application must have read from that shard just before it failed.
+Its transaction can then time out, like one whose output's shard is down. At `latest` a group without offsets then starts at the end, as on Kafka. With the catalog down as well, it used to get starts, and read history.
+
+**A gap that this showed.** A group's own listing closes once its offset is in the ledger. If the catalog was down until then, it never got the listing, and the commit had no trace until the next seal, a minute later by default. Such a commit now asks for a seal.
+
+## A disaster that leaves no trace
+
+The input's shard does not cure this. A restore loses that shard's note with everything else that the bucket lacks. A revival can lose it too, since one shard may have both the group and its input.
+
+No cure is possible. Take two clusters whose bucket is down. In one, an application at `latest` makes its first commit. In the other, it has yet to be started. After the disaster the two are the same byte for byte, and the application sends both the same request.
+The first must get the log start, and the second must get no offset. So a broker can only choose which case to get wrong, or refuse the commit during the outage, which [skips input without any disaster](#the-endless-wait-lost-input-without-any-disaster).
+The same holds for a shard that is lost while the catalog is down. Only the operator knows which case it is, and says so by starting the application with `earliest`.
+
+A commit that the hold refuses could give its group starts. That would help only an application that has run through the disaster, and would send a new one into history. It was not built.
 
 ## What it meets
 
@@ -88,6 +126,7 @@ The starts are given when a commit is put off again after 5 s, whatever the reas
 | a second disaster | The listing stays until the starts are sealed. |
 | a restore from a copy | The copy may lack the listing, as it may lack anything recent. That is a known issue. |
 | the catalog's revival | It can lose an overdue listing. The leader proposes the open ones again. |
+| a catalog that is down | The commit goes through after 4 s and asks for a seal, which is recorded once the catalog is back. |
 | an election | The new leader lists again what it needs, and has the older listings forgotten after a seal. |
 | a deleted topic | Its starts are set aside like other offsets. |
 | a deleted group | If a disaster comes before its listing is forgotten, its name gets the starts. A commit that races with the deletion of its own offset is not listed. |

@@ -27,7 +27,7 @@ A held commit gets UNKNOWN_MEMBER_ID, at which every tested client aborts. A ret
 | Those whose checkpoints show a transaction | The disaster may have taken every trace. |
 | **Those whose archive shows that a transaction has committed an offset** | Chosen. The cluster's first such commit waits for that to be archived, once in its life. A copy of the bucket may lack it, so a restore from one always holds. |
 
-That wait [lost input without any disaster](a-groups-first-commit.md#the-two-waits-that-were-left), so every restore now holds. Only a shard's revival still goes by the listings.
+That wait [lost input without any disaster](a-groups-first-commit.md#the-two-waits-that-were-left), so every restore now holds. So does every revival, since a commit [no longer waits for the catalog](a-groups-first-commit.md#the-inputs-shard-stands-in-for-the-catalog).
 
 ## Which shards a trim asks
 
@@ -41,7 +41,7 @@ A dead shard may hold an unsealed commit whose output it can lose, and then nobo
 
 A listing that is not archived can be lost in the catalog's revival, and version 6 made none. In both cases each shard counts as a reader of every topic until it has listed what its ledger holds.
 
-**The cost.** A shard's first transactional commit in a topic needs the catalog's leader. A listing is never taken back while its topic lasts.
+**The cost.** A shard's first transactional commit in a topic needs the catalog's leader, or else the input's own shard. A listing is never taken back while its topic lasts.
 
 ## What it meets
 

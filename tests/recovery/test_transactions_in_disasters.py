@@ -7,6 +7,8 @@ import shlex
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from itertools import combinations, permutations
+from typing import Any
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
@@ -15,7 +17,7 @@ from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata
 from kafka import errors as kafka_python
 from test_restore_from_a_copy import FROM_A_COPY, RESTORE, lose_the_broker_and, restore_without
 
-from cluster import SMALL_LOG, Cluster, http, pause_all, wait_until, weir
+from cluster import SMALL_LOG, Broker, Cluster, http, pause_all, wait_until, weir
 from kits import record_requests as wire
 from kits.any_request import ask, committed
 from kits.restores import lose_every_disk_and_restore, offered_command
@@ -444,11 +446,15 @@ def test_a_restore_keeps_the_output_or_the_trimmed_input_of_a_group_that_is_on_o
     assert read(cluster) or weir("consume", "orders", f"--bootstrap={cluster.bootstrap}"), "both are gone"
 
 
-def trim_orders(address, offset, partition=0):
+def trim_topic(address: str, topic: str, offset: int, partition: int = 0) -> tuple[int, int]:
     """Returns the error code, and the start."""
-    topics = [{"Name": "orders", "Partitions": [{"PartitionIndex": partition, "Offset": offset}]}]
+    topics = [{"Name": topic, "Partitions": [{"PartitionIndex": partition, "Offset": offset}]}]
     result = ask(address, "DeleteRecords", 1, Topics=topics, TimeoutMs=20_000)["Topics"][0]["Partitions"][0]
     return result["ErrorCode"], result["LowWatermark"]
+
+
+def trim_orders(address, offset, partition=0):
+    return trim_topic(address, "orders", offset, partition)
 
 
 @pytest.mark.parametrize("version", [6, 7])
@@ -619,41 +625,139 @@ def test_a_restore_holds_a_copier_though_the_bucket_was_down_since_before_the_cl
     commit_in_a_transaction(cluster, "orders", 1)
 
 
-def offsets_after_a_first_commit_without_the_catalog(start_cluster: Callable[..., Cluster]) -> list[int]:
-    """A member reads two topics of two partitions, and its commit names one of the four."""
+def apart_from_the_catalog(start_cluster: Callable[..., Cluster], *topics: str) -> tuple[Cluster, dict[str, Any], list[Broker]]:
+    """Returns a shard too, and the voters without which the catalog has no majority. Each topic has a partition on it."""
     cluster = start_cluster(brokers=6, shards=2, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
     settle(cluster)
-    status, inputs = cluster.status(), ["orders", "refunds"]
+    status = cluster.status()
     voters = set(status["catalog"]["replicas"])
     live = min(status["shards"], key=lambda it: len(voters.intersection(it["replicas"])))
-    asked, group = cluster.brokers[live["leader"]], group_led_by(cluster, {live["leader"]})
-    for topic in *inputs, "payments":
+    for topic in *topics, "payments":
         wire.create_topic(cluster.bootstrap, topic, 2)
-    source = shards_of(cluster, "orders").index(live["id"])
-    weir("produce", "orders", f"--partition={source}", f"--bootstrap={cluster.bootstrap}", input="history\nnew")
-    with closing(Consumer({"bootstrap.servers": asked.kafka, "group.id": group, "enable.auto.commit": False})) as member:
-        member.subscribe(inputs)
-        wait_until(lambda: member.consume(1, 0.1) is not None and len(member.assignment()) == 4, "its partitions")
-        copier = begin(cluster, group, **{"bootstrap.servers": asked.kafka})
-        for id in voters.difference(live["replicas"]):
-            cluster.brokers[id].kill()
-        with suppress(KafkaException):
-            copier.send_offsets_to_transaction([TopicPartition("orders", source, 2)], member.consumer_group_metadata(), 20)
+    return cluster, live, [cluster.brokers[id] for id in voters.difference(live["replicas"])]
+
+
+@pytest.mark.parametrize("how", ["subscribe", "assign"])
+def test_a_copier_at_latest_reads_no_history_though_its_first_commit_finds_no_catalog(start_cluster, how):
+    """Nor does it skip input. It has the timeout of Kafka Streams, after which it would start again at the end."""
+    inputs = ["orders", "refunds"]
+    cluster, live, voters = apart_from_the_catalog(start_cluster, *inputs)
+    asked, group = cluster.brokers[live["leader"]], group_led_by(cluster, {live["leader"]})
+    sources = {topic: shards_of(cluster, topic).index(live["id"]) for topic in inputs}
+    settings = {"bootstrap.servers": asked.kafka, "group.id": group, "enable.auto.commit": False, "enable.partition.eof": True}
+
+    def write(topic, value):
+        weir("produce", topic, f"--partition={sources[topic]}", f"--bootstrap={asked.kafka}", input=value)
+
+    for topic in inputs:
+        write(topic, "history")
+    with closing(Consumer(settings | {"auto.offset.reset": "latest"})) as member:
+        if how == "subscribe":
+            member.subscribe(inputs)
+        else:
+            member.assign([TopicPartition(*it) for it in sources.items()])
+        for _ in range(4 if how == "subscribe" else 2):
+            assert record_or_end(member).error()
+        copier = begin(cluster, group, **{"bootstrap.servers": asked.kafka, "transaction.timeout.ms": 10_000})
+        for broker in voters:
+            broker.kill()
+        for topic in inputs:
+            write(topic, "new")
+            record = wait_until(lambda: (it := member.poll(0.1)) and not it.error() and it, "the new record")
+            assert (record.topic(), record.value()) == (topic, b"new")
+            position = TopicPartition(topic, record.partition(), record.offset() + 1)
+            copier.send_offsets_to_transaction([position], member.consumer_group_metadata(), 10)
             copier.commit_transaction(120)
-        return [committed(asked.kafka, group, topic, partition) for topic in inputs for partition in (source, 1 - source)]
+            copier.begin_transaction()
+    for topic, source in sources.items():
+        wait_until(lambda: committed(asked.kafka, group, topic, source) > 0, "the group's marker")
+        assert [committed(asked.kafka, group, topic, it) for it in (source, 1 - source)] == [2, -1], "it would go back into history"
 
 
-def test_a_group_whose_first_commit_waits_for_the_catalog_gets_a_start_in_all_that_it_reads(start_cluster):
-    assert offsets_after_a_first_commit_without_the_catalog(start_cluster) == [0, 0, 0, 0], "input would be skipped"
+def revive_after_a_commit_without_the_catalog(start_cluster: Callable[..., Cluster], catalog_returns_first: bool) -> int:
+    """It is the cluster's first. Checks that the copier is held, and returns its group's offset."""
+    cluster, lost, voters = apart_from_the_catalog(start_cluster, "orders")
+    asked, group = cluster.brokers[lost["leader"]], group_led_by(cluster, {lost["leader"]})
+    source = shards_of(cluster, "orders").index(lost["id"])
+    weir("produce", "orders", f"--partition={source}", f"--bootstrap={cluster.bootstrap}", input="first")
+
+    def commit(copier):
+        with closing(Consumer({"bootstrap.servers": asked.kafka, "group.id": group})) as outsider:
+            copier.send_offsets_to_transaction([TopicPartition("orders", source, 1)], outsider.consumer_group_metadata(), 60)
+        copier.commit_transaction(120)
+
+    copier, stricken = begin(cluster, group, **{"bootstrap.servers": asked.kafka}), [cluster.brokers[id] for id in lost["replicas"]]
+    for broker in voters:
+        broker.kill()
+    commit(copier)
+    if not catalog_returns_first:
+        replace_disks(*stricken)
+    for broker in voters:
+        broker.restart()
+    if catalog_returns_first:
+        wait_until(lambda: cluster.verify()["records"], "a seal, long before its interval is over")
+        replace_disks(*stricken)
+    cluster.wait_for_trouble(f"revive --shard {lost['id']}")
+    assert APPS_STOPPED in revive(voters[0], f"--shard={lost['id']}")
+    with pytest.raises(KafkaException, match="UNKNOWN_MEMBER_ID"):
+        commit(begin(cluster, group))
+    return committed(asked.kafka, group, "orders", source)
+
+
+def test_a_first_commit_that_found_no_catalog_is_sealed_once_that_is_back(start_cluster):
+    assert revive_after_a_commit_without_the_catalog(start_cluster, catalog_returns_first=True) in (0, 1), "input would be skipped"
 
 
 @pytest.mark.xfail(
     strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it would go back into history"),
-    reason="a shard's first commit in a topic waits for the catalog until its transaction times out",
+    raises=pytest.RaisesExc(AssertionError, match="input would be skipped"),
+    reason="only the lost shard knew of the commit",
 )
-def test_a_copier_at_latest_reads_no_history_though_its_first_commit_finds_no_catalog(start_cluster):
-    assert 0 not in offsets_after_a_first_commit_without_the_catalog(start_cluster), "it would go back into history"
+def test_a_copier_at_latest_skips_nothing_though_a_revival_finds_no_trace_of_its_first_commit(start_cluster):
+    """It is held all the same, although the catalog has never heard of a transaction."""
+    assert revive_after_a_commit_without_the_catalog(start_cluster, catalog_returns_first=False) == 0, "input would be skipped"
+
+
+def test_no_trim_passes_a_commit_that_a_shard_took_without_the_catalog_before_it_died(start_cluster):
+    """Only the input's own shard can tell the catalog of that commit. Another topic's trim need not wait."""
+    cluster = start_cluster(brokers=9, shards=3, settings=NO_SEAL | {"log.capacity": "128MiB", "balance.partitions": "false"})
+    settle(cluster)
+    status = cluster.status()
+    voters, shards = set(status["catalog"]["replicas"]), [set(it["replicas"]) for it in status["shards"]]
+    of_group, of_input, away = next(
+        (first, second, away)
+        for first, second in permutations(range(3), 2)
+        for away in map(set, combinations(voters, len(voters) // 2 + 1))
+        if len(away & shards[first]) < 2 and len(away & shards[second]) < 2 and len(shards[first] & voters) <= len(voters) // 2
+    )
+    assert not shards[of_group] & shards[of_input]
+    group, asked = group_led_by(cluster, shards[of_group]), cluster.brokers[min(shards[of_input] - away)]
+    sources = {}
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic, 3)
+        sources[topic] = shards_of(cluster, topic).index(of_input)
+        weir("produce", topic, f"--partition={sources[topic]}", f"--bootstrap={cluster.bootstrap}", input="first")
+    copier = begin(cluster, group, **{"bootstrap.servers": asked.kafka})
+    for id in away:
+        cluster.brokers[id].kill()
+    with closing(Consumer({"bootstrap.servers": asked.kafka, "group.id": group})) as outsider:
+        copier.send_offsets_to_transaction([TopicPartition("orders", sources["orders"], 1)], outsider.consumer_group_metadata(), 60)
+    copier.commit_transaction(120)
+    for id in shards[of_group] - away:
+        cluster.brokers[id].kill()
+    for id in away - shards[of_group]:
+        cluster.brokers[id].restart()
+
+    def answers(topic):
+        return {trim_topic(cluster.brokers[id].kafka, topic, 1, sources[topic])[0] for id in shards[of_input]}
+
+    wait_until(lambda: 0 in answers("payments"), "the other topic's trim")
+    for _ in range(2):
+        codes = wait_until(lambda: answers("orders") & {0, KafkaError.REQUEST_TIMED_OUT}, "the partition's leader")
+        assert codes == {KafkaError.REQUEST_TIMED_OUT}
+    for id in shards[of_group]:
+        cluster.brokers[id].restart()
+    wait_until(lambda: committed(asked.kafka, group, "orders", sources["orders"]) == 1, "the group's offset")
 
 
 def test_a_first_commit_over_a_slow_bucket_times_out_once_at_most_and_skips_nothing(start_cluster):

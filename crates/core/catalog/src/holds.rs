@@ -18,7 +18,7 @@ pub(crate) struct Holds {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct TransactionalInputs {
     pub by_shard: BTreeMap<ShardId, Set<TopicId, 128>>,
-    /// These shards may have more, from before that version: the upgrade, or a revival of the catalog.
+    /// These shards may have more, from before that version: the upgrade, or a revival.
     pub incomplete: BTreeMap<ShardId, CatalogVersion>,
     pub first_commits: BTreeMap<ShardId, Arc<FirstCommits>>,
 }

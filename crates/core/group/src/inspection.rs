@@ -126,27 +126,6 @@ fn with_members(description: Description, live: &ClassicGroup) -> Description {
     Description { protocol: protocol.cloned().unwrap_or_default(), members, ..description }
 }
 
-/// The topics that the members are known to subscribe to.
-pub(crate) fn subscriptions(live: &LiveGroup, known: &dyn crate::KnownTopics) -> BTreeSet<TopicId> {
-    let mut topics = BTreeSet::new();
-    match live {
-        LiveGroup::Consumer(live) => {
-            for subscription in live.consumers().map(|it| &it.subscription) {
-                topics.extend(subscription.topics.iter().filter_map(|name| known.named(name)));
-                topics.extend(subscription.pattern.matches.iter());
-            }
-        }
-        LiveGroup::Classic(live) if live.agreement.protocol_type == subscription::CONSUMER => {
-            for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
-                let names = subscription::topics(&protocol.metadata).into_iter().flatten();
-                topics.extend(names.filter_map(|name| known.named(str::from_utf8(name).ok()?)));
-            }
-        }
-        LiveGroup::Classic(_) => {}
-    }
-    topics
-}
-
 /// The topics among those asked that a member subscribes to. One that cannot be understood might
 /// read any.
 pub(crate) fn subscribed(

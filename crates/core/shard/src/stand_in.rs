@@ -72,7 +72,7 @@ fn take_what_lasts(donor: &mut Ledger) -> (Ledger, Parts) {
         clock: *clock,
         ..Ledger::default()
     };
-    let Transactions { ids, parts, fallbacks } = std::mem::take(transactions);
+    let Transactions { ids, parts, fallbacks, readers: _ } = std::mem::take(transactions);
     (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
     (ledger, parts)
 }

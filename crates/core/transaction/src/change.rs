@@ -9,7 +9,7 @@ use weir_types::{
     Transactor,
 };
 
-use crate::{Init, Marker, Outputs, Participant, Proof, TransactionKey};
+use crate::{Init, Marker, Outputs, Participant, Proof, Readers, TransactionKey};
 
 /// One entry. The leader puts the time and the limit in it, so that all replicas judge alike (I1).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +64,11 @@ pub enum Change {
     Lose(Vec<LogEnd>),
     /// Since cluster version 6: the transactions whose markers had no proof wrote no further than this.
     Locate(Outputs),
+
+    // An input's shard's, since cluster version 7.
+    NoteReaders(Readers),
+    /// The catalog knows of these.
+    ForgetReaders(Readers),
 }
 
 /// Of a coordinator's change.
@@ -80,9 +85,13 @@ impl Change {
             | Self::Abort { id, .. }
             | Self::Complete { id, .. }
             | Self::Expire { id, .. } => Some(id),
-            Self::Begin(..) | Self::Mark(_) | Self::Settle | Self::Lose(_) | Self::Locate(_) => {
-                None
-            }
+            Self::Begin(..)
+            | Self::Mark(_)
+            | Self::Settle
+            | Self::Lose(_)
+            | Self::Locate(_)
+            | Self::NoteReaders(_)
+            | Self::ForgetReaders(_) => None,
         }
     }
 
@@ -108,6 +117,7 @@ impl Change {
         let places = match self {
             Self::Lose(ends) => ends.len(),
             Self::Locate(outputs) => outputs.0.len(),
+            Self::NoteReaders(it) | Self::ForgetReaders(it) => it.all.len(),
             Self::Mark(Marker { proof: Some(it), .. }) | Self::Complete { proof: Some(it), .. } => {
                 it.outputs.0.len()
             }

@@ -7,6 +7,7 @@
 //! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
 //! | participant | [`Parts`] | [`Gate`] |
 //! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`], [`Locator`] |
+//! | an input's shard, for trims | [`Readers`] | |
 //!
 //! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
 //! All three leave through the `outbox`.
@@ -55,6 +56,7 @@ mod note;
 mod outbox;
 mod parts;
 mod proof;
+mod readers;
 mod request;
 mod state;
 
@@ -70,5 +72,6 @@ pub use note::{Enlistment, Marker, Note, Notes, QuestionId};
 pub use outbox::{Outbox, Route, Routes};
 pub use parts::{AbortedByPartition, MovedParts, Part, Parts};
 pub use proof::{Outputs, Proof};
+pub use readers::Readers;
 pub use request::*;
 pub use state::{Partitions, Transactions};

@@ -3,8 +3,8 @@
 //! A note may be lost, repeated or delayed, or reach a later leader. Whoever waits for an answer asks again.
 
 use weir_types::{
-    Decision, Incarnation, LogIndex, ShardId, Term, TransactionNumber, TransactionRefusal,
-    Transactor,
+    Decision, Incarnation, LogIndex, PartitionId, ShardId, Term, TransactionNumber,
+    TransactionRefusal, Transactor,
 };
 
 use crate::{Participant, Proof, TransactionKey};
@@ -47,6 +47,10 @@ pub enum Note {
     /// Since cluster version 6, to every shard: after which entry has no transaction written there?
     AskLastWrite(QuestionId),
     LastWrite(QuestionId, Incarnation, LogIndex),
+    /// Since cluster version 7, to their shard: my groups read these, and this incarnation of the catalog does not say so.
+    Reads(Incarnation, Vec<PartitionId>),
+    /// No trim of these will pass you by, until that incarnation or any log meets a disaster.
+    Noted(Incarnation, Vec<PartitionId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,8 +10,8 @@ use weir_types::{
 };
 
 use crate::{
-    Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionKey, TransactionalIds,
-    limits,
+    Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, Readers, TransactionKey,
+    TransactionalIds, limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +19,7 @@ pub struct Transactions {
     pub ids: TransactionalIds,
     pub parts: Parts,
     pub fallbacks: Fallbacks,
+    pub readers: Readers,
 }
 
 /// What the rest of the ledger says of partitions.
@@ -76,6 +77,8 @@ impl Transactions {
             }
             Change::Locate(outputs) => self.fallbacks.locate(outputs, limit),
             Change::Settle => self.fallbacks.settle(),
+            Change::NoteReaders(more) => self.readers.note(more),
+            Change::ForgetReaders(listed) => self.readers.forget(listed),
             _ => {
                 if partitions.is_assigned() {
                     self.note_if_it_completes_a_commit(change);
@@ -224,6 +227,8 @@ impl Transactions {
             }
             return;
         }
+        // A catalog from a copy may be older than the one that they wait for.
+        self.readers = Readers::default();
         self.ids.forget_what_is_open();
         self.ids.lose_track();
         // A stand-in's donor may be newer than the catalog.

@@ -27,13 +27,6 @@ impl Catalog {
         self.holds.expiry
     }
 
-    /// A catalog that has outlived the disaster knows whether any group has committed in a transaction.
-    pub(crate) fn hold_transactions_if_used(&mut self) {
-        if self.may_have_transactional_groups() {
-            self.hold_transactions();
-        }
-    }
-
     pub(crate) fn hold_transactions(&mut self) {
         if self.cluster_version.holds_after_disasters() {
             self.holds.transactions_since = Some(self.version);
@@ -103,8 +96,7 @@ mod tests {
     fn a_listing_admits_commits_before_it_is_archived_so_every_restore_holds_transactions() {
         let catalog = &mut founded(ClusterVersion::NEWEST);
         assert!(restore(&mut catalog.clone()).is_some());
-        let admits =
-            |it: &Catalog, shard| it.admits_transactional_inputs([ORDERS].into_iter(), shard);
+        let admits = |it: &Catalog, shard| it.lists_transactional_input(ORDERS, shard);
         assert!(!admits(catalog, SHARD));
         archive(catalog);
         let mut revived = catalog.clone();
@@ -153,6 +145,32 @@ mod tests {
         }
     }
 
+    fn revive(catalog: &mut Catalog) {
+        let broker = weir_types::BrokerId(0);
+        let info = crate::BrokerInfo { knows: ClusterVersion::SEVENTH, ..Default::default() };
+        catalog.apply(Command::Register { broker, info }).unwrap();
+        archive(catalog);
+        let (incarnation, among) = (catalog.shard_incarnation(SHARD), [broker].into());
+        let salvage = Box::default();
+        catalog.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+    }
+
+    #[test]
+    fn a_shards_revival_may_lose_the_only_note_of_a_reader_so_it_holds_and_asks_every_shard() {
+        let (catalog, other) = (&mut founded(ClusterVersion::NEWEST), ShardId(1));
+        revive(catalog);
+        assert!(catalog.transactions_held_since().is_some());
+        assert!(catalog.may_be_transactional_input(ORDERS, other));
+        let since = catalog.transactional_inputs_incomplete_since(other);
+        assert_eq!(
+            since,
+            Some(catalog.assignment_version(other)),
+            "it could never complete its list"
+        );
+        list(catalog, other, &[]);
+        assert!(!catalog.may_be_transactional_input(ORDERS, other));
+    }
+
     #[test]
     fn a_restore_at_version_6_holds_transactions_if_the_upgrade_comes_before_it_is_resumed() {
         for is_resumed in [false, true] {
@@ -169,13 +187,8 @@ mod tests {
     #[test]
     fn a_revival_at_version_6_holds_transactions_if_the_upgrade_comes_before_it_is_archived() {
         for is_archived in [false, true] {
-            let (catalog, broker) = (&mut founded(ClusterVersion::SIXTH), weir_types::BrokerId(0));
-            let info = crate::BrokerInfo { knows: ClusterVersion::SEVENTH, ..Default::default() };
-            catalog.apply(Command::Register { broker, info }).unwrap();
-            archive(catalog);
-            let (incarnation, among) = (catalog.shard_incarnation(SHARD), [broker].into());
-            let salvage = Box::default();
-            catalog.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+            let catalog = &mut founded(ClusterVersion::SIXTH);
+            revive(catalog);
             if is_archived {
                 archive(catalog);
             }

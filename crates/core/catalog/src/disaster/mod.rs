@@ -87,6 +87,11 @@ impl Catalog {
         if self.log_ends().len() == self.log_ends.len() { self.shard_losses() } else { 0 }
     }
 
+    /// With those that [`Self::log_ends`] still lacks.
+    pub fn count_of_log_ends(&self) -> usize {
+        self.log_ends.len()
+    }
+
     /// Where disasters have cut logs off, as far as that is archived. So the list only ever grows.
     pub fn log_ends(&self) -> &[LogEnd] {
         self.log_ends_through(self.archive.through)
@@ -241,7 +246,11 @@ impl Catalog {
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
         self.note_loss(shard);
-        self.hold_transactions_if_used();
+        // The lost log may have had the only note of a shard that reads within transactions.
+        self.hold_transactions();
+        if self.cluster_version.holds_after_disasters() {
+            self.ask_for_transactional_inputs(version);
+        }
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();

@@ -3,8 +3,8 @@
 //! A trim of such a topic must ask that shard what a disaster could make its groups read again. It need
 //! not ask any other, so a shard that is down stops no other trim.
 //!
-//! Invariant: a shard takes such a commit only once its topics are listed here. It does not wait for
-//! the archive, so a catalog that comes from there may lack any of them.
+//! Invariant: a shard takes such a commit only once each topic is listed here, or the partition's own shard
+//! has logged that it is to be. Neither waits for the bucket, so any disaster may lose a listing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,9 +16,8 @@ use crate::Catalog;
 use crate::command::Accepted;
 
 impl Catalog {
-    pub fn may_have_transactional_groups(&self) -> bool {
-        let inputs = &self.transactional_inputs;
-        !inputs.by_shard.is_empty() || !inputs.incomplete.is_empty()
+    pub fn has_transactional_inputs(&self) -> bool {
+        !self.transactional_inputs.by_shard.is_empty()
     }
 
     /// Whether a trim of the topic must ask that shard.
@@ -32,17 +31,6 @@ impl Catalog {
         self.transactional_inputs.by_shard.get(&of).is_some_and(|it| it.contains(&topic))
     }
 
-    /// Whether the shard may take a transaction's offsets in these topics, as far as this list goes.
-    pub fn admits_transactional_inputs(
-        &self,
-        mut topics: impl Iterator<Item = TopicId>,
-        of: ShardId,
-    ) -> bool {
-        let is_complete = self.transactional_inputs_incomplete_since(of).is_none();
-        !self.cluster_version.holds_after_disasters()
-            || topics.all(|it| is_complete && self.lists_transactional_input(it, of))
-    }
-
     /// The shard must list all that its log had taken by this version.
     pub fn transactional_inputs_incomplete_since(&self, of: ShardId) -> Option<CatalogVersion> {
         self.transactional_inputs.incomplete.get(&of).copied()
@@ -51,6 +39,8 @@ impl Catalog {
     pub(crate) fn ask_for_transactional_inputs(&mut self, since: CatalogVersion) {
         let shards = (0..self.progress.len() as u16).map(|shard| (ShardId(shard), since));
         Arc::make_mut(&mut self.transactional_inputs).incomplete = shards.collect();
+        // Each shard must log that it has heard.
+        self.assignments_version = since;
     }
 
     pub(crate) fn list_transactional_inputs(

@@ -15,8 +15,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::partitions_of;
 use crate::{
-    Commit, Committed, GroupChange, GroupEffect, GroupRefusal, GroupRequest, Groups, KnownTopics,
-    LowerCommits, MemberEpoch, PartitionSet, inspection, limits,
+    Committed, GroupChange, GroupEffect, GroupRefusal, GroupRequest, Groups, KnownTopics,
+    LowerCommits, MemberEpoch, PartitionSet, limits,
 };
 
 impl Coordinator {
@@ -105,27 +105,6 @@ impl Coordinator {
     ) {
         self.store_starts(topics, (group, user), lacking);
         out.append(&mut self.outbox.effects);
-    }
-
-    /// For a group whose transaction may time out on this commit. Its members would then start again in every
-    /// partition of their topics, whichever the commit names.
-    pub fn start_all_inputs(
-        &mut self,
-        groups: &Groups,
-        topics: &dyn KnownTopics,
-        Commit { group, user, offsets, .. }: &Commit,
-        out: &mut Vec<GroupEffect>,
-    ) {
-        if !groups.split().holds(group) {
-            return;
-        }
-        let mut inputs = BTreeSet::from_iter(offsets.iter().map(|(id, _)| id.topic));
-        if let Some(live) = self.live.get(group) {
-            inputs.extend(inspection::subscriptions(live, topics));
-        }
-        let lacking =
-            partitions_of(inputs, topics).filter(|it| groups.position(group, *it).is_none());
-        self.give_starts(topics, (group, user), &Vec::from_iter(lacking), out);
     }
 
     fn store_starts(

@@ -196,6 +196,7 @@ fn found_to_proto(found: &Result<Found, Refusal>) -> proto::Found {
             open_from: it.open_from.to_proto(),
             leader_epoch: it.epoch.to_proto(),
             batches: it.batches.clone(),
+            has_unlisted_readers: it.has_unlisted_readers,
         },
         Err(why) => proto::Found { refusal: refusal_to_proto(*why).0, ..Default::default() },
     }
@@ -210,6 +211,7 @@ fn found_from_proto(it: proto::Found) -> Decoded<Result<Found, Refusal>> {
         open_from: live(it.open_from)?,
         epoch: live(it.leader_epoch)?,
         batches: it.batches,
+        has_unlisted_readers: it.has_unlisted_readers,
     };
     Ok(refusal_from_proto(it.refusal, 0)?.map_or(Ok(found), Err))
 }

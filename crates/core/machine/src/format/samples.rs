@@ -297,7 +297,16 @@ fn what_a_stand_in_and_its_leader_say_keeps_its_encoding() {
     let lookups = lookups.map(|it| (PARTITION, it)).collect();
     let [start, archived_end, sealed_end, open_from, end] = [1, 2, 3, 4, 5].map(Offset);
     let (open_from, epoch, batches) = (Some(open_from), LeaderEpoch(5), vec![Bytes::from("batch")]);
-    let found = Found { start, sealed_end, archived_end, end, open_from, epoch, batches };
+    let found = Found {
+        start,
+        sealed_end,
+        archived_end,
+        end,
+        open_from,
+        epoch,
+        batches,
+        has_unlisted_readers: true,
+    };
     for (name, message) in [
         ("open", ProxyMessage::Open(Term(5), nonce)),
         ("opened", ProxyMessage::Opened(nonce, stream, clock)),

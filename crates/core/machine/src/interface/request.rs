@@ -153,6 +153,8 @@ pub struct Found {
     /// For a search, the batches that hold its answer among offsets from `sealed_end` on. Earlier
     /// ones must be searched in the bucket.
     pub batches: Vec<Bytes>,
+    /// Some shard's groups read it within transactions, and the catalog may not say so yet.
+    pub has_unlisted_readers: bool,
 }
 
 impl Found {

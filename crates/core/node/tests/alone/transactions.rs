@@ -172,7 +172,7 @@ async fn commit_offset(
         broker.run().await;
         return reply;
     }
-    // A first one waits for the archive. If that took seconds, the group would be given a start.
+    // A first one waits for the archive.
     let catalog = &broker.view.as_ref().unwrap().catalog;
     let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
     broker.ask_briefly(Request::Catalog(Command::Archived { segment, through })).await;
@@ -741,6 +741,132 @@ async fn a_group_whose_first_offset_a_disaster_drops_is_left_at_the_log_start() 
         }
         assert_eq!(group_offset(&mut broker).await, (Some(0), false));
     }
+}
+
+async fn has_unlisted_readers(broker: &mut Broker) -> bool {
+    match broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await {
+        Reply::Found(mut found) => found.remove(0).unwrap().has_unlisted_readers,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// How many seconds it is put off, if it is sent once in each.
+async fn wait_of_a_commit(broker: &mut Broker, commit: Commit) -> u32 {
+    for seconds in 0..10 {
+        let request = GroupRequest::Commit(commit.clone()).into();
+        let asked_at = broker.now;
+        match broker.ask_briefly(Request::Group(shard_of(broker, GROUP), request)).await {
+            Reply::Group(Ok(GroupReply::Refused(GroupRefusal::Busy))) => {}
+            Reply::Group(Ok(GroupReply::Each(all))) if all.iter().all(Result::is_ok) => {
+                return seconds;
+            }
+            other => panic!("{other:?}"),
+        }
+        while broker.now - asked_at < Duration::from_secs(1) {
+            broker.turn().await;
+        }
+    }
+    panic!("its transaction would time out")
+}
+
+fn commit_of(producer: &Producer, partitions: impl IntoIterator<Item = PartitionId>) -> Commit {
+    let offsets = partitions.into_iter().map(|id| (id, Committed::default())).collect();
+    Commit {
+        group: GROUP.into(),
+        transactor: Some(producer.me.clone()),
+        offsets,
+        ..Commit::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_catalog_an_inputs_shard_holds_its_trims_until_the_reader_is_listed() {
+    for input_is_on in [SHARD, ShardId(1)] {
+        let broker = &mut two_shards().await;
+        if input_is_on != SHARD {
+            move_to(broker, SCANS, input_is_on).await;
+        }
+        let mut copier = Producer::start(broker, "copier", EpochForEach).await;
+        broker.held_catalog_flushes = Some(Vec::new());
+        assert!(wait_of_a_commit(broker, commit_of(&copier, [SCANS])).await <= 5);
+        assert_eq!(copier.end(broker, Committing).await, Ok(()));
+        assert!(has_unlisted_readers(broker).await);
+
+        // The group's leader forgets what it has asked for.
+        let broker = &mut Broker::new_with(8 * CAPACITY, broker.disk.clone(), BootId(4));
+        broker.has_a_clock = true;
+        broker.run().await;
+        assert!(!has_unlisted_readers(broker).await);
+        assert!(catalog_of(broker).lists_transactional_input(SCANS.topic, shard_of(broker, GROUP)));
+    }
+}
+
+/// Shard 1 says that it reads `SCANS`, by this incarnation of the catalog.
+async fn hear_of_a_reader(broker: &mut Broker, catalog: Incarnation) {
+    let notes = vec![Note::Reads(catalog, vec![SCANS])];
+    let notes = Notes { from: ShardId(1), to: SHARD, notes, ends_seen: 0 };
+    let body = weir_machine::interface::message::Body::Transactions(notes);
+    broker.has_a_clock = true;
+    broker.run().await;
+    broker.hear(ME, PeerMessage { version: ClusterVersion::NEWEST, body });
+    broker.run().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inputs_shard_lists_a_reader_that_has_gone_silent() {
+    let broker = &mut two_shards().await;
+    hear_of_a_reader(broker, Incarnation(0)).await;
+    assert!(catalog_of(broker).lists_transactional_input(SCANS.topic, ShardId(1)));
+    assert!(!has_unlisted_readers(broker).await);
+    move_to(broker, SCANS, ShardId(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_not_handed_over_while_only_its_shard_knows_of_a_reader() {
+    let broker = &mut two_shards().await;
+    // No listing in this broker's catalog counts for it.
+    hear_of_a_reader(broker, Incarnation(1)).await;
+    assert!(has_unlisted_readers(broker).await);
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
+    broker.run_and_archive().await;
+    assert_eq!(catalog_of(broker).shard_of(SCANS), Some(SHARD));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_revival_each_shard_lists_its_inputs_and_is_asked_about_no_others() {
+    let broker = &mut two_shards().await;
+    let of_group = shard_of(broker, GROUP);
+    let other = ShardId(1 - of_group.0);
+    broker.has_a_clock = true;
+    revive(broker, other).await;
+    let catalog = catalog_of(broker);
+    assert!(catalog.transactions_held_since().is_some());
+    assert!(
+        [of_group, other].iter().all(|&it| !catalog.may_be_transactional_input(SCANS.topic, it))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_commit_that_finds_no_room_for_its_listing_waits_no_longer_than_another() {
+    let broker = &mut two_shards().await;
+    let mut copier = Producer::start(broker, "copier", EpochForEach).await;
+    broker.held_uploads = Some(Default::default());
+    // Each listing weighs its user's name too.
+    let commit_in = |index| {
+        let partition = PartitionId::new(SCANS.topic, index);
+        Commit { user: "u".repeat(16 << 10), ..commit_of(&copier, [partition]) }
+    };
+    let of_group = shard_of(broker, GROUP);
+    for index in 1..=32 {
+        broker.tell(Request::Group(of_group, GroupRequest::Commit(commit_in(index)).into()));
+        while broker.unheard_reply().is_none() {
+            broker.turn().await;
+        }
+    }
+    assert!((3..=5).contains(&wait_of_a_commit(broker, commit_in(0)).await));
+    let catalog = catalog_of(broker);
+    assert!(catalog.first_commits(of_group).all(|it| !it.partitions.contains(&SCANS)));
+    assert_eq!(copier.end(broker, Committing).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

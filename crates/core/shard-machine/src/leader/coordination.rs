@@ -20,8 +20,8 @@ use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use super::first_commits::FirstCommits;
 use super::lowerings::Lowerings;
-use super::stalled_commits::StalledCommits;
 use super::transactional_commits::TransactionalCommits;
+use super::unlisted_inputs::UnlistedInputs;
 use crate::turn::Turn;
 
 /// Shorter ones add up first, so that small changes still share a write.
@@ -43,7 +43,6 @@ pub(crate) struct Coordination {
     lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
     first_commits: FirstCommits,
-    stalled_commits: StalledCommits,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
@@ -71,7 +70,6 @@ impl Coordination {
             lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
             first_commits: FirstCommits::new(turn, (id, incarnation), term),
-            stalled_commits: StalledCommits::default(),
             keep_house_at: turn.now,
             paced_until: turn.now,
             slowed_until: turn.now,
@@ -86,7 +84,14 @@ impl Coordination {
         self.coordinator.follow(unrest);
     }
 
-    pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
+    pub fn request(
+        &mut self,
+        turn: &Turn,
+        shard: &Shard,
+        inputs: &mut UnlistedInputs,
+        ticket: Ticket,
+        call: GroupCall,
+    ) {
         if let GroupRequest::Unstable { group, partitions } = &call.request
             && shard.groups().split().holds(group)
         {
@@ -98,7 +103,7 @@ impl Coordination {
             return self.reply(ticket, state.still_needed(shard.groups(), ends, starts));
         }
         if let GroupRequest::Commit(commit) = &call.request
-            && let Err(why) = self.admit(turn, shard, ticket, commit)
+            && let Err(why) = self.admit(turn, shard, inputs, (ticket, commit))
         {
             return self.reply(ticket, GroupReply::Refused(why));
         }
@@ -127,22 +132,16 @@ impl Coordination {
         &mut self,
         turn: &Turn,
         shard: &Shard,
-        ticket: Ticket,
-        commit: &Commit,
+        inputs: &mut UnlistedInputs,
+        (ticket, commit): (Ticket, &Commit),
     ) -> Result<(), GroupRefusal> {
-        let verdict = self.transactional_commits.admit(turn.catalog, shard, ticket, commit);
-        let Some(transactor) = &commit.transactor else { return verdict };
+        if commit.transactor.is_none() || commit.offsets.is_empty() {
+            return Ok(());
+        }
+        let verdict = self.transactional_commits.admit(turn, shard, inputs, (ticket, commit));
         let must_wait = matches!(verdict, Ok(()) | Err(GroupRefusal::Busy))
-            && (!self.first_commits.admits(turn, shard, (ticket, commit)) || verdict.is_err());
-        if !must_wait {
-            self.stalled_commits.ended(&commit.group, transactor.instance);
-            return verdict;
-        }
-        if self.stalled_commits.put_off(turn.now, &commit.group, transactor.instance) {
-            let (groups, out) = (shard.groups(), &mut self.effects);
-            self.coordinator.start_all_inputs(groups, turn.catalog, commit, out);
-        }
-        Err(GroupRefusal::Busy)
+            && !self.first_commits.admits(turn, shard, (ticket, commit));
+        if must_wait { Err(GroupRefusal::Busy) } else { verdict }
     }
 
     /// Whether it would be told "no offset" where a disaster may have taken one.
@@ -185,7 +184,7 @@ impl Coordination {
         incarnation: Incarnation,
         shard: &Shard,
     ) {
-        self.transactional_commits.tell_the_catalog(turn, shard);
+        self.transactional_commits.complete_the_listing(turn, shard);
         for it in self.first_commits.poll(turn, shard) {
             let (of, lacking) = ((&*it.group, &*it.user), Vec::from_iter(it.partitions));
             self.coordinator.give_starts(turn.catalog, of, &lacking, &mut self.effects);
@@ -194,7 +193,6 @@ impl Coordination {
             return;
         }
         self.keep_house_at = turn.now + KEEP_HOUSE_EVERY;
-        self.stalled_commits.forget_the_abandoned(turn.now);
         if shard.groups().should_keep_deleted_topics() {
             self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
         }

@@ -6,7 +6,7 @@
 //! | lost | a log that is given up made it | Its group gets a start wherever it has no offset. |
 //! | closed | it is neither, or has those starts | It is forgotten after the next seal. |
 //!
-//! Invariant: only an open listing lets a commit through, and none opens again. So a late command to
+//! Invariant: no commit rests on a listing that is not open, and none opens again. So a late command to
 //! forget one does no harm.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const CLOSE_IF_UNUSED_FOR: Duration = Duration::from_secs(30);
 /// Well within Kafka Streams' transaction timeout. A timeout makes it reset every partition in which its
 /// group has no offset, so a longer wait would skip input without any disaster.
-const LONGEST_WAIT: Duration = Duration::from_secs(4);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 pub(super) struct FirstCommits {
     shard: ShardId,
@@ -37,15 +37,18 @@ pub(super) struct FirstCommits {
     open: BTreeMap<String, Vec<Open>>,
     /// Of the open listings, and of the others that the catalog had at the last look.
     weights: Shares,
-    /// The commits that were let through, and may not be in the ledger yet, with their groups.
-    unanswered: BTreeMap<Ticket, String>,
+    /// The users whose last listing found no room, and when their commits go through without one.
+    without_room: BTreeMap<String, Moment>,
+    /// The commits that were let through, and may not be in the ledger yet, with their groups, and whether
+    /// the catalog listed them.
+    unanswered: BTreeMap<Ticket, (String, bool)>,
     /// The lost listings that have their starts. Offsets that are deleted after that stay deleted.
     started: BTreeSet<FirstCommitId>,
     /// Closed listings, and how far the log must be sealed before they are forgotten.
     closed: Option<(Vec<FirstCommitId>, LogIndex)>,
     unproposed: Vec<FirstCommit>,
     look_at: Moment,
-    /// A commit has found no room, which only a seal gives back.
+    /// A commit has found no room, which only a seal gives back. Or it has no listing, and so no trace but a seal.
     pub wants_a_seal: bool,
 }
 
@@ -57,13 +60,14 @@ struct Open {
 
 impl FirstCommits {
     pub fn new(turn: &Turn, (shard, incarnation): (ShardId, Incarnation), term: Term) -> Self {
-        let (open, unanswered, started, unproposed) = Default::default();
+        let (open, without_room, unanswered, started, unproposed) = Default::default();
         Self {
             shard,
             incarnation,
             next_id: FirstCommitId(term, 0),
             open,
             weights: weigh(turn.catalog.first_commits(shard)),
+            without_room,
             unanswered,
             started,
             closed: None,
@@ -88,27 +92,30 @@ impl FirstCommits {
         if unlisted.is_empty() || !catalog.cluster_version().holds_after_disasters() {
             return true;
         }
-        let mut has_waited = true;
+        let (mut has_waited, mut is_listed) = (true, true);
         for open in self.open.get_mut(group).into_iter().flatten() {
             if unlisted.extract_if(.., |it| open.listing.partitions.contains(it)).count() > 0 {
                 open.used_at = turn.now;
-                has_waited &= turn.now >= open.overdue_at
-                    || catalog.is_first_commit_archived(self.shard, open.listing.id) == Some(true);
+                let is_archived = catalog.is_first_commit_archived(self.shard, open.listing.id);
+                has_waited &= turn.now >= open.overdue_at || is_archived == Some(true);
+                is_listed &= is_archived.is_some();
             }
         }
         if !unlisted.is_empty() {
             let (id, group, user) = (self.next_id, group.clone(), user.clone());
-            self.open_if_it_fits(turn.now, FirstCommit { id, group, user, partitions: unlisted });
-            return false;
+            let listing = FirstCommit { id, group, user, partitions: unlisted };
+            has_waited &= turn.now >= self.open_if_it_fits(turn.now, listing);
+            is_listed = false;
         }
         if has_waited {
-            self.unanswered.insert(ticket, group.clone());
+            self.unanswered.insert(ticket, (group.clone(), is_listed));
         }
         has_waited
     }
 
     pub fn answered(&mut self, ticket: Ticket) {
-        self.unanswered.remove(&ticket);
+        self.wants_a_seal |=
+            self.unanswered.remove(&ticket).is_some_and(|(_, is_listed)| !is_listed);
     }
 
     /// Whether the group must not be asked for its offsets yet.
@@ -139,18 +146,21 @@ impl FirstCommits {
         starts
     }
 
-    fn open_if_it_fits(&mut self, now: Moment, listing: FirstCommit) {
-        let user = Arc::from(&*listing.user);
+    /// Returns when its commit is overdue, whether it fits or not.
+    fn open_if_it_fits(&mut self, now: Moment, listing: FirstCommit) -> Moment {
+        let (user, overdue_at) = (Arc::from(&*listing.user), now + LONGEST_WAIT);
         let share = self.weights.sparing_share(&user, MOST_WEIGHT);
         if self.weights.held(&user) + listing.weight() > share {
             self.wants_a_seal = true;
-            return;
+            return *self.without_room.entry(listing.user).or_insert(overdue_at);
         }
+        self.without_room.remove(&listing.user);
         self.next_id.1 += 1;
         self.weights.replace(&user, 0, listing.weight());
         self.unproposed.push(listing.clone());
-        let open = Open { listing, used_at: now, overdue_at: now + LONGEST_WAIT };
+        let open = Open { listing, used_at: now, overdue_at };
         self.open.entry(open.listing.group.clone()).or_default().push(open);
+        overdue_at
     }
 
     /// Those that may yet need starts.
@@ -161,7 +171,7 @@ impl FirstCommits {
     }
 
     fn look_at_the_open(&mut self, turn: &Turn, shard: &Shard) {
-        let in_flight = BTreeSet::from_iter(self.unanswered.values());
+        let in_flight = BTreeSet::from_iter(self.unanswered.values().map(|it| &it.0));
         self.open.retain(|group, all| {
             all.retain(|Open { listing, used_at, .. }| {
                 in_flight.contains(group)

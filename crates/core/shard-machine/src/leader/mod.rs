@@ -23,9 +23,9 @@ mod mover;
 pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
-mod stalled_commits;
 mod transactional_commits;
 pub(crate) mod transactions;
+mod unlisted_inputs;
 mod version_6;
 
 use std::time::Duration;
@@ -135,7 +135,7 @@ impl ShardLeader {
         } else if call.request.is_read() {
             self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(call)));
         } else {
-            self.coordination.request(turn, shard, ticket, call);
+            self.coordination.request(turn, shard, &mut self.transactions.inputs, ticket, call);
         }
     }
 
@@ -339,7 +339,8 @@ impl ShardLeader {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, call) => {
-                    self.coordination.request(turn, shard, ticket, *call);
+                    let inputs = &mut self.transactions.inputs;
+                    self.coordination.request(turn, shard, inputs, ticket, *call);
                 }
             }
         }

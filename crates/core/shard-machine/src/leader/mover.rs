@@ -352,6 +352,10 @@ impl Mover {
     /// Sends the next of the partition's producers, or hands it over with the last, or cancels the move.
     /// Of the last two, the catalog takes whichever comes first and rejects the other.
     fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, partition: PartitionId, moving: &Move) {
+        // Its next shard would not know to hold trims back.
+        if shard.transactions().readers.has_any_of(partition.topic) {
+            return;
+        }
         let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.name(), moving.chunks.len());
         let in_catalog = moves::room_in_catalog(catalog);
         let most = MOST_CHUNK_BYTES

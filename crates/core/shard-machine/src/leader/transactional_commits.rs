@@ -1,61 +1,51 @@
-//! Lets a transaction's offsets through only where the catalog allows them, and tells it of their topics.
+//! Lets a transaction's offsets through only where no trim can pass them by, and no hold forbids them.
 //!
 //! Invariant: the check is the last before the coordinator, and goes by the same copy of the catalog from
 //! which this leader learns of disasters. So no commit that has waited gets past a hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command};
-use weir_group::{Commit, GroupRefusal, KnownTopics};
+use weir_group::{Commit, GroupRefusal};
 use weir_machine::interface::shard_event::Purpose;
 use weir_shard::Shard;
 use weir_types::{Moment, ShardId, Ticket, TopicId};
 
+use super::unlisted_inputs::UnlistedInputs;
 use crate::turn::Turn;
 
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 pub(crate) struct TransactionalCommits {
     shard: ShardId,
-    /// Those that were let through, and may not be in the ledger yet.
-    unanswered: BTreeSet<Ticket>,
-    /// Topics that the catalog has yet to be told of.
-    unlisted: BTreeSet<TopicId>,
+    /// The topics of those that were let through, and may not be in the ledger yet.
+    unanswered: BTreeMap<Ticket, BTreeSet<TopicId>>,
     propose_at: Moment,
 }
 
 impl TransactionalCommits {
     pub fn new(shard: ShardId) -> Self {
-        let (unanswered, unlisted) = Default::default();
-        Self { shard, unanswered, unlisted, propose_at: Moment::START }
+        Self { shard, unanswered: BTreeMap::new(), propose_at: Moment::START }
     }
 
     pub fn admit(
         &mut self,
-        catalog: &Catalog,
+        Turn { now, catalog, .. }: &Turn,
         shard: &Shard,
-        ticket: Ticket,
-        commit: &Commit,
+        inputs: &mut UnlistedInputs,
+        (ticket, commit): (Ticket, &Commit),
     ) -> Result<(), GroupRefusal> {
-        if commit.transactor.is_none() || commit.offsets.is_empty() {
-            return Ok(());
-        }
-        let topics = commit.offsets.iter().map(|(partition, _)| partition.topic);
-        let topics = topics.filter(|&it| !catalog.is_purged(it));
-        let is_admitted = catalog.admits_transactional_inputs(topics.clone(), self.shard);
-        if !is_admitted {
-            self.unlisted
-                .extend(topics.filter(|&it| !catalog.lists_transactional_input(it, self.shard)));
-        }
+        let partitions = commit.offsets.iter().map(|(partition, _)| *partition);
+        let are_guarded = inputs.are_guarded(*now, catalog, partitions.clone());
         if catalog.transactions_held_since().is_some() {
             // Every client aborts its transaction at this, so none keeps readers waiting.
             return Err(GroupRefusal::UnknownMember);
         }
-        if !is_admitted || lags_behind(catalog, shard) {
+        if !are_guarded || lags_behind(catalog, shard) {
             return Err(GroupRefusal::Busy);
         }
-        self.unanswered.insert(ticket);
+        self.unanswered.insert(ticket, partitions.map(|it| it.topic).collect());
         Ok(())
     }
 
@@ -63,23 +53,21 @@ impl TransactionalCommits {
         self.unanswered.remove(&ticket);
     }
 
-    /// A proposal that is lost is made again, since the client repeats its commit.
-    pub fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard) {
-        if turn.now < self.propose_at {
+    /// After the upgrade or a revival, lists all the topics in which this shard has taken such offsets.
+    /// The log must know of that first, so that no later leader goes by what it may have lost.
+    pub fn complete_the_listing(&mut self, turn: &mut Turn, shard: &Shard) {
+        let (catalog, state) = (turn.catalog, shard.transactions());
+        let completes = catalog.transactional_inputs_incomplete_since(self.shard);
+        let is_logged =
+            |since| shard.adopted() >= since && state.ends_seen() >= catalog.count_of_log_ends();
+        if turn.now < self.propose_at || !completes.is_some_and(is_logged) {
             return;
-        }
-        let completes = turn.catalog.transactional_inputs_incomplete_since(self.shard);
-        let completes =
-            completes.filter(|&since| shard.adopted() >= since && self.unanswered.is_empty());
-        if completes.is_none() && self.unlisted.is_empty() {
-            return;
-        }
-        let mut topics = std::mem::take(&mut self.unlisted);
-        if completes.is_some() {
-            topics.extend(shard.transactions().inputs().chain(shard.groups().topics_with_holds()));
         }
         self.propose_at = turn.now + PROPOSE_AGAIN_AFTER;
-        let list = Command::ListTransactionalInputs { shard: self.shard, topics, completes };
+        let in_flight = self.unanswered.values().flatten().copied();
+        let topics = in_flight.chain(state.inputs()).chain(shard.groups().topics_with_holds());
+        let (shard, topics) = (self.shard, topics.collect());
+        let list = Command::ListTransactionalInputs { shard, topics, completes };
         turn.out.propose(list, Purpose::Unwatched);
     }
 }

@@ -31,6 +31,7 @@ use weir_types::{
     Term, Ticket, Timestamp, TransactionRefusal, Transactor, UserKey,
 };
 
+use super::unlisted_inputs::{UnlistedInputs, answer_a_reader};
 use crate::turn::Turn;
 
 /// An entry takes no further change once it has so many bytes.
@@ -45,6 +46,7 @@ pub(crate) struct TransactionLead {
     settler: Settler,
     locator: Locator,
     inquests: Inquests,
+    pub inputs: UnlistedInputs,
     /// How many ends of logs the catalog lists.
     ends: usize,
     /// When they are next due in the log, while the ledger lacks some.
@@ -91,6 +93,7 @@ enum Question {
     SealGoal(ShardId, QuestionId),
     LastWrite(ShardId, QuestionId),
     Recall(ShardId, TransactionKey),
+    Reader((ShardId, Incarnation), Vec<PartitionId>),
 }
 
 #[derive(Clone, Copy)]
@@ -113,6 +116,7 @@ impl TransactionLead {
             settler,
             locator: Locator::new(term),
             inquests: Inquests::default(),
+            inputs: UnlistedInputs::new(here.0),
             ends: 0,
             log_ends_at: Moment::NEVER,
             outbox,
@@ -207,6 +211,7 @@ impl TransactionLead {
     /// Call before anything else in a turn.
     pub fn notice_disasters(&mut self, now: Moment, catalog: &Catalog, shard: &Shard) {
         let (ends, state) = (catalog.log_ends().len(), shard.transactions());
+        self.inputs.notice_disasters(catalog);
         if std::mem::replace(&mut self.ends, ends) != ends {
             self.gate.doubt_all(now);
             self.settler.ask_again();
@@ -274,6 +279,10 @@ impl TransactionLead {
                 Note::LastWrite(question, of, last) => {
                     self.locator.answered(from, question, (of, last))
                 }
+                Note::Reads(catalog, all) => {
+                    self.unasked.push(Question::Reader((from, catalog), all))
+                }
+                Note::Noted(catalog, all) => self.inputs.noted(catalog, &all),
                 Note::SealGoal(question, of, goal) => {
                     self.settler.answered(from, question, (of, goal))
                 }
@@ -307,6 +316,8 @@ impl TransactionLead {
             let locate = self.locator.poll(now, &state.fallbacks, routes, &mut self.outbox);
             self.changes.extend(locate.map(|it| (it, Asker::Nobody)));
         }
+        let forget = self.inputs.poll(turn, shard, &mut self.outbox);
+        self.changes.extend(forget.map(|it| (it, Asker::Nobody)));
         self.passed.extend(leaving.passed);
         for (write, why) in leaving.refused {
             write.refuse(turn.out, Ok(why));
@@ -375,7 +386,7 @@ impl TransactionLead {
         let state = shard.transactions();
         let participants =
             self.gate.next_wake(&state.parts).min(self.settler.next_wake(&state.fallbacks));
-        self.coordinator.next_wake(&state.ids).min(participants)
+        self.coordinator.next_wake(&state.ids).min(participants).min(self.inputs.next_wake(shard))
     }
 
     /// `None` if the shard has nothing to do with transactions.
@@ -406,6 +417,7 @@ impl TransactionLead {
             Question::Marker(..)
             | Question::SealGoal(..)
             | Question::LastWrite(..)
+            | Question::Reader(..)
             | Question::Recall(..) => None,
         });
         let writers = self
@@ -478,6 +490,8 @@ impl TransactionLead {
             Change::Begin(..) | Change::Mark(_) | Change::Lose(_) => {}
             // Without it, a disaster only takes more groups back.
             Change::Locate(_) => {}
+            // Each is made again until the ledger shows it.
+            Change::NoteReaders(_) | Change::ForgetReaders(_) => {}
             Change::Settle => self.settler.concluded(now),
             _ => self.coordinator.applied(now, it, outcome(), &mut self.outbox),
         }
@@ -520,6 +534,10 @@ impl TransactionLead {
                 let producers =
                     shard.describe_producers(partition).map(TransactionReply::Producers);
                 turn.out.reply(ticket, Reply::Transaction(producers.ok_or(Refusal::NotLeader)));
+            }
+            Question::Reader(from, all) => {
+                let note = answer_a_reader(from, all, (shard, turn.catalog), &mut self.outbox);
+                self.changes.extend(note.map(|it| (it, Asker::Nobody)));
             }
             Question::LastWrite(from, question) => {
                 let last = Note::LastWrite(question, self.here.1, shard.last_transactional_write());

@@ -252,6 +252,7 @@ impl Source<'_> {
             open_from: shard.open_from(id),
             epoch,
             batches,
+            has_unlisted_readers: shard.transactions().readers.has_any_of(id.topic),
         }))
     }
 

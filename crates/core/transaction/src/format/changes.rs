@@ -73,6 +73,8 @@ impl Format for Change {
             Self::Mark(marker) => Kind::Mark(marker.to_proto()),
             Self::Locate(outputs) => Kind::Locate(change::Locate { outputs: outputs.to_proto() }),
             Self::Settle => Kind::Settle(Unit {}),
+            Self::NoteReaders(it) => Kind::NoteReaders(it.to_proto()),
+            Self::ForgetReaders(it) => Kind::ForgetReaders(it.to_proto()),
         };
         proto::Change { kind: Some(kind) }
     }
@@ -105,6 +107,8 @@ impl Format for Change {
             Kind::Mark(it) => Self::Mark(live(it)?),
             Kind::Locate(it) => Self::Locate(live(it.outputs)?),
             Kind::Settle(Unit {}) => Self::Settle,
+            Kind::NoteReaders(it) => Self::NoteReaders(live(it)?),
+            Kind::ForgetReaders(it) => Self::ForgetReaders(live(it)?),
         })
     }
 }

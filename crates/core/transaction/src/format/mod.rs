@@ -14,9 +14,9 @@ mod state;
 
 use weir_proto::transaction as proto;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{Incarnation, LogIndex, PartitionId, TopicId};
+use weir_types::{Incarnation, LogIndex, PartitionId, ShardId, TopicId};
 
-use crate::{Marker, Outputs, Participant, Proof, TransactionKey};
+use crate::{Marker, Outputs, Participant, Proof, Readers, TransactionKey};
 
 impl Format for Participant {
     type Proto = proto::Participant;
@@ -112,6 +112,24 @@ impl Format for Outputs {
             Ok((live(it.shard)?, unpack_place(it.through.unwrap_or_default())?))
         };
         proto.into_iter().map(unpack).collect::<Decoded<_>>().map(Self)
+    }
+}
+
+impl Format for Readers {
+    type Proto = proto::Readers;
+
+    fn to_proto(&self) -> Self::Proto {
+        let pack = |(topic, shard): &(TopicId, ShardId)| proto::readers::Reader {
+            topic: topic.0,
+            shard: shard.to_proto(),
+        };
+        let readers = self.all.iter().map(pack).collect();
+        proto::Readers { catalog_incarnation: self.catalog.0, readers }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let all = proto.readers.into_iter().map(|it| Ok((TopicId(it.topic), live(it.shard)?)));
+        Ok(Self { catalog: live(proto.catalog_incarnation)?, all: all.collect::<Decoded<_>>()? })
     }
 }
 

@@ -70,6 +70,14 @@ impl Format for Note {
                 question: Some(question.to_proto()),
                 place: Some(pack_place((*incarnation, *index))),
             }),
+            Self::Reads(catalog, partitions) => Kind::Reads(note::Inputs {
+                catalog_incarnation: catalog.0,
+                partitions: partitions.to_proto(),
+            }),
+            Self::Noted(catalog, partitions) => Kind::Noted(note::Inputs {
+                catalog_incarnation: catalog.0,
+                partitions: partitions.to_proto(),
+            }),
             Self::AskSealGoal(question) => Kind::AskSealGoal(question.to_proto()),
             Self::SealGoal(question, incarnation, index) => Kind::SealGoal(note::SealGoal {
                 question: Some(question.to_proto()),
@@ -111,6 +119,8 @@ impl Format for Note {
                 let (incarnation, index) = unpack_place(it.place.ok_or(Malformed)?)?;
                 Self::LastWrite(required(it.question)?, incarnation, index)
             }
+            Kind::Reads(it) => Self::Reads(live(it.catalog_incarnation)?, live(it.partitions)?),
+            Kind::Noted(it) => Self::Noted(live(it.catalog_incarnation)?, live(it.partitions)?),
             Kind::AskSealGoal(it) => Self::AskSealGoal(live(it)?),
             Kind::SealGoal(it) => {
                 Self::SealGoal(required(it.question)?, live(it.incarnation)?, live(it.index)?)

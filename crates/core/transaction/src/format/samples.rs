@@ -208,3 +208,23 @@ fn what_disasters_need_encodes_as_its_samples_do() {
     check_sample("transaction/notes-with-proofs", &notes);
     assert_eq!(decode(&encode(&notes)), Ok(notes));
 }
+
+#[test]
+fn unlisted_readers_encode_as_their_samples_do() {
+    let catalog = Incarnation(2);
+    let readers = Readers { catalog, all: [(SCANS.topic, ShardId(1))].into() };
+    let changes =
+        vec![Change::NoteReaders(readers.clone()), Change::ForgetReaders(readers.clone())];
+    let entry = Changes { now: Timestamp(5000), limit: 1 << 20, losses: 0, changes };
+    check_sample("transaction/changes-of-readers", &entry);
+    assert_eq!(decode(&encode(&entry)), Ok(entry));
+
+    let state = Transactions { readers, ..Transactions::default() };
+    check_sample("transaction/state-with-readers", &state);
+    assert_eq!(decode(&encode(&state)), Ok(state));
+
+    let notes = vec![Note::Reads(catalog, vec![SCANS]), Note::Noted(catalog, vec![SCANS])];
+    let notes = Notes { from: ShardId(1), to: ShardId(3), notes, ends_seen: 0 };
+    check_sample("transaction/notes-of-readers", &notes);
+    assert_eq!(decode(&encode(&notes)), Ok(notes));
+}

@@ -18,7 +18,7 @@ impl Format for Transactions {
     type Proto = proto::State;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { ids, parts, fallbacks } = self;
+        let Self { ids, parts, fallbacks, readers } = self;
         let Fallbacks {
             older,
             newer,
@@ -41,6 +41,7 @@ impl Format for Transactions {
             newer_runs: pack_runs(newer_runs),
             older_outputs: pack_outputs(older_outputs),
             newer_outputs: pack_outputs(newer_outputs),
+            readers: (!readers.is_empty()).then(|| readers.to_proto()),
             parts: parts.collect(),
             older_fallbacks: pack_fallbacks(older),
             newer_fallbacks: pack_fallbacks(newer),
@@ -64,7 +65,8 @@ impl Format for Transactions {
             older_outputs: unpack_outputs(proto.older_outputs)?,
             newer_outputs: unpack_outputs(proto.newer_outputs)?,
         };
-        let mut state = Self { fallbacks, ..Self::default() };
+        let readers = live(proto.readers.unwrap_or_default())?;
+        let mut state = Self { fallbacks, readers, ..Self::default() };
         if !proto.ids.is_sorted_by(|a, b| a.id < b.id) {
             return Err(Malformed);
         }

@@ -42,11 +42,11 @@ impl Holds {
     }
 }
 
-/// A restore holds transactions even if it shows none. That is no trouble until one is refused.
+/// A disaster holds transactions even if it shows none. That is no trouble until one is refused.
 pub(super) fn troubles(catalog: &Catalog) -> impl Iterator<Item = String> {
     let holds = Holds::of(catalog);
     let transactions = holds.transactions_advice("");
-    let transactions = transactions.filter(|_| catalog.may_have_transactional_groups());
+    let transactions = transactions.filter(|_| catalog.has_transactional_inputs());
     transactions.into_iter().chain(holds.expiry_advice(""))
 }
 

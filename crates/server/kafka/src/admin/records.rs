@@ -62,8 +62,12 @@ pub async fn delete<B: Backend>(
     let mut exact = BTreeMap::new();
     let raises = each.map(|((question, found), offset)| {
         let ((partition, _), found) = (question?, found?);
-        let (old, start) = (found.start, new_start(offset, found)?);
+        let (old, start) = (found.start, new_start(offset, &found)?);
         if offset != EVERYTHING && start > old {
+            // Otherwise the catalog names every shard that must be asked, once this broker has caught up.
+            if found.has_unlisted_readers {
+                return Err(Code::RequestTimedOut);
+            }
             exact.insert(partition, start);
         }
         let is_meant = is_prompt || offset != EVERYTHING;
@@ -176,7 +180,7 @@ async fn ask<B: Backend>(
     }
 }
 
-fn new_start(offset: i64, found: Found) -> Result<Offset, Code> {
+fn new_start(offset: i64, found: &Found) -> Result<Offset, Code> {
     match u64::try_from(offset).map(Offset) {
         Ok(offset) if offset <= found.end => Ok(offset),
         Err(_) if offset == EVERYTHING => Ok(found.end),

@@ -308,6 +308,19 @@ async fn records_count_as_deleted_only_once_their_shard_says_so() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn no_trim_to_an_offset_passes_a_reader_that_the_catalog_may_not_list() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&delete_records(60), 2).await;
+    fake.answer(Reply::Found(vec![Ok(Found { has_unlisted_readers: true, ..FOUND })])).await;
+    let answer = tokio::select! {
+        answer = client.receive::<DeleteRecordsResponse>() => answer,
+        (request, _) = fake.next() => panic!("it goes on to {request:?}"),
+    };
+    assert_eq!(answer.topics[0].partitions[0].error_code, 7);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_deletion_of_unknown_fate_is_repeated_by_neither_the_broker_nor_a_stock_client() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);

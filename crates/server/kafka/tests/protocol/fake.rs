@@ -29,6 +29,7 @@ pub const FOUND: Found = Found {
     end: Offset(90),
     epoch: LeaderEpoch(TERM.0),
     batches: Vec::new(),
+    has_unlisted_readers: false,
 };
 
 #[derive(Clone)]
