@@ -61,6 +61,7 @@ def parse():
     whole.add_argument("--zones", type=int, default=0, help="the brokers share so many racks, as gathering leads needs")
     whole.add_argument("--flood", action="store_true", help="with heavy writers that pipeline, one under a quota; not with --secure")
     whole.add_argument("--rewinds", action="store_true", help="with operators who rewind groups; not with --secure")
+    whole.add_argument("--slow-bucket", action="store_true", help="the bucket always has a p99 of 2 s, and some errors")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 

@@ -82,7 +82,7 @@ class Fleet(Stage):
         return done
 
     def set_bucket_faults(self, **faults: object) -> None:
-        super().set_bucket_faults(**(faults or self.calm_bucket))
+        super().set_bucket_faults(**faults)
         self.corrupts_until = math.inf if "corrupt_get_rate" in faults else min(self.corrupts_until, time.monotonic())
 
     def true_complaints(self) -> list[str]:

@@ -13,7 +13,7 @@ from chaos.load import load, sweep
 from chaos.machines import Machines
 from chaos.nemesis import Nemesis
 from chaos.relays import Relays
-from chaos.stage import Stage, log_capacity
+from chaos.stage import SLOW_BUCKET, Stage, log_capacity
 from cluster import WEIR
 
 
@@ -44,6 +44,7 @@ class Options:
     zones: int = 0
     flood: bool = False
     rewinds: bool = False
+    slow_bucket: bool = False
 
     def more_writers(self):
         wanted = [
@@ -72,6 +73,8 @@ def run(folder, port, options):
         # Beyond three, the last broker is a stranger until it joins under load. Zones begin alike.
         founders = 1 if options.grow else brokers if options.zones else max(brokers - 1, min(brokers, 3))
         nemesis = Nemesis(stage, options.seed, options.faults, options.rate, options.harsh)
+        if options.slow_bucket:
+            stage.calm_bucket = SLOW_BUCKET
         if "far_clock" in nemesis.faults:
             stage.loosen_clocks()
         stage.start(count=founders)

@@ -26,6 +26,8 @@ SETTINGS = {
     "bucket.access_key": "weir",
     "bucket.secret_key": "weir-local",
 }
+# The slowest bucket that Weir is required to work with.
+SLOW_BUCKET = {"latency_ms": {"p50": 50, "p99": 2000}, "error_rate": 0.03, "lost_reply_rate": 0.01, "late_put_rate": 0.01}
 # docs/operations.md: a broker that has limped again and again waits so long before it leads.
 LONGEST_QUARANTINE_SECONDS = 600
 
@@ -61,6 +63,7 @@ class Stage(contextlib.AbstractContextManager):
         secured, login = make_secrets(folder / "secrets", hosts) if secure else ({"insecure": True}, {})
         self.settings = {**SETTINGS, "join": [broker.peer for broker in self.brokers], **secured, **settings}
         self.bucket_url = f"http://{network.bucket}"
+        self.calm_bucket = {}  # What ails the bucket between its faults.
         command = [*network.on(BUCKET), WEIR, "bucket", f"--dir={folder / 'bucket'}", f"--listen={network.bucket}"]
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
         self.target = Target([broker.kafka for broker in self.brokers], login, zones)
@@ -118,6 +121,7 @@ class Stage(contextlib.AbstractContextManager):
     def start_bucket(self):
         self.bucket.start()
         wait_until(self.bucket_stats, "the bucket to start")
+        self.set_bucket_faults()
 
     def __exit__(self, *_):
         self.over.set()
@@ -153,7 +157,7 @@ class Stage(contextlib.AbstractContextManager):
         return worked
 
     def set_bucket_faults(self, **faults):
-        http(f"{self.bucket_url}/_weir/faults", "PUT", faults)
+        http(f"{self.bucket_url}/_weir/faults", "PUT", faults or self.calm_bucket)
 
     def bucket_stats(self):
         with contextlib.suppress(OSError):
