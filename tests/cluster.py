@@ -48,11 +48,11 @@ def basic_login(user, password):
     return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
 
 
-def http(url, method="GET", body=None, headers=None, timeout=10):
+def http(url, method="GET", body=None, headers=None, timeout=10, tls=None):
     data = None if body is None else json.dumps(body).encode()
     headers = {"Content-Type": "application/json", **(headers or {})}
     request = urllib.request.Request(url, data, headers, method=method)
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), *([urllib.request.HTTPSHandler(context=tls)] if tls else []))
     with direct.open(request, timeout=timeout) as answer:
         return answer.read().decode()
 

@@ -67,7 +67,7 @@ class Broker(Process):
         self.old_copy, self.log_read_to = folder / f"broker-{place}-old", 0
         self.disk.mkdir()
         self.mark_dir.mkdir()
-        self.addresses, self.wrapper, self.login = network.add(self), network.on(place), {}
+        self.addresses, self.wrapper, self.login, self.tls = network.add(self), network.on(place), {}, None
         self.kafka, self.admin = self.addresses["kafka.listen"], f"http://{self.addresses['admin.listen']}"
         self.host, self.generation, self.settings = self.kafka.split(":")[0], 0, {}
         self.clock_shift, self.is_paused = folder / f"clock-{place}", False
@@ -121,7 +121,9 @@ class Broker(Process):
     def status(self, timeout=10):
         # It may be killed in the middle of its answer.
         with contextlib.suppress(OSError, HTTPException):
-            return json.loads(http(f"{self.admin}/v1/status", headers=self.login, timeout=timeout))
+            # From another machine, the admin port takes a password only over TLS.
+            admin = self.admin.replace("http:", "https:") if self.tls else self.admin
+            return json.loads(http(f"{admin}/v1/status", headers=self.login, timeout=timeout, tls=self.tls))
 
     def ready(self):
         with contextlib.suppress(OSError):

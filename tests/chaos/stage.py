@@ -7,6 +7,7 @@ capacity, and the alarms that brokers raise.
 import collections
 import contextlib
 import json
+import ssl
 import subprocess
 import threading
 import time
@@ -72,7 +73,9 @@ class Stage(contextlib.AbstractContextManager):
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", slow_disk, ROOT / "scripts/slow_disk.c"], check=True)
         self.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}
         for broker in self.machines:
-            broker.login = basic_login("admin", login["sasl.password"]) if secure else {}
+            if secure:
+                broker.login = basic_login("admin", login["sasl.password"])
+                broker.tls = ssl.create_default_context(cafile=login["ssl.ca.location"])
             self.set_environment(broker)
             broker.install(binary)
             broker.configure(self.settings)
