@@ -18,7 +18,7 @@ Text with one sensible meaning is understood, and any other is refused with its 
 | `User:ops` | understood | It has one meaning. |
 | a comma in a super user's name | kept | Users' names may contain commas. |
 | a byte order mark in a password | dropped | No client could type it. |
-| a byte order mark in the cluster's secret | kept | Stored passwords are locked with those very bytes. |
+| a byte order mark in the cluster's secret | kept, but both spellings are accepted | Stored passwords are locked with those very bytes, and the last release knows only those. Treating it as a change of the secret would need a third lock during a real change. |
 
 `encoding_rs_io` was tried for decoding, since it would also read UTF-16. It waits for three bytes before it gives any, so a first line of
 one letter at a terminal would have hung. UTF-16 is refused by name instead.

@@ -9,6 +9,7 @@ from confluent_kafka import admin
 
 import raw_kafka
 from cluster import http, wait_until
+from kits.previous_release import PREVIOUS, needs_previous
 from secured import MECHANISMS, Secured, weir
 from traffic import Topic
 
@@ -98,6 +99,46 @@ def test_a_secret_whose_change_was_abandoned_opens_no_password(tmp_path):
             start_with(broker, abandoned)
         ask = ["status", f"--admin={cluster.brokers[0].admin}", f"--secret-file={abandoned}"]
         wait_until(lambda: "locked under a secret that it lacks" in weir(*ask).stdout, "that secret to open nothing")
+
+
+def test_the_status_on_both_sides_names_a_wrong_secret(tmp_path):
+    with Secured(tmp_path) as cluster:
+        stray, wrong = cluster.start().brokers[2], new_secret(tmp_path / "wrong-secret")
+        stray.kill(signal.SIGTERM)
+        start_with(stray, wrong)
+        cluster.wait_for_trouble(f"{cluster.peer_address(stray)} has another secret.*auth.secret_file")
+        ask = ["status", f"--admin={stray.admin}", f"--secret-file={wrong}"]
+        wait_until(lambda: "has another secret" in weir(*ask).stdout, "the stray broker to say so too")
+        restart_with(cluster, stray, cluster.secrets / "secret")
+        wait_until(lambda: "secret" not in troubles(cluster), "the trouble to end")
+
+
+def test_a_byte_order_mark_makes_no_other_secret(tmp_path):
+    with Secured(tmp_path) as cluster:
+        plain, marked = cluster.secrets / "secret", tmp_path / "marked-secret"
+        marked.write_text("\ufeff" + plain.read_text())
+        logins = [cluster.start().add_user()]
+        assert weir("status", f"--admin={cluster.brokers[0].admin}", f"--secret-file={marked}").returncode == 0
+        for secret in marked, plain:
+            for broker in cluster.brokers:
+                restart_with(cluster, broker, secret)
+                logins.append(cluster.add_user())
+                assert_admitted_everywhere(cluster, logins)
+
+
+@needs_previous
+def test_a_secret_with_a_byte_order_mark_works_through_an_upgrade_and_back(tmp_path):
+    with Secured(tmp_path) as cluster:
+        secret, ours, cluster.binary = cluster.secrets / "secret", cluster.binary, PREVIOUS
+        secret.write_text("\ufeff" + secret.read_text())
+        logins = [cluster.start().add_user()]
+        for binary in ours, PREVIOUS:
+            for broker in cluster.brokers:
+                broker.command[0] = binary
+                restart_with(cluster, broker, secret)
+                logins.append(cluster.add_user())
+                assert_admitted_everywhere(cluster, logins)
+                assert weir("status", f"--admin={broker.admin}", f"--secret-file={secret}").returncode == 0
 
 
 def test_dropping_the_old_secret_too_soon_is_a_trouble_and_can_be_undone(tmp_path):

@@ -1,11 +1,15 @@
 //! The one secret that a cluster's brokers share, and the keys that come from it.
 //!
 //! Invariant: each purpose has a key of its own, so nothing signed for one is good for another.
+//!
+//! A byte order mark does not make another secret. Earlier builds took it for a part of theirs, and locked
+//! passwords with it. So a secret signs and locks as it is spelt, and accepts what either spelling has made.
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac::{self, HMAC_SHA256, Key};
 
 const SHORTEST: usize = 32;
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 #[derive(Clone, Debug)]
 pub struct Secret {
@@ -14,6 +18,8 @@ pub struct Secret {
     cipher: LessSafeKey,
     /// While the secret is being changed, the one that it replaces.
     old: Option<Box<Secret>>,
+    /// With a byte order mark if this has none, and the other way round.
+    other_spelling: Option<Box<Secret>>,
 }
 
 /// Keys depend on these numbers: never change one.
@@ -36,18 +42,32 @@ impl Secret {
         if text.len() < SHORTEST {
             return Err(TooShort);
         }
+        let other = match text.strip_prefix(BYTE_ORDER_MARK) {
+            Some(rest) => Self::as_spelt(rest.trim_start()),
+            None => Self::as_spelt(&format!("{BYTE_ORDER_MARK}{text}")),
+        };
+        Ok(Self { other_spelling: Some(Box::new(other)), ..Self::as_spelt(text) })
+    }
+
+    fn as_spelt(text: &str) -> Self {
         let key = Key::new(HMAC_SHA256, text.as_bytes());
         let cipher = UnboundKey::new(&CHACHA20_POLY1305, &sign(&key, Purpose::Credentials, &[]));
-        Ok(Self { key, cipher: LessSafeKey::new(cipher.expect("it takes 32 bytes")), old: None })
+        let cipher = LessSafeKey::new(cipher.expect("it takes 32 bytes"));
+        Self { key, cipher, old: None, other_spelling: None }
     }
 
     pub fn replacing(self, old: Self) -> Self {
         Self { old: Some(Box::new(old)), ..self }
     }
 
-    /// This one, and then the one that it replaces. Either proves that its holder belongs.
+    /// This one, and then the one that it replaces.
     pub fn and_old(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(self.old.as_deref())
+    }
+
+    /// Those, and then their other spellings. Any proves that its holder belongs.
+    pub fn accepted(&self) -> impl Iterator<Item = &Self> {
+        self.and_old().chain(self.and_old().filter_map(|it| it.other_spelling.as_deref()))
     }
 
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> [u8; 32] {
@@ -64,8 +84,10 @@ impl Secret {
 
     pub(crate) fn unlock(&self, owner: &str, locked: &[u8]) -> Option<Vec<u8>> {
         let (nonce, locked) = locked.split_first_chunk()?;
-        let (once, mut plain) = (Nonce::assume_unique_for_key(*nonce), locked.to_vec());
-        Some(self.cipher.open_in_place(once, Aad::from(owner), &mut plain).ok()?.to_vec())
+        std::iter::once(self).chain(self.other_spelling.as_deref()).find_map(|it| {
+            let (once, mut plain) = (Nonce::assume_unique_for_key(*nonce), locked.to_vec());
+            Some(it.cipher.open_in_place(once, Aad::from(owner), &mut plain).ok()?.to_vec())
+        })
     }
 }
 

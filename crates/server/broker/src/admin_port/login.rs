@@ -140,7 +140,7 @@ impl Call<'_> {
     }
 
     fn is_signed(&self, secret: &Secret, challenge: &str, given: &[u8]) -> bool {
-        secret.and_old().any(|it| self.signed(it, challenge).as_bytes().ct_eq(given).into())
+        secret.accepted().any(|it| self.signed(it, challenge).as_bytes().ct_eq(given).into())
     }
 }
 

@@ -78,12 +78,13 @@ impl Encryption {
     }
 }
 
-/// One for each secret that this broker holds, the newest first.
+/// One for each secret that this broker accepts, the newest first.
 #[derive(Debug)]
 struct OurKeys {
     pairs: Vec<Arc<CertifiedKey>>,
     /// Their public halves, which is how the two sides name them to each other.
     names: Vec<DistinguishedName>,
+    oldest: usize,
 }
 
 impl OurKeys {
@@ -94,14 +95,14 @@ impl OurKeys {
             let public = key.public_key().expect("Ed25519 keys have one").to_vec();
             (Arc::new(CertifiedKey::new(vec![public.clone().into()], key)), public.into())
         };
-        let (pairs, names) = secret.and_old().map(derive).unzip();
-        Self { pairs, names }
+        let (pairs, names) = secret.accepted().map(derive).unzip();
+        Self { pairs, names, oldest: secret.and_old().count() - 1 }
     }
 
     /// The newest that the other side has too. A build that names none has only the oldest.
     fn choose(&self, theirs: &[&[u8]]) -> Option<Arc<CertifiedKey>> {
         let shared = self.names.iter().position(|name| theirs.contains(&name.as_ref()));
-        Some(self.pairs[shared.unwrap_or(self.pairs.len() - 1)].clone())
+        Some(self.pairs[shared.unwrap_or(self.oldest)].clone())
     }
 
     fn check(&self, presented: &CertificateDer) -> Result<(), Error> {

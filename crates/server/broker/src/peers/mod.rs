@@ -195,7 +195,16 @@ impl Peers {
 
     async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
         let stream = greeting::connect(address).await?;
-        let mut stream = self.shared.trust.dialled(stream).await?;
+        // Only a dial raises this alarm, or any stranger could.
+        let mut stream = self.shared.trust.dialled(stream).await.map_err(|error| {
+            if !trust::is_of_another_secret(&error) {
+                return error;
+            }
+            self.refuse(format!(
+                "the broker at {address} has another secret than this one; give both the same \
+                 auth.secret_file"
+            ))
+        })?;
         Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 

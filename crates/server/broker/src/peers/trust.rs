@@ -93,8 +93,7 @@ impl Secured {
         greeting::tune(&stream)?;
         let address = stream.peer_addr()?;
         let outcome = in_time(side, self.encryption.start(stream, side)).await;
-        // That is how rustls's own errors come, unlike the socket's.
-        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+        if outcome.as_ref().is_err_and(is_of_another_secret) {
             if matches!(side, Side::Answering) {
                 let who = audit::Who { user: None, from: address };
                 audit::failed_login(who, "peer", "it does not hold the cluster's secret");
@@ -110,6 +109,11 @@ impl Secured {
         }
         outcome
     }
+}
+
+/// That is how rustls's own errors come, unlike the socket's.
+pub(super) fn is_of_another_secret(handshake: &io::Error) -> bool {
+    handshake.kind() == io::ErrorKind::InvalidData
 }
 
 fn plain(stream: TcpStream) -> Socket {
