@@ -73,6 +73,15 @@ def test_an_undeleted_topic_has_its_records_its_settings_and_its_groups_offsets(
     assert deleted(operator, "topic") == []
 
 
+def test_the_list_says_when_a_topic_was_deleted_even_before_that_is_dated(start_cluster):
+    operator = with_scans(start_cluster(brokers=1, settings=QUICK))
+    for _ in range(5):
+        operator.run("topic delete scans")
+        when = operator.run("topic list --deleted").splitlines()[-1].split()[2]
+        assert when == "recently" or when[:4].isdigit(), when
+        operator.run("topic create scans")
+
+
 def test_a_topic_whose_name_is_taken_comes_back_under_another(start_cluster):
     operator = with_scans(start_cluster(brokers=1, settings=QUICK))
     for count in 2, 3:

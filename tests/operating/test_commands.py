@@ -43,6 +43,8 @@ def test_every_command_has_help_with_an_example():
         ("broker --set=seal.interval=soon", "seal.interval"),
         ("broker --set=data_dir=log --set=log.mark_dir=.", "bucket.name"),
         ("dev --set=cold.memroy=1GB", "did you mean cold.memory?"),
+        ("broker --set=kafka.listen=SASL_SSL://127.0.0.1:9", "begins with a protocol"),
+        ("broker --set=listeners.vans.listen=:9", "write IP:PORT"),
         ("dev --set=log.capacity=1kB", "set log.capacity to"),
         ("dev --shards=0 --set=log.mark_dir=.", "shard"),
         ("dev --restore --set=log.mark_dir=.", "holds no archive"),
@@ -235,6 +237,17 @@ def test_a_broker_refuses_a_data_dir_that_is_not_its_own(start_cluster):
     before = {file: file.read_bytes() for file in first.data_dir.iterdir()}
     assert "belongs to broker 0, but this is broker 1" in weir(*mistaken, succeeds=False)
     assert before == {file: file.read_bytes() for file in first.data_dir.iterdir()}
+
+
+def test_brokers_of_a_cluster_that_was_never_founded_say_how_to_found_it(tmp_path):
+    with Site(tmp_path) as site:
+        for broker in site.brokers:
+            broker.restart()
+        wait_until(site.statuses, "the brokers to answer")
+        wait_until(lambda: "`weir found`" in weir("status", site.admin()), "the advice")
+        for broker in site.brokers:
+            broker.kill(signal.SIGTERM)
+        assert "`weir found`" not in weir("status", site.found().admin())
 
 
 def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):

@@ -333,5 +333,6 @@ def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):
         return weir("topic", "list", f"--bootstrap={cluster.bootstrap}", *flags, succeeds=False)
 
     assert "--tls-ca" in complaint()
-    assert "--password-file" in complaint(f"--tls-ca={cluster.certificate}")
+    without_a_login = complaint(f"--tls-ca={cluster.certificate}")
+    assert "--password-file" in without_a_login and "rustls" not in without_a_login, without_a_login
     assert "certificate" in complaint("--tls")

@@ -490,9 +490,10 @@ def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tm
     assert "All is well" in weir("status", "--wait", f"--dir={cluster.dir}").stdout
     status = ["status", "--wait", f"--admin={cluster.brokers[0].admin}"]
     assert "All is well" in weir(*status, *cluster.secret_flags).stdout
-    for flags in [[], ["--secret-file", make_secrets(tmp_path)["auth.secret_file"]]]:
+    wrong = make_secrets(tmp_path)["auth.secret_file"]
+    for flags, cause in ([], "this cluster is secured"), (["--secret-file", wrong], f"{wrong} is not this cluster's"):
         refused = weir(*status, *flags)
-        assert refused.returncode == 1 and "--secret-file" in refused.stderr
+        assert refused.returncode == 1 and "--secret-file" in refused.stderr and cause in refused.stderr
 
 
 def test_another_sites_page_can_neither_read_nor_change_an_open_cluster(start_cluster):

@@ -36,8 +36,8 @@ pub struct Admin {
 
 /// Asking again would not help.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct NotAdmitted(String);
+#[error("{1}")]
+pub struct NotAdmitted(StatusCode, String);
 
 impl AdminArgs {
     /// The first broker that has caught up, or else the last that was tried, and what it says.
@@ -62,6 +62,14 @@ impl AdminArgs {
             if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
                 break;
             }
+        }
+        if let (Err(error), Some(file)) = (&mut outcome, secret_file)
+            && let Some(NotAdmitted(StatusCode::UNAUTHORIZED, reason)) = error.downcast_mut()
+        {
+            *reason = format!(
+                "the secret in {} is not this cluster's; give --secret-file the brokers' file",
+                file.display()
+            );
         }
         outcome
     }
@@ -167,7 +175,9 @@ impl Admin {
         }
         let reason = response.text().await?;
         match status {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(NotAdmitted(reason).into()),
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
+                Err(NotAdmitted(status, reason).into())
+            }
             // Some other server, or a broker that has no such topic.
             _ if reason.is_empty() || reason.starts_with('<') => bail!("{}", self.advice()),
             _ => bail!("{reason}"),

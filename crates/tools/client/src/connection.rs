@@ -152,7 +152,12 @@ impl Connection {
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.received.len() < bytes {
-            ensure!(self.socket.read_buf(&mut self.received).await? > 0, "the broker hung up");
+            let read = match self.socket.read_buf(&mut self.received).await {
+                // That is how TLS reports an end without a farewell. Frames show if one is cut short.
+                Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => 0,
+                read => read?,
+            };
+            ensure!(read > 0, "the broker hung up");
         }
         Ok(())
     }

@@ -230,7 +230,14 @@ impl Node {
         } else if let Some(trouble) = self.trouble_with_the_only_witness(now) {
             troubles.push(trouble);
         } else if let Some(trouble) = self.copy.replica.trouble() {
-            troubles.push(format!("catalog: {trouble}"));
+            let otherwise = match trouble {
+                weir_raft::Trouble::NoLog => {
+                    ". If all are running, stop them and run `weir found` on one for a new cluster, \
+                     or `weir restore` if every disk is lost"
+                }
+                _ => "",
+            };
+            troubles.push(format!("catalog: {trouble}{otherwise}"));
         }
         troubles.extend(self.trouble_with_a_caller(now));
         let bucket = &self.bucket_check;

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use documented::DocumentedFields;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use weir_catalog::Address;
 use weir_input::HostPort;
 use weir_kafka::Methods;
@@ -21,6 +22,7 @@ const LONGEST_NAME: usize = 32;
 #[serde(default, deny_unknown_fields)]
 pub struct Listener {
     /// The address to bind.
+    #[serde(deserialize_with = "address_to_bind")]
     pub listen: Option<SocketAddr>,
     /// The `host:port` that others are told to use, if not the one that is bound.
     pub advertise: Option<String>,
@@ -30,6 +32,7 @@ pub struct Listener {
 #[serde(default, deny_unknown_fields)]
 pub struct NamedListener {
     /// The address to bind.
+    #[serde(deserialize_with = "address_to_bind")]
     pub listen: Option<SocketAddr>,
     /// The `host:port` that its clients are told to use, if not the one that is bound.
     pub advertise: Option<String>,
@@ -176,4 +179,14 @@ fn advertised(section: &str, bound: SocketAddr, advertise: Option<&str>) -> Resu
     let advice = || format!("set {section}.advertise to where others can reach this broker");
     let HostPort { host, port } = advertise.parse().with_context(advice)?;
     Ok(Address { host: host.as_str().into(), port })
+}
+
+fn address_to_bind<'de, D: Deserializer<'de>>(from: D) -> Result<Option<SocketAddr>, D::Error> {
+    let Some(text) = Option::<String>::deserialize(from)? else { return Ok(None) };
+    let cause = match text.contains("://") {
+        true => "begins with a protocol, but the sections tls and auth decide that",
+        false => "is not an IP address with a port",
+    };
+    let refusal = format!("{text:?} {cause}; write IP:PORT, such as 0.0.0.0:9092");
+    text.trim().parse().map(Some).map_err(|_| D::Error::custom(refusal))
 }

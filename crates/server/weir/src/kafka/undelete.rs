@@ -6,7 +6,7 @@ use weir_client::{Client, Deletion};
 use weir_types::Timestamp;
 
 use super::{Confirmation, note_if_none};
-use crate::table::{counted, or_dash, print_json, print_table};
+use crate::table::{counted, print_json, print_table};
 use crate::time;
 
 #[derive(clap::Args)]
@@ -122,6 +122,7 @@ pub(super) async fn purge_group(
     Ok(())
 }
 
+/// The leader dates a deletion as a chore, a little afterwards.
 fn when<T>(deletion: &Deletion<T>) -> String {
-    or_dash(deletion.deleted_at_ms.map(|it| time::in_utc(Timestamp(it))))
+    deletion.deleted_at_ms.map_or("recently".into(), |it| time::in_utc(Timestamp(it)))
 }
