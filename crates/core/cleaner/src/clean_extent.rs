@@ -62,11 +62,14 @@ impl ExtentWriter {
         mem::take(&mut self.full)
     }
 
-    pub fn finish(mut self, end: Offset) -> Vec<CleanExtent> {
+    /// `None` unless the last offset has kept a record or a marker. A sound batch always has one there.
+    pub fn finish(mut self, end: Offset) -> Option<Vec<CleanExtent>> {
         self.end_sparse_batch();
-        assert_eq!(self.open.end, end, "the last offset keeps a record or a marker");
+        if self.open.end != end {
+            return None;
+        }
         self.full.extend(Some(self.open).filter(|it| !it.batches.is_empty()));
-        self.full
+        Some(self.full)
     }
 
     fn end_sparse_batch(&mut self) {

@@ -77,6 +77,7 @@ impl Filter {
             return Err(CleanError::NotCovered("the input ended early"));
         }
         let extents = self.writer.finish(self.outcome.end);
+        let extents = extents.ok_or(CleanError::NotCovered("its last offset has no record"))?;
         Ok((extents, Check::new(self.round.start, self.keys, self.kept, self.outcome)))
     }
 

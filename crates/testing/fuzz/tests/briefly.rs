@@ -12,6 +12,13 @@ fn no_input_makes_a_decoder_panic_or_allocate_without_bound() {
 }
 
 #[test]
+fn an_extent_with_no_record_at_its_last_offset_does_not_make_compaction_panic() {
+    let (_, start) = TARGETS.into_iter().find(|it| it.0 == "sparse").unwrap();
+    let tally = fuzz(start, 140, ROUND);
+    assert!(tally.failures.is_empty(), "{tally:?}");
+}
+
+#[test]
 fn a_decoder_that_trusts_its_input_is_caught() {
     struct Trusting;
 
