@@ -156,7 +156,7 @@ impl<'a> Batch<'a> {
             record.bytes(1)?;
             let time = base_time.wrapping_add(record.zigzag()?);
             let offset = base.checked_add(record.zigzag()?)?;
-            next = (next..self.offsets().end).contains(&offset).then_some(offset + 1)?;
+            next = (next..self.offsets().end).contains(&offset).then(|| offset + 1)?;
             Some(Record {
                 offset,
                 time: append_time.unwrap_or(time),

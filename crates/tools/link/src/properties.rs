@@ -55,7 +55,9 @@ impl Properties {
             if it < 128 { String::from(it as u8 as char) } else { format!("\\u{it:04x}") }
         };
         let text = str::from_utf8(bytes).map(|it| String::from_iter(it.encode_utf16().map(escape)));
-        let read = java_properties::read(text.as_ref().map_or(bytes, |it| it.as_bytes()));
+        // Without the space, the library panics on a file that is only the start of a byte order mark.
+        let spaced = [&b" "[..], text.as_ref().map_or(bytes, |it| it.as_bytes())].concat();
+        let read = java_properties::read(&spaced[..]);
         read.map(Self)
             .map_err(|it| anyhow!("line {} is not a property", it.line_number().unwrap_or(0)))
     }
