@@ -68,7 +68,7 @@ pub use founding::{
     restore_arrived, still_running,
 };
 pub use observe::{Busiest, Slowdown, Top, TopicUse, Use};
-pub use security::read_secret;
+pub use security::{client_verifier, read_secret};
 pub use settings::{Overrides, Settings, settings_reference};
 pub use status::{
     BrokerStatus, CopyStatus, Holds, LogStatus, MoveStatus, ShardStatus, Status, Survivors,

@@ -72,6 +72,12 @@ impl Brokers {
         })
     }
 
+    /// Nobody waits for the reply.
+    pub fn tell(&mut self, at: usize, request: Request) {
+        self.ticket = self.ticket.next();
+        self.brokers[at].0.ask(self.now, request, self.ticket);
+    }
+
     pub fn handle(&mut self, at: usize, event: impl Into<Envelope>) {
         self.brokers[at].0.post(self.now, event);
     }

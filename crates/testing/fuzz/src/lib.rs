@@ -8,6 +8,7 @@
 mod brokers;
 mod meter;
 mod mutation;
+mod samples;
 mod sealed;
 mod targets;
 

@@ -8,12 +8,19 @@ use tokio::time::sleep;
 use weir_archive::*;
 use weir_bucket::{MemoryBucket, upload};
 use weir_catalog::*;
-use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName};
+use weir_index::{Attempt, Chunk, Filling, FinishedRun, Layout, RangeName};
 use weir_types::*;
 
 use crate::brokers::SCANS;
 
 pub const SHARD: ShardId = ShardId(0);
+const FOUNDING: Founding = Founding {
+    cluster: ClusterId(1),
+    brokers: 3,
+    shards: 1,
+    replicas: 3,
+    version: ClusterVersion::NEWEST,
+};
 
 pub struct Sealed {
     pub bucket: MemoryBucket,
@@ -32,14 +39,22 @@ pub fn batch(compression: Compression, first: i32) -> Batch {
 
 impl Sealed {
     pub async fn new() -> Self {
-        let founding = Founding {
-            cluster: ClusterId(1),
-            brokers: 3,
-            shards: 1,
-            replicas: 3,
-            version: ClusterVersion::NEWEST,
+        Self::kept_during(Catalog::found(FOUNDING), async |it, bucket| it.live(bucket).await).await
+    }
+
+    /// By turns that one, one whose topics share objects, and that after regrouping and compaction.
+    pub async fn of_round(round: u64) -> Self {
+        let is_rewritten = match round % 3 {
+            0 => return Self::new().await,
+            kind => kind == 2,
         };
-        Self::kept_during(Catalog::found(founding), FakeBroker::live).await
+        let life = async |broker: &Arc<FakeBroker>, bucket: &MemoryBucket| {
+            broker.share_objects(bucket).await;
+            if is_rewritten {
+                broker.rewrite(bucket).await;
+            }
+        };
+        Self::kept_during(Catalog::found(FOUNDING), life).await
     }
 
     /// A bucket to which maintenance has just archived that catalog.
@@ -49,7 +64,7 @@ impl Sealed {
 
     async fn kept_during(
         catalog: Catalog,
-        life: impl AsyncFnOnce(&FakeBroker, &MemoryBucket),
+        life: impl AsyncFnOnce(&Arc<FakeBroker>, &MemoryBucket),
     ) -> Self {
         let bucket = MemoryBucket::new(1);
         let broker = Arc::new(FakeBroker(Mutex::new(Self {
@@ -116,20 +131,7 @@ impl FakeBroker {
                 chunks: vec![chunk],
                 aborted: Vec::new(),
             }];
-            let (generation, incarnation) = Default::default();
-            let range = RangeName {
-                cluster: ClusterId(1),
-                generation,
-                shard: SHARD,
-                incarnation,
-                from,
-                to: from.next(),
-            };
-            let layout = Layout::new(runs, None);
-            let layout = if number % 2 == 0 { layout.packed() } else { layout };
-            let seal = upload(bucket, range, Attempt(1), layout, "state".into()).await;
-            self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
-            sleep(Duration::from_secs(2)).await;
+            self.seal(bucket, from, Layout::new(runs, None)).await;
         }
         let (incarnation, among) = Default::default();
         self.propose(Command::RaiseStart(vec![(SCANS, Offset(1))])).await;
@@ -152,6 +154,94 @@ impl FakeBroker {
             assert!(matches!(self.propose(command).await, Some(Ok(_))));
         }
         sleep(Duration::from_secs(5)).await;
+    }
+
+    async fn seal(&self, bucket: &MemoryBucket, from: LogIndex, layout: Layout) {
+        let (cluster, (generation, incarnation)) = (FOUNDING.cluster, Default::default());
+        let range =
+            RangeName { cluster, generation, shard: SHARD, incarnation, from, to: from.next() };
+        let layout = if from.0.is_multiple_of(2) { layout.packed() } else { layout };
+        let seal = upload(bucket, range, Attempt(1), layout, "state".into()).await;
+        self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+
+    async fn share_objects(&self, bucket: &MemoryBucket) {
+        for broker in (0..3).map(BrokerId) {
+            self.propose(Command::Register { broker, info: BrokerInfo::default() }).await;
+        }
+        for (name, key, value) in [
+            ("scans", "retention.ms", "-1"),
+            ("vans", "retention.ms", "-1"),
+            ("table", "cleanup.policy", "compact"),
+        ] {
+            let settings = [(key, value), ("max.compaction.lag.ms", "1")];
+            let (name, settings) =
+                (name.into(), settings.map(|it| (it.0.into(), it.1.into())).into());
+            let create =
+                Command::CreateTopic { name, partitions: 1, settings, validate_only: false };
+            assert!(matches!(self.propose(create).await, Some(Ok(_))));
+        }
+        let (incarnation, broker) = (Incarnation(0), BrokerId(0));
+        self.propose(Command::ClaimSeed { shard: SHARD, incarnation, broker, seeded_by: None })
+            .await;
+        for number in 0..5 {
+            let (base, max_timestamp) = (Offset(number * 2), Timestamp(20));
+            let batch = [9, number as u8].iter().fold(BatchBuilder::default(), |it, &key| {
+                it.keyed_record(max_timestamp, Some(&[key]), Some(&b"scan ".repeat(12)), &[])
+            });
+            let mut bytes = batch.build().bytes().to_vec();
+            stamp(&mut bytes, base, LeaderEpoch(1));
+            let chunk =
+                Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp, arrival: None };
+            let runs = (0..3).map(|topic| FinishedRun {
+                partition: PartitionId::new(TopicId(topic), 0),
+                retention_class: Default::default(),
+                chunks: vec![chunk.clone()],
+                aborted: Vec::new(),
+            });
+            let quickly = Filling { age: Duration::ZERO, interval: Duration::from_secs(10) };
+            self.seal(bucket, LogIndex(number), Layout::shared(runs.collect(), Some(quickly)))
+                .await;
+        }
+    }
+
+    async fn rewrite(self: &Arc<Self>, bucket: &MemoryBucket) {
+        let (bucket, interval) = (Arc::new(bucket.clone()), Duration::from_secs(1));
+        let regrouping = RegroupingConfig {
+            interval,
+            least_topics: 2,
+            least_life: Duration::ZERO,
+            ..RegroupingConfig::default()
+        };
+        let compaction =
+            CompactionConfig { interval, memory_bytes: 1 << 20, ..CompactionConfig::default() };
+        tokio::select! {
+            biased;
+            () = sleep(Duration::from_secs(15)) => {}
+            () = regroup(bucket.clone(), self.clone(), regrouping, Arc::default()) => {}
+            () = compact(bucket.clone(), self.clone(), compaction, Arc::default()) => {}
+        }
+        let catalog = self.catalog();
+        assert!(catalog.history().prefixes().next().is_some(), "nothing was compacted");
+        assert!(
+            catalog.history().erasure(SHARD).last_regrouped > LogIndex(0),
+            "nothing was regrouped"
+        );
+    }
+}
+
+impl CompactingBroker for FakeBroker {
+    fn id(&self) -> BrokerId {
+        BrokerId(0)
+    }
+
+    fn compactors(&self) -> Vec<BrokerId> {
+        vec![self.id()]
+    }
+
+    fn has_the_bucket(&self) -> bool {
+        true
     }
 }
 

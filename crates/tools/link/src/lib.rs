@@ -31,6 +31,7 @@ mod survey;
 mod topics;
 
 pub use cluster::Endpoint;
+pub use copier::{Copier, Fetched, Taken};
 pub use promote::{PromoteOptions, Promotion, promote, promote_without_source};
 pub use run::{RunOptions, run};
 pub use status::{PartitionStatus, Status, status};

@@ -24,6 +24,7 @@ pub(crate) use certificate::{ClientTls, Expiries};
 pub(crate) use recent_rules::keep_rules_recent;
 pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
 pub(crate) use revocation::Certified;
+pub use trust::verifier as client_verifier;
 
 use self::login_time::LoginTime;
 use self::provider::Provider;
@@ -53,7 +54,7 @@ impl Settings {
     }
 }
 
-/// Stored passwords are locked with these very bytes, so even a byte order mark is part of the secret.
+/// It keeps a byte order mark, since an earlier build needs that. [`Secret`] accepts both spellings.
 pub fn read_secret(file: &Path) -> Result<Secret> {
     let shown = file.display();
     let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;

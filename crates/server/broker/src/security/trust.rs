@@ -43,7 +43,7 @@ struct Trust {
 }
 
 /// `ca` and `crl` are what those settings' files hold.
-pub(super) fn verifier(
+pub fn verifier(
     ca: &[u8],
     crl: Option<&[u8]>,
     is_optional: bool,

@@ -16,9 +16,9 @@ struct Archive {
     stages: [Vec<(String, Bytes)>; 2],
 }
 
-pub fn start(_: u64) -> Box<dyn Target> {
+pub fn start(round: u64) -> Box<dyn Target> {
     let runtime = crate::runtime();
-    let Sealed { bucket, past, .. } = runtime.block_on(Sealed::new());
+    let Sealed { bucket, past, .. } = runtime.block_on(Sealed::of_round(round));
     let named = |prefix| -> Vec<_> {
         let keys = bucket.keys().into_iter().filter(|key| key.starts_with(prefix));
         keys.filter_map(|key| Some((key.clone(), bucket.peek(&key)?))).collect()

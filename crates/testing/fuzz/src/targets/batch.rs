@@ -17,17 +17,25 @@ impl Target for Batches {
         let (header, block) = seeds[Compression::Snappy as usize].split_at(61);
         let java_frame = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01";
         seeds.push([header, java_frame, &(block.len() as u32).to_be_bytes(), block].concat());
+        let linked = Batch::linked(Offset(10), &[13, 14, 90].map(Offset)).expect("it is sound");
+        seeds.push(linked.bytes().to_vec());
         seeds
     }
 
-    fn feed(&mut self, _: usize, mut input: Vec<u8>) -> bool {
+    fn feed(&mut self, seed: usize, mut input: Vec<u8>) -> bool {
         if input.len() >= 21 {
             let (length, checksum) = (input.len() as u32 - 12, crc32c(&input[21..]));
             input[8..12].copy_from_slice(&length.to_be_bytes());
             input[17..21].copy_from_slice(&checksum.to_be_bytes());
         }
         let append_time = input.len().is_multiple_of(3);
-        let rules = BatchRules { max_bytes: 1 << 20, append_time, ..BatchRules::LAX };
+        let plain_within = if input.last().is_some_and(|it| it % 2 == 0) { 1 << 10 } else { 0 };
+        let rules = match seed > Compression::ALL.len() {
+            true => BatchRules::LINKED,
+            false => {
+                BatchRules { max_bytes: 1 << 20, append_time, plain_within, ..BatchRules::LAX }
+            }
+        };
         let Ok(batch) = Batch::validate(input.into(), rules, Timestamp(5)) else { return false };
         let mut stored = batch.bytes().to_vec();
         stamp(&mut stored, Offset(100), LeaderEpoch(1));

@@ -5,22 +5,34 @@ use weir_types::format::{decode, encode};
 use weir_types::{Incarnation, Offset};
 
 use crate::Target;
+use crate::samples::samples;
 use crate::sealed::{SHARD, Sealed};
 
-struct Catalogs(Sealed);
+/// Each command with the catalog that it is applied to.
+struct Catalogs(Vec<(Catalog, Command)>);
 
-pub fn start(_: u64) -> Box<dyn Target> {
-    Box::new(Catalogs(crate::runtime().block_on(Sealed::new())))
+pub fn start(round: u64) -> Box<dyn Target> {
+    let Sealed { mut past, catalog, .. } = crate::runtime().block_on(Sealed::of_round(round));
+    // The samples have every field and command, but no life that led to them.
+    if round % 2 == 1 {
+        let commands = samples("catalog/commands", |_| true);
+        let commands = Vec::from_iter(commands.iter().flat_map(|it| decode::<Command>(it)));
+        past = Vec::from_iter(commands.iter().map(|it| (catalog.clone(), it.clone())));
+        let catalogs =
+            samples("catalog", |_| true).into_iter().flat_map(|it| decode::<Catalog>(&it));
+        past.extend(catalogs.zip(commands.into_iter().cycle().skip(round as usize / 2 % 1000)));
+    }
+    Box::new(Catalogs(past))
 }
 
 impl Target for Catalogs {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let both = |(catalog, command): &(Catalog, Command)| [encode(command), catalog.encode()];
-        self.0.past.iter().flat_map(both).map(Vec::from).collect()
+        self.0.iter().flat_map(both).map(Vec::from).collect()
     }
 
     fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
-        let (catalog, command) = &self.0.past[seed / 2];
+        let (catalog, command) = &self.0[seed / 2];
         let decoded = match seed % 2 {
             0 => decode(&input).map(|command| (catalog.clone(), command)),
             _ => Catalog::decode(&input).map(|catalog| (catalog, command.clone())),
@@ -32,8 +44,7 @@ impl Target for Catalogs {
             among: [].into(),
             salvage: Box::default(),
         };
-        let later =
-            self.0.past[seed / 2..].iter().skip(1).take(2).map(|(_, command)| command.clone());
+        let later = self.0[seed / 2..].iter().skip(1).take(2).map(|(_, command)| command.clone());
         for command in [command].into_iter().chain(later).chain([revive]) {
             let _ = catalog.apply(command);
         }

@@ -4,8 +4,10 @@ mod answer;
 mod archive;
 mod batch;
 mod catalog;
+mod certificates;
 mod identity;
 mod kafka;
+mod link;
 mod log;
 mod login;
 mod object;
@@ -16,16 +18,20 @@ mod sparse;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 13] = [
+pub const TARGETS: [(&str, Start); 17] = [
     ("kafka", kafka::start),
     ("login", login::start),
     ("identity", identity::start),
+    ("certificates", certificates::start),
+    ("properties", link::start_on_files),
+    ("source", link::start_on_a_fetch),
     ("batch", batch::start),
     ("peer", peer::start),
+    ("proxy", peer::start_proxying),
     ("log", log::start),
     ("answer", answer::start),
-    ("object", |_| object::start(false)),
-    ("index", |_| object::start(true)),
+    ("object", |round| object::start(round, false)),
+    ("index", |round| object::start(round, true)),
     ("archive", archive::start),
     ("catalog", catalog::start),
     ("shard", shard::start),

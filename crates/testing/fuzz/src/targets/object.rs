@@ -7,7 +7,7 @@ use weir_index::*;
 use weir_proto::tier as proto;
 use weir_proto::tier::contents::Parts;
 use weir_types::format::{Format, live};
-use weir_types::{Generation, Incarnation, Offset, Timestamp, crc32c};
+use weir_types::{Generation, Incarnation, LogIndex, Offset, Timestamp, crc32c};
 
 use crate::Target;
 use crate::brokers::SCANS;
@@ -26,20 +26,27 @@ struct Objects {
 struct Object {
     key: ObjectKey,
     bytes: Vec<u8>,
-    /// Each object here has one part, and then its contents.
+    /// The last one, which its contents follow.
     part: Place,
     contents: Place,
 }
 
-pub fn start(is_index: bool) -> Box<dyn Target> {
+pub fn start(round: u64, is_index: bool) -> Box<dyn Target> {
     let runtime = crate::runtime();
-    let sealed = runtime.block_on(Sealed::new());
+    let sealed = runtime.block_on(Sealed::of_round(round));
     let history = sealed.catalog.history().to_proto();
     let open = |name: String| {
         let (key, bytes) = (ObjectKey::parse(&name)?, sealed.bucket.peek(&name)?.to_vec());
         let trailer = bytes.len() - TRAILER;
         let split = u32::from_le_bytes(*bytes[trailer..].first_chunk()?) as usize;
-        let (part, contents) = (place(0, &bytes[..split]), place(split, &bytes[split..trailer]));
+        let contents = place(split, &bytes[split..trailer]);
+        let places = match proto::Contents::decode(&bytes[split + 1..trailer]).ok()?.parts? {
+            Parts::Data(extents) => extents.places,
+            Parts::Index(index) => index.pages,
+            _ => None,
+        };
+        let start = places.and_then(|it| Some(split - *it.length.last()? as usize)).unwrap_or(0);
+        let part = place(start, &bytes[start..split]);
         let mut forged = history.clone();
         Forgery { old: contents, new: part }.in_history(&mut forged);
         let is_named = forged != history;
@@ -66,12 +73,21 @@ impl Forgery {
             shard.checkpoint.iter_mut().for_each(|object| self.in_place(&mut object.contents));
             for stored in &mut shard.roots {
                 let mut root = proto::Root::decode(&stored[..]).expect("Weir wrote it");
-                let table = root.table.as_mut().expect("Weir wrote it");
-                table.objects.iter_mut().for_each(|object| self.in_place(&mut object.contents));
-                table.extents.iter_mut().for_each(|extents| self.in_places(&mut extents.places));
+                self.in_table(&mut root.table);
                 *stored = root.encode_to_vec().into();
             }
         }
+        for stored in &mut history.prefixes {
+            let mut prefix = proto::Prefix::decode(&stored[..]).expect("Weir wrote it");
+            self.in_table(&mut prefix.table);
+            *stored = prefix.encode_to_vec().into();
+        }
+    }
+
+    fn in_table(&self, table: &mut Option<proto::Table>) {
+        let table = table.as_mut().expect("Weir wrote it");
+        table.objects.iter_mut().for_each(|object| self.in_place(&mut object.contents));
+        table.extents.iter_mut().for_each(|extents| self.in_places(&mut extents.places));
     }
 
     /// `stored` begins with its version.
@@ -92,10 +108,10 @@ impl Forgery {
         }
     }
 
-    /// A part always begins its object, so its position stays.
+    /// Only a last part is changed, so its position stays.
     fn in_places(&self, places: &mut Option<proto::Places>) {
         let Some(places) = places else { return };
-        if let Some(at) = places.crc32c.iter().position(|&it| it == self.old.checksum) {
+        if let Some(at) = places.crc32c.iter().rposition(|&it| it == self.old.checksum) {
             (places.length[at], places.crc32c[at]) = (self.new.length, self.new.checksum);
         }
     }
@@ -112,14 +128,15 @@ impl Target for Objects {
 
     fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
         let object = &self.objects[seed / 2];
-        let (part, rest) = object.bytes.split_at(object.part.length as usize);
+        let (parts, rest) = object.bytes.split_at(object.contents.position as usize);
+        let earlier = &parts[..object.part.position as usize];
         let mut history = self.history.clone();
         let (mut bytes, contents) = if seed.is_multiple_of(2) {
-            let forgery = Forgery { old: object.part, new: place(0, &input) };
+            let forgery = Forgery { old: object.part, new: place(earlier.len(), &input) };
             forgery.in_history(&mut history);
-            (input, forgery.in_contents(&rest[..rest.len() - TRAILER]))
+            ([earlier, &input].concat(), forgery.in_contents(&rest[..rest.len() - TRAILER]))
         } else {
-            (part.to_vec(), input)
+            (parts.to_vec(), input)
         };
         let new @ Place { position, length, checksum } = place(bytes.len(), &contents);
         Forgery { old: object.contents, new }.in_history(&mut history);
@@ -152,6 +169,26 @@ async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> b
         let _ = Judge::new(bucket, history, key.range.cluster, Generation(0))
             .status(&below, Incarnation(0))
             .await;
+        let (lasts, class) = (|_: &Extent| true, |_| RetentionClass::default());
+        let (object_bytes, most_index_bytes) = (1 << 20, 1 << 20);
+        let policy = Policy {
+            least_topics: 2,
+            object_bytes,
+            most_index_bytes,
+            lasts: &lasts,
+            class: &class,
+        };
+        let found = find_unit(bucket, (history, Generation(0)), SHARD, LogIndex(0), &policy).await;
+        if let Ok(Some(Found { mut step, unit: Some(unit), .. })) = found {
+            let _ = make_objects(bucket, &Vec::from_iter(&unit.plan.objects)).await;
+            let _ = unit.revise_index(&MemoryBucket::new(1), history, &mut step, 1).await;
+        }
+    }
+    for prefix in history.prefixes() {
+        let located = locate(history, &Uncached(bucket), prefix.partition, Offset(0)).await;
+        for extent in located.iter().flat_map(|it| it.iter()) {
+            let _ = read_extent(bucket, extent).await;
+        }
     }
     let start = Offset(if matches!(key.kind, Kind::Index(_)) { 6 } else { 8 });
     let found = audit(bucket, history, &|_| Some(start), &|_, offset| offset).await;

@@ -4,11 +4,15 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::Command;
-use weir_node::{Envelope, PeerMessage, Request};
-use weir_types::{BootId, BrokerId, Compression};
+use weir_node::{Body, Envelope, Lookup, PeerMessage, Request};
+use weir_types::{
+    BatchBuilder, BootId, BrokerId, ClusterVersion, Compression, ProducerId, Sequence, Timestamp,
+    Via,
+};
 
 use crate::Target;
 use crate::brokers::{Brokers, SCANS};
+use crate::samples::samples;
 use crate::sealed::batch;
 
 struct Peers(Brokers);
@@ -28,6 +32,41 @@ pub fn start(round: u64) -> Box<dyn Target> {
     // One of each size, or nearly all would be heartbeats.
     let kinds = brokers.said.drain(..).map(|said| ((said.0, said.1, said.2.len()), said));
     brokers.said = kinds.collect::<BTreeMap<_, _>>().into_values().collect();
+    if round % 2 == 1 {
+        for mut sample in samples("node", |name| !["proposal", "clock-opinion"].contains(&name)) {
+            sample[..4].copy_from_slice(&ClusterVersion::NEWEST.0.to_le_bytes());
+            brokers.said.push((1, 0, sample));
+        }
+    }
+    Box::new(Peers(brokers))
+}
+
+/// What followers that stand in for their leader say to it and hear back, cut off at some point.
+pub fn start_proxying(round: u64) -> Box<dyn Target> {
+    let mut brokers = Brokers::found(3, round);
+    for turn in 0..12 {
+        brokers.is_sealed_off = turn > 3 + round % 8;
+        for at in 0..3 {
+            let value = match (round + turn) % 3 {
+                0 => b"scan ".repeat(400),
+                _ => weir_types::sample::noise(round + turn, 150),
+            };
+            let sequence =
+                Sequence { producer: ProducerId(at as u64), epoch: 0, first: turn as i32 };
+            let mut batch =
+                BatchBuilder::default().sequence(sequence).record(Timestamp(20), &value).build();
+            batch.set_may_be_proxied(true);
+            batch.set_via(Via::broker(BrokerId(at as u16)));
+            brokers.tell(at, Request::Produce(vec![(SCANS, batch)]));
+            brokers.tell(at, Request::LookupAnywhere(vec![(SCANS, Lookup::Newest)]));
+        }
+        brokers.run(1);
+    }
+    brokers.is_sealed_off = true;
+    brokers.said.retain(|(_, _, bytes)| {
+        PeerMessage::decode(bytes.clone().into()).is_ok_and(|it| matches!(it.body, Body::Proxy(..)))
+    });
+    assert!(brokers.said.len() > 10, "the followers passed nothing on");
     Box::new(Peers(brokers))
 }
 

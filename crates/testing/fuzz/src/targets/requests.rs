@@ -25,6 +25,8 @@ pub fn every_kind() -> Vec<Vec<u8>> {
     frames.groups();
     frames.transactions();
     frames.admin();
+    frames.by_id();
+    frames.own_fields();
     frames.unsupported();
     frames.0
 }
@@ -37,7 +39,7 @@ fn name<T: From<StrBytes>>(name: &'static str) -> T {
 impl Frames {
     fn add<R: Request>(&mut self, request: R) {
         let before = self.0.len();
-        for version in R::VERSIONS.min..=R::VERSIONS.max.min(12) {
+        for version in R::VERSIONS.min..=R::VERSIONS.max {
             let header = with!(RequestHeader { request_api_key: R::KEY, request_api_version: version });
             let mut frame = Vec::new();
             let head = header.encode(&mut frame, R::header_version(version));
@@ -130,6 +132,52 @@ impl Frames {
         self.add(ListGroupsRequest::default());
         self.add(with!(DescribeGroupsRequest { groups: vec![name("g")] }));
         self.add(with!(DeleteGroupsRequest { groups_names: vec![name("h")] }));
+    }
+
+    /// The newest versions have no names of topics.
+    fn by_id(&mut self) {
+        use {fetch_request::*, metadata_request::*, offset_commit_request::*, offset_fetch_request::*, produce_request::*};
+
+        let id = uuid::Uuid::from_u64_pair(1, 1 << 63);
+        self.add(with!(MetadataRequest { topics: Some(vec![with!(MetadataRequestTopic { topic_id: id, name: None })]) }));
+        let data = with!(PartitionProduceData { records: Some(batch(Compression::Lz4, 0).bytes().clone()) });
+        let topic = with!(TopicProduceData { name: name("scans"), topic_id: id, partition_data: vec![data] });
+        self.add(with!(ProduceRequest { acks: -1, topic_data: vec![topic] }));
+        let partitions = vec![with!(FetchPartition { partition_max_bytes: 1000 })];
+        let topics = vec![with!(FetchTopic { topic: name("scans"), topic_id: id, partitions: partitions })];
+        self.add(with!(FetchRequest { topics: topics, isolation_level: 1, rack_id: name("r") }));
+        let topic = with!(OffsetCommitRequestTopic { topic_id: id, partitions: vec![Default::default()] });
+        self.add(with!(OffsetCommitRequest { group_id: name("h"), topics: vec![topic] }));
+        let topics = Some(vec![with!(OffsetFetchRequestTopics { topic_id: id, partition_indexes: vec![0] })]);
+        self.add(with!(OffsetFetchRequest { groups: vec![with!(OffsetFetchRequestGroup { group_id: name("h"), topics: topics })] }));
+    }
+
+    /// What the `weir` command and a link send.
+    fn own_fields(&mut self) {
+        use {create_topics_request::*, list_offsets_request::*, offset_commit_request::*, produce_request::*};
+        use incremental_alter_configs_request::*;
+
+        let topic = with!(OffsetCommitRequestTopic { name: name("scans"), partitions: vec![Default::default()] });
+        self.add(with!(OffsetCommitRequest { group_id: name("h"), topics: vec![topic] }).with_unknown_tagged_field(121, vec![0; 8].into()));
+        self.add(with!(DescribeGroupsRequest { groups: vec![name("h")] }).with_unknown_tagged_field(121, Default::default()));
+        self.add(MetadataRequest::default().with_unknown_tagged_field(119, Default::default()));
+        for tag in [119, 120] {
+            let topic = with!(ListOffsetsTopic { name: name("scans"), partitions: vec![Default::default()] });
+            self.add(with!(ListOffsetsRequest { topics: vec![topic] }).with_unknown_tagged_field(tag, Default::default()));
+        }
+        for (topic, key, value) in [("linked", "weir.link.source", "a"), ("table", "cleanup.policy", "compact,delete")] {
+            let configs = vec![with!(CreatableTopicConfig { name: name(key), value: Some(name(value)) })];
+            let topic = with!(CreatableTopic { name: name(topic), num_partitions: 1, replication_factor: -1, configs: configs });
+            self.add(with!(CreateTopicsRequest { topics: vec![topic.with_unknown_tagged_field(119, Default::default())] }));
+        }
+        let mut batch = weir_types::Batch::linked(weir_types::Offset(0), &[weir_types::Offset(3)]).expect("it is sound").bytes().to_vec();
+        batch[12..16].copy_from_slice(&(-119_i32).to_be_bytes());
+        let data = with!(PartitionProduceData { records: Some(batch.into()) });
+        let topic = with!(TopicProduceData { name: name("linked"), partition_data: vec![data] });
+        self.add(with!(ProduceRequest { acks: -1, topic_data: vec![topic] }));
+        let configs = vec![with!(AlterableConfig { name: name("allow.rewind"), value: Some(name("true")) })];
+        let resource = with!(AlterConfigsResource { resource_type: 32, resource_name: name("h"), configs: configs });
+        self.add(with!(IncrementalAlterConfigsRequest { resources: vec![resource] }));
     }
 
     fn unsupported(&mut self) {

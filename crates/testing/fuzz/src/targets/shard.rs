@@ -15,11 +15,15 @@ use weir_types::*;
 
 use crate::Target;
 use crate::brokers::SCANS;
+use crate::samples::samples;
 use crate::sealed::{SHARD, Sealed, batch};
 
 struct Shards {
     entries: Vec<Vec<u8>>,
     checkpoint: Vec<u8>,
+    /// These are changed too, but are not among the true ones.
+    other_entries: Vec<Vec<u8>>,
+    other_checkpoints: Vec<Vec<u8>>,
 }
 
 pub fn start(_: u64) -> Box<dyn Target> {
@@ -27,11 +31,10 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let adopt = |catalog: &weir_catalog::Catalog| {
         ShardCommand::Adopt(catalog.assignment(SHARD)).encode().to_vec()
     };
-    let produce = |firsts: Range<i32>| {
+    let pack = |batches: Vec<Batch>| {
         let (mut queue, now) = (ProposalQueue::default(), Moment::START);
-        for first in firsts.step_by(2) {
-            let queued =
-                queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
+        for batch in batches {
+            let queued = queue.push(now, PartitionId::default(), batch, ());
             queued.expect("the queue is empty");
         }
         let format = EntryFormat { may_compress: true };
@@ -40,6 +43,9 @@ pub fn start(_: u64) -> Box<dyn Target> {
         let admission = &mut Admission::new(shard, most, 0, Uptime(5));
         let packed = queue.pack(now, 0.0, 1 << 30, format, Some(admission), |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
+    };
+    let produce = |firsts: Range<i32>| {
+        pack(firsts.step_by(2).map(|first| batch(Compression::None, first)).collect())
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
     let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
@@ -105,7 +111,16 @@ pub fn start(_: u64) -> Box<dyn Target> {
         };
         entries.push(take.encode().to_vec());
     }
-    Box::new(Shards { entries, checkpoint })
+    let is_checkpoint = |name: &str| name.starts_with("checkpoint");
+    let mut other_entries = samples("shard", |name| !is_checkpoint(name));
+    let changes = samples("group", |name| !name.contains("groups"));
+    other_entries.extend(changes.iter().flat_map(|it| format::decode(it)).map(change));
+    let linked = Batch::linked(Offset(0), &[Offset(3), Offset(90)]).expect("it is sound");
+    let mut proxied = batch(Compression::None, 2);
+    proxied.set_via(Via::broker(BrokerId(1)));
+    other_entries.extend([pack(vec![linked]), pack(vec![proxied])]);
+    let other_checkpoints = samples("shard", is_checkpoint);
+    Box::new(Shards { entries, checkpoint, other_entries, other_checkpoints })
 }
 
 /// The entries that open a transaction and commit an offset in it, and those that end it.
@@ -186,11 +201,12 @@ fn apply(shard: &mut Shard, data: Vec<u8>) -> bool {
 
 impl Target for Shards {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        [self.entries.clone(), vec![self.checkpoint.clone(); 5]].concat()
+        let checkpoints = vec![self.checkpoint.clone(); 15];
+        [&self.entries[..], &self.other_entries, &checkpoints, &self.other_checkpoints].concat()
     }
 
     fn feed(&mut self, seed: usize, input: Vec<u8>) -> bool {
-        let (checkpoint, entry) = match seed < self.entries.len() {
+        let (checkpoint, entry) = match seed < self.entries.len() + self.other_entries.len() {
             true => (self.checkpoint.clone(), input),
             false => (input, self.entries[1].clone()),
         };
