@@ -1,6 +1,6 @@
 # Folders, one policy for a fetch, and which invariants are asserted
 
-A review of the design counted 53 files at the top of one crate, a `fetch` of 136 lines whose result eight steps corrected, and
+One crate had 53 files at the top of its source. There was a `fetch` of 136 lines whose result eight steps corrected, and there were
 38 functions of over 70 lines. The changes here were to alter no behaviour.
 
 **The evidence for that** is the simulator's fingerprint of a whole run. For 59 seeds, one for each plan of `scripts/seeds` and six more with
