@@ -65,7 +65,7 @@ Two cures were not built.
 - **A deposed leader passed transactions' batches around its successor's gate.** They were in its queue already, so they went in an ordinary block, and a late one could have joined the next transaction.
   A second reader found that in the code, and a unit test shows it. They are now refused.
 - **Any client id with a field `zone=` changed its producer's rules,** though no broker had that rack. Now only a rack's name does.
-- **A producer without idempotence could reorder with no error and no retry.** [One broker at a time](bugs/two-brokers-took-one-producers-batches.md) now takes its batches.
+- **A producer without idempotence can reorder with no error and no retry.** [Letting one broker at a time take its batches](bugs/two-brokers-took-one-producers-batches.md) did more harm than good.
 - **We feared that clients would ignore a stand-in without a new epoch.** They ignore only a *hint* in the same epoch, and then read Metadata. So the epoch stays the true leader's.
 
 ## Leaving the follower's bytes out of its append

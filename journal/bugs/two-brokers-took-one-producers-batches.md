@@ -12,18 +12,21 @@
 |---|---|
 | Name the follower only to a client that is known to be idempotent. | Metadata does not say, and comes first. Only a connection that has produced would know, and franz-go asks on others. Many producers share one client id. |
 | Refuse every batch without a sequence from a client in a zone. | It fails librdkafka, sarama, kafka-go and KafkaJS on their defaults, at every listener that has a rack. |
-| **Only the broker that Metadata names takes such a batch.** | Built. The leader's view decides both for its own clients and for its followers' blocks. |
+| Only the broker that Metadata names takes such a batch. | Built, and taken out again. The leader's view decided both for its own clients and for its followers' blocks. |
+| **Both take it, and the manual asks for idempotence.** | Chosen. It is a known issue. |
 
 **The first attempt failed.** librdkafka does not count error 6 against `retries`. With `retries=0` it sent the refused batch again, behind the second.
-It counts error 56, and asks who leads after that too. So it gets 56 where another broker is named already. Other clients get 6, since KafkaJS would not ask.
+It counts error 56, and asks who leads after that too. So it was given 56, and `test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns` passed.
 
-**Tests.** `test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns` failed before. `test_only_the_broker_that_a_zone_is_told_of_takes_its_batches_without_a_sequence` shows the rule.
+**Why the rule was taken out.** An independent tester ran stock clients on their defaults, with and without it.
 
-**Cost.** A producer that never retries now has failures when its replica comes or goes, as at a change of leader.
-A broker whose link to the follower is cut names the leader, which refuses, so such a producer must ask another broker who leads.
+| case | with the rule | without it |
+|---|---|---|
+| The link between the follower and a third broker is cut, and kafka-go has `acks=all`. It asks only the third who leads, which names the leader, which refuses. | Every write failed for as long as the cut lasted. | None failed. |
+| The follower loses the bucket, and so is no longer named. librdkafka has `acks=0`. We blamed the rule for this loss, but the follower itself refuses, as a former leader does. | 3 of 120 records were lost in silence. | 2 of 120 were. |
+| librdkafka has its default retries, and a batch is late at the leader when the follower returns. | It was refused, sent again, and stored behind its successor. | It is stored behind its successor too. |
 
-**What is left.** These follow from reading, and were not provoked.
+So the rule helped only a producer with `retries=0`, which is rarely a default, and gave that one a failed write for its late one. The seven other clients went on through the cut.
+Each broker judges for itself whom to name, so a rule that refuses by the name turns any lasting disagreement into an outage. A cure needs one word for the whole cluster, with an epoch, as a true change of leader has.
 
-- A batch that is late across two changes is taken, as it is on Kafka when a lead comes back.
-- A batch with `acks=0` is never refused for this by a leader, since it would be lost in silence.
-- A batch that already waits in the leader's queue is not refused. The next can pass it if its user is heavy at one broker and light at the other.
+**Tests.** `test_a_producer_without_idempotence_writes_though_brokers_disagree_on_whom_to_name` fails with the rule.

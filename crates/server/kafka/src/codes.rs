@@ -41,12 +41,6 @@ pub const OLD_FORMAT: Code = Code::UnsupportedForMessageFormat;
 pub const BEHIND_A_REFUSAL: (Code, &str) =
     (Code::NotEnoughReplicas, "the batch before this one was refused; send both again");
 
-/// In place of error 6. librdkafka asks who leads after either, but counts only this one against its `retries`.
-pub const NAMED_ELSEWHERE: (Code, &str) = (
-    Code::KafkaStorageError,
-    "another broker now takes this zone's writes, and the batch was not stored",
-);
-
 /// Clients retry this, and keep their position.
 pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
 
@@ -208,8 +202,6 @@ pub enum Unfit {
     ClockInDoubt,
     /// See `quirks::silent_leaders`.
     LeaderWentSilent,
-    /// See [`leaders::sends_elsewhere`](crate::leaders::sends_elsewhere).
-    NamedElsewhere,
     BehindARefusal,
     NoTransactions,
     TransactionalId(Code),
@@ -227,9 +219,7 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
-        Unfit::ClockInDoubt | Unfit::LeaderWentSilent | Unfit::NamedElsewhere => {
-            (Code::NotLeaderOrFollower, None)
-        }
+        Unfit::ClockInDoubt | Unfit::LeaderWentSilent => (Code::NotLeaderOrFollower, None),
         Unfit::BehindARefusal => (BEHIND_A_REFUSAL.0, Some(BEHIND_A_REFUSAL.1.into())),
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),

@@ -43,25 +43,6 @@ pub fn stand_in(
         .then_some(follower)
 }
 
-/// Whether a batch without a sequence must be refused, since its client is now told to write to another broker.
-///
-/// It may be late, and the client may have sent the next one there. So only one broker takes such batches from a zone
-/// at a time, as only one leads on Kafka. The leader's shard holds its followers' blocks to the same rule.
-#[inline]
-pub fn sends_elsewhere(
-    client: Whereabouts,
-    view: &View,
-    topic: &Topic,
-    shard: ShardId,
-    me: BrokerId,
-) -> bool {
-    let Some(zone) = client.zone else { return false };
-    match stand_in(client, view, topic, shard) {
-        Some(named) => named != me,
-        None => view.read_replica(shard, zone) == Some(me),
-    }
-}
-
 /// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
 pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<BrokerId> {
     let leader = leader_to_name(view, shard);

@@ -15,7 +15,7 @@ use weir_machine::output::Output;
 use weir_machine::{Appended, PeerMessage, Refusal};
 use weir_raft::Lane;
 use weir_shard::Unpacked;
-use weir_types::{Batch, BrokerId, LogId, Moment, Term, Ticket};
+use weir_types::{BrokerId, LogId, Moment, Term, Ticket};
 
 use super::abridging;
 use crate::ShardMachine;
@@ -145,32 +145,16 @@ impl ShardMachine {
         let batches = batches.into_iter().zip(key..);
         let batches = batches.map(|((to, batch), key)| (to, batch, ReplySlot(ticket(key))));
         let frames = Vec::from_iter(frame.map(|it| (0, it)));
-        let mut produce = Produce { routed_by, batches: batches.collect(), frames };
+        let produce = Produce { routed_by, batches: batches.collect(), frames };
         if !self.leads_in(log, id.term) {
             return self.around.out.refuse(produce.into_slots(), Refusal::NotLeader);
         }
-        self.refuse_if_another_is_named(from, &mut produce);
         if forgot_refusals {
             self.placement.replica.iter_mut().for_each(|it| it.note_forgotten_refusals());
         }
         match transaction {
             Some((from, times)) => self.produce_in_transaction(now, from, produce, times),
             None => self.produce(now, produce),
-        }
-    }
-
-    /// The follower's clients may write here by now, and nothing would keep a batch without a sequence from
-    /// following a later one.
-    fn refuse_if_another_is_named(&mut self, follower: BrokerId, produce: &mut Produce) {
-        let view = &self.around.view;
-        if view.rack(follower).and_then(|it| view.read_replica(self.id, it)) == Some(follower) {
-            return;
-        }
-        let has_no_place =
-            |batch: &Batch| batch.view().sequence().is_none() && batch.linked_at().is_none();
-        for (_, _, slot) in produce.batches.extract_if(.., |it| has_no_place(&it.1)) {
-            self.around.out.answer(slot, Err(Refusal::NotLeader));
-            produce.frames.clear();
         }
     }
 }

@@ -49,7 +49,6 @@ use crate::client::behind_refusals::{BehindRefusals, Verdict};
 use crate::codec::Malformed;
 use crate::codes::{self, Unfit};
 use crate::frame::Frame;
-use crate::leaders::sends_elsewhere;
 use crate::names::{locate, topic_by_uuid};
 use crate::quirks::pipelining;
 use crate::version_6::late_records;
@@ -341,16 +340,7 @@ impl Checking {
                 last_topic.insert((part.topic, topic)).1
             }
         };
-        let (partition, shard) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
-        // With `acks=0` the batch would be lost, which is worse than late. A link's batch names its offset.
-        if part.sequence.is_none()
-            && *acks != 0
-            && client.whereabouts(|it| sends_elsewhere(it, view, topic, shard, wire.config.me))
-            && !BatchView::first_of(part.batch.of(&frame.bytes))
-                .is_some_and(BatchView::is_from_a_link)
-        {
-            return Err(Unfit::NamedElsewhere);
-        }
+        let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
         let named = (part.topic.of(&lists.topics), part.index);
         if part.sequence.is_some_and(|it| client.producer.behind_refusals.holds_back(named, it)) {
             return Err(Unfit::BehindARefusal);

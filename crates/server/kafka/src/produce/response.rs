@@ -11,9 +11,9 @@ use crate::api::Api;
 use crate::client::Client;
 use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code, Unfit};
-use crate::leaders::{Hints, end_partition, leader, stand_in};
+use crate::leaders::{Hints, end_partition};
 use crate::meters::Tally;
-use crate::names::{locate, unless_in_doubt};
+use crate::names::unless_in_doubt;
 use crate::quirks::gaps::{Gaps, Pipeline};
 use crate::{Backend, Wire};
 
@@ -52,12 +52,6 @@ impl Produce {
                 if let Some(code) = &mut outcome.code {
                     *code = unless_in_doubt(&wire.backend.view(), *code);
                     self.account_for_gaps(&wire.config.gaps, client, part, &mut outcome);
-                    if outcome.code == Some(Code::NotLeaderOrFollower)
-                        && self.would_be_resent_out_of_turn(part, wire, client)
-                    {
-                        outcome.code = Some(codes::NAMED_ELSEWHERE.0);
-                        outcome.message = Some(codes::NAMED_ELSEWHERE.1.into());
-                    }
                     if self.transactional.is_some()
                         && client.profile.get().commits_on_under_a_new_epoch()
                     {
@@ -108,27 +102,6 @@ impl Produce {
                 Err(unfit) => tally.failed(Api::Produce, codes::unfit(unfit).0),
             }
         }
-    }
-
-    /// While nobody else is named, as in an election, its client may retry as freely as on Kafka.
-    #[cold]
-    fn would_be_resent_out_of_turn(
-        &self,
-        part: &Part,
-        wire: &Wire<impl Backend>,
-        client: &Client,
-    ) -> bool {
-        let view = wire.backend.view();
-        let named = || {
-            let topic =
-                find_topic(part.topic.of(&self.lists.topics), self.frame.version, wire, &view);
-            let (_, shard) = locate(topic, part.index)?;
-            client.whereabouts(|it| stand_in(it, &view, topic?, shard)).or(leader(&view, shard))
-        };
-        part.sequence.is_none()
-            && client.profile.get().retries_at_another_leader_though_told_not_to()
-            && client.may_have_stand_ins(wire)
-            && named().is_some_and(|it| it != wire.config.me)
     }
 
     fn note_acknowledgements(&self, results: &[Result<Appended, Refusal>], client: &Client) {

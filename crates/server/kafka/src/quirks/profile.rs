@@ -58,12 +58,6 @@ impl ClientProfile {
         }
     }
 
-    /// librdkafka does even with `retries=0`, behind the batches that it has sent there meanwhile. Its old releases
-    /// need that, since they have only two retries by default.
-    pub fn retries_at_another_leader_though_told_not_to(self) -> bool {
-        self.0 == Library::Librdkafka
-    }
-
     /// Its producer id and its batches must show that too: see `pipelining`.
     pub fn may_reuse_sequences(self) -> bool {
         self.0 == Library::Unnamed
