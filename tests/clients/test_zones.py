@@ -16,7 +16,7 @@ from kits import record_requests as wire
 from kits.elections import blame_an_election
 from kits.linking import Link, contents
 from kits.previous_release import PREVIOUS, needs_previous
-from kits.single_links import SMALL, between, relays_between, take_the_catalog_from
+from kits.single_links import SMALL, between, relays_between, take_the_catalog_from, within
 from proxy import put_proxies_before
 from raw_kafka import NOT_LEADER, OUT_OF_ORDER
 from stock import CLIENTS, Client
@@ -248,7 +248,7 @@ def test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns
         wait_until(lambda: named_leader(leader.kafka, client_id) == proxies[follower].address, "the follower to be named")
         wait_until(lambda: whom_it_writes_to() == follower.id, "the client to hear that")
         send("second")
-        producer.poll(10)
+        within(10, lambda: producer.poll(0) >= 0 and "second" in offsets)
     finally:
         may_pass.set()
         producer.flush(120)
