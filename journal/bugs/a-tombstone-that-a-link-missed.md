@@ -22,7 +22,11 @@ The status compares a partition that stands at a gap, for 5 s at most.
 **A second reading of the comparison** found two faults.
 
 - It read the copy and then the source. A tombstone that was copied between the two, and expired at once, looked like a missed one. It now reads the copy's newer records last.
-- It can see a value whose tombstone then expires before it gets there. That needs one reading of the source's partition to outlast `delete.retention.ms`, and any consumer of Kafka is then wrong too. It was left.
+- It could see a value whose tombstone then expired before it got there. An independent tester showed that by holding one fetch. It now reads the uncopied offsets first, and the keys afterwards.
+  A tombstone that the first reading missed had lost its value before the second began, so no clock is involved. `test_a_link_misses_no_tombstone_that_comes_and_goes_while_it_compares_keys` failed before.
+
+**What is left.** A topic that ceased to be compacted while the link was away is not compared, which is a known issue.
+Comparing at every gap of every topic would cure that. But a topic that was once linked has its transactions' gaps, and the keys of a long history would not fit in memory.
 
 **Tests.** `test_a_link_that_was_away_misses_no_tombstone` failed before. `test_a_link_stops_before_the_gap_of_a_missed_tombstone_until_the_key_is_written_again` shows the rest.
 

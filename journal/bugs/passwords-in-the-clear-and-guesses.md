@@ -18,3 +18,6 @@ A limit for each address, or for each user, would let a stranger lock others out
 **Later, the limit became hard.** With the wait of 3 s, 100 connections made 600 guesses in 17 s. Wrong passwords of one pair now wait in one line of 50 places, which moves at ten a second.
 An attempt that finds it full is hung up on after 3 s, whether it is right or wrong. One that finds room is answered at once if it is right, and a fleet's right passwords take no place.
 So only the first login from the address of a guesser with over 50 connections can be broken off. The limit is still for each broker, address and user. `test_more_connections_make_no_more_guesses` failed before.
+
+An independent tester logged in from one address as one user, which that broker had not seen yet, on a crowded machine. Beside one client with an old password, none of 3,000 logins was hung up on.
+Beside 200 such clients, 4 of 3,000 were hung up on once. A lone right client beside those 200 needed seven attempts and 19 s, since it competes with them for each place. SCRAM cannot tell an old password from a new guess.

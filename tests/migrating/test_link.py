@@ -2,11 +2,16 @@
 
 import contextlib
 import json
+import os
+import re
 import subprocess
+import threading
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, Producer
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
+from clients.proxy import Proxy
 from cluster import ROOT, SMALL_LOG, WEIR, http, wait_until, weir
 from estate import Broker
 from kits.linking import WIDEST_GAP, Link, contents
@@ -202,14 +207,73 @@ def test_gaps_of_compaction_that_cost_the_copy_no_deletion_do_not_hold_up_a_prom
     assert b"deleted" not in table_keys(pair.here)
 
 
+def check_no_deleted_key_is_caught_up(pair):
+    table = lambda: [it for it in pair.link.status()["partitions"] if it["topic"] == "table"]
+    wait_until(lambda: all(it["stopped"] or it["copied"] == it["source_end"] for it in table()), "the link to stop or catch up")
+    assert any(it["stopped"] for it in table()) or b"deleted" not in table_keys(pair.here), "a deleted key lives on"
+
+
 def test_a_link_that_was_away_misses_no_tombstone(pair):
     start_a_table(pair)
     pair.copy("table")
     delete_a_key_without_a_trace(pair)
     with pair.link.running():
-        table = lambda: [it for it in pair.link.status()["partitions"] if it["topic"] == "table"]
-        wait_until(lambda: all(it["stopped"] or it["copied"] == it["source_end"] for it in table()), "the link to stop or catch up")
-        assert any(it["stopped"] for it in table()) or b"deleted" not in table_keys(pair.here), "a deleted key lives on"
+        check_no_deleted_key_is_caught_up(pair)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="a deleted key lives on"),
+    reason="a link looks for missed tombstones only in a topic that is compacted now",
+)
+def test_a_link_misses_no_tombstone_of_a_topic_that_is_no_longer_compacted(pair):
+    start_a_table(pair)
+    # A link stops anyway if the source lacks the last record that was copied.
+    pair.there.write("table", [("last", "value")], partition=0)
+    pair.copy("table")
+    delete_a_key_without_a_trace(pair)
+    policy = ConfigEntry("cleanup.policy", "delete", incremental_operation=AlterConfigOpType.SET)
+    change = ConfigResource("topic", "table", incremental_configs=[policy])
+    pair.there.admin.incremental_alter_configs([change])[change].result()
+    with pair.link.running():
+        wait_until(lambda: pair.here.settings_of("table")["cleanup.policy"] == "delete", "the setting to be copied")
+        check_no_deleted_key_is_caught_up(pair)
+
+
+def test_a_link_misses_no_tombstone_that_comes_and_goes_while_it_compares_keys(start_cluster, ports):
+    def delete_between_two_fetches(request):
+        # A comparison waits for 5 s, and asks for 2 MiB of one partition.
+        asked = re.search(rb"\0\0\x13\x88.*\0{4}\xff{4}(.{8})\xff{12}\0\x20\0\0", request, re.DOTALL)
+        if asked and not is_deleted.is_set():
+            if has_read_the_value.is_set():
+                delete_a_key_without_a_trace(pair)
+                is_deleted.set()
+            elif asked[1] == bytes(8):
+                has_read_the_value.set()
+        return request
+
+    source = start_cluster(brokers=1, settings=QUICK)
+    (broker,), has_read_the_value, is_deleted = source.brokers, threading.Event(), threading.Event()
+    with Proxy(broker) as proxy:
+        broker.kill()
+        broker.command.append(f"--set=kafka.advertise={proxy.address}")
+        broker.restart()
+        source.wait_in_sync()
+        pair = Pair(source, start_cluster(brokers=1, settings=QUICK))
+        start_a_table(pair)
+        pair.there.write("table", [(f"parcel {n}", os.urandom(100_000)) for n in range(50)], partition=0)
+        pair.copy("table")
+        pair.there.write("table", [("twice", "old"), ("twice", "new")], partition=0)
+        has_a_gap = lambda: pair.there.write("table", [("kept", "value")], partition=0) or table_keys(pair.there).count(b"twice") == 1
+        wait_until(has_a_gap, "compaction", every=0.5)
+        proxy.edit = delete_between_two_fetches
+        metrics = f"127.0.0.1:{next(ports)}"
+        with pair.link.running(f"--metrics={metrics}"):
+            assert is_deleted.wait(120)
+            has_stopped = lambda: 'weir_link_stopped_partitions{topic="table"} 1' in http(f"http://{metrics}/metrics")
+            end = lambda cluster: contents(cluster.bootstrap, "table")[0][1]
+            wait_until(lambda: has_stopped() or end(pair.target) == end(source), "the link to stop or catch up")
+            assert has_stopped(), "a deleted key lives on"
 
 
 def test_a_link_stops_before_the_gap_of_a_missed_tombstone_until_the_key_is_written_again(pair, ports):
@@ -448,7 +512,8 @@ def test_a_link_waits_for_a_cluster_that_is_down_when_it_starts(pair, down, capf
     (broker,) = getattr(pair, down).brokers
     broker.kill()
     with pair.link.running():
-        wait_until(lambda: "waiting for a cluster that is down" in "".join(capfd.readouterr()), "the link to say so")
+        said = f"waiting for a cluster that is down: cannot use {'the source' if down == 'source' else 'Weir'} at {broker.kafka}"
+        wait_until(lambda: said in "".join(capfd.readouterr()), "the link to say so")
         broker.restart()
         getattr(pair, down).wait_in_sync()
         pair.link.wait_caught_up("scans")

@@ -69,13 +69,13 @@ pub async fn compare(
     let (began, mut keys, mut tombstones) = (SystemTime::now(), LiveKeys::default(), Vec::new());
     let copy_end = read(weir, partition, 0, |it| keys.copied(it)).await.context("in Weir")?;
     let from = copied_to.unwrap_or(i64::MAX);
-    let first_read = if keys.offsets.is_empty() { from } else { 0 };
-    let end = read(source, partition, first_read, |it| {
-        keys.forget(it);
+    let end = read(source, partition, from, |it| {
         tombstones.extend((it.offset >= from && it.is_a_tombstone()).then_some(it.offset));
     });
     let end = end.await.context("at the source")?;
     if !keys.offsets.is_empty() {
+        // Only now, so that no value is seen whose tombstone expired before the reading above reached it.
+        read(source, partition, 0, |it| keys.forget(it)).await.context("at the source")?;
         // A link may have copied a tombstone meanwhile, just before it expired.
         read(weir, partition, copy_end, |it| keys.forget(it)).await.context("in Weir")?;
     }
