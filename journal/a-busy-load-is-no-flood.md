@@ -78,4 +78,25 @@ That cap was not adopted, since a load that needs more than 1 MiB in flight woul
 
 Letting the least time to commit jump to a slow probe's was rejected, by reasoning. Once every shard is narrowed the machine is idle, and probes are quick again.
 
-**So the rule was taken out again.** It made a light producer's wait on a slowed link up to 77 times as long, an older test had to be shortened for it, and no cluster had shown its gain. Commit 87bcda7b has it. The collapse is a known issue, and the capped form is the next to time.
+**So the rule was taken out again.** It made a light producer's wait on a slowed link up to 77 times as long, an older test had to be shortened for it, and no cluster had shown its gain. Commit 87bcda7b has it.
+
+## Room for as long as it helps
+
+The capped form would still have cost a light batch 23 ms in place of 4, for 20 s, and the older test would still have had to be shortened. But the two cases can be told apart by what the room achieves.
+If commits are slow whatever the window is, the load goes faster than its steady rate. If a link is the limit, it does not.
+
+**So a load keeps room for 1.25 times its steady rate, up to 1 MiB, and loses it after any second in which it went slower than that rate.** The queue's first second is not judged, since it has the hiccup in it.
+In the model, nothing waits 2.7 s after a hiccup, with commits of 5, 6 and 8 ms. The older test passes unchanged. These are the longest waits at a link that falls below a load of 100 MB/s, in ms.
+
+| load | link | second 1 | 2 | 3 | 4 | 5 to 20 |
+|---|---|---|---|---|---|---|
+| evenly | 95 MB/s | 14 | 14 | 13 | 5 | 3 |
+| evenly | 60 MB/s | 23 | 23 | 22 | 5 | 3 |
+| in bursts of 1 MB | 60 MB/s | 201 | 23 | 22 | 5 | 3 |
+| in bursts of 1 MB | 12.5 MB/s | 969 | 877 | 410 | 7 | 13 |
+
+So the price is at most 1 MiB ahead of a light batch, for about 2 s. The longer waits are those of a window that had grown for the bursts, which the rule does not hold open.
+A link that carries between 1 and 1.25 times the load keeps that 1 MiB while the load catches up, or for 20 s if it has become a flood.
+
+**No cluster has shown the collapse, or its cure.** Half of `peak` ran on three brokers beside a light producer, with commits of 8 ms and a leader's pause of 0.2 s. It caught up within a second, with the rule and without, in one run each.
+A load that needs over 1 MiB in flight, or whose hiccup lasts into the judged second, is narrowed as before. That remains a known issue.

@@ -62,7 +62,7 @@ A heavy user's batches *give way* if their broker has had a light producer withi
 |---|---|---|
 | a client thread | All connections that give way share one turn of 300 µs between two looks at the sockets. So do heavy readers. | `kafka/connection/heavy_turns.rs` |
 | the next entry | The light line goes first. Heavy lines take turns, and get equal shares. | `shard/fair_queue.rs` |
-| the shard's thread, the links and the disks | Flows that give way share a *window* of bytes in flight. It is as large as keeps a commit within 0.7 to 2 ms of one that goes alone, or within 4 ms for the first 3 s of a queue. | `shard/window.rs` |
+| the shard's thread, the links and the disks | Flows that give way share a *window* of bytes in flight. It is as large as keeps a commit within 0.7 to 2 ms of one that goes alone, or within 4 ms for the first 3 s of a queue. | `shard/window/mod.rs` |
 | the log's room, and so the bucket's rate | Light and heavy are slowed apart. Everybody stops when the log is 88% full. Flows that give way stop at 85% while light users are writing, and else at 87.5%. | `shard/proposal_queue.rs`, `shard/room.rs` |
 | the log's room, against groups | Once the log is 70% full, a shard's commits and other changes to groups are slowed, down to 1% of the log's quota in each second. | `shard/room.rs` |
 | the proposal queue's memory | Its last eighth is for the light. | `shard/proposal_queue.rs` |
