@@ -245,9 +245,9 @@ def test_brokers_of_a_cluster_that_was_never_founded_say_how_to_found_it(tmp_pat
             broker.restart()
         wait_until(site.statuses, "the brokers to answer")
         wait_until(lambda: "`weir found`" in weir("status", site.admin()), "the advice")
-        for broker in site.brokers:
-            broker.kill(signal.SIGTERM)
-        assert "`weir found`" not in weir("status", site.found().admin())
+        site.brokers[0].kill(signal.SIGTERM)
+        site.run("found", "--brokers=3")
+        assert "`weir found`" not in weir("status", site.start(site.brokers[:1]).admin())
 
 
 def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):

@@ -232,8 +232,7 @@ impl Node {
         } else if let Some(trouble) = self.copy.replica.trouble() {
             let otherwise = match trouble {
                 weir_raft::Trouble::NoLog => {
-                    ". If all are running, stop them and run `weir found` on one for a new cluster, \
-                     or `weir restore` if every disk is lost"
+                    ". If the cluster was never founded, stop one and run `weir found` there"
                 }
                 _ => "",
             };
