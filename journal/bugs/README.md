@@ -275,6 +275,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [KafkaJS took a refused move for done after a stall](a-reset-over-a-stall.md).
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
 - [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).
+- [KafkaJS retries a transaction's offsets at one code only](kafkajs-retries-offsets-at-one-code.md).
 - [One cut link stopped most groups' commits](commits-across-a-cut-link.md).
 - [Admin clients were sent to a broker that could not reach the catalog](a-controller-without-the-catalog.md).
 - [A shard that was cut off from the catalog's leader alone filled its log](cut-from-the-catalogs-leader.md).

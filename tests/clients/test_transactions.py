@@ -105,6 +105,29 @@ def test_a_client_reads_and_copies_just_what_it_has_committed(topic, client):
         wait_for_exactly(committed + held, output)
 
 
+@pytest.mark.weir_only
+@each_client
+def test_a_copiers_first_commit_outlasts_a_slow_bucket(start_cluster, client):
+    """It waits for longer than the broker holds one request. A copier exits at any error."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    with Topic(cluster.bootstrap).create() as topic, Topic(cluster.bootstrap).create() as output:
+        committed = transact(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name), "commit")
+        cluster.bucket.set_faults(latency_ms={"p50": 2000, "p99": 2000})
+        copier = topic.start(client, "copy", id=output.name, output=output.name)
+        wait_until(lambda: copier.events("failed") or set(committed) <= set(keys_in(output)), "the copies")
+        assert keys_in(output) == sorted(committed)
+
+
+def test_kafkajs_sends_offsets_after_an_abort(topic):
+    (kafkajs,) = (it for it in TRANSACTIONAL if it.name == "kafkajs")
+    producer = topic.start(kafkajs, "transactions", id=topic.name)
+    for end, offset in ("abort", "2"), ("abort", "3"), ("commit", "1"):
+        begin(topic, producer)
+        step(producer, offset=offset)
+        step(producer, end=end)
+    wait_until(lambda: wire.committed(topic.bootstrap.split(",")[0], topic.group, topic.name, 0) == 1, "the group's offset")
+
+
 def test_kafkajs_reads_no_aborted_record_whose_key_is_that_of_a_marker(topic):
     (kafkajs,) = [it for it in CLIENTS if it.name == "kafkajs"]
     reader = topic.start(kafkajs, "consume")

@@ -172,6 +172,9 @@ pub fn transaction(refusal: TransactionRefusal, api: Api, version: i16) -> Code 
     }
 }
 
+/// The offsets may be late, so only their client can ask again. It hears [`transactional_commit`] of this.
+const SEND_OFFSETS_AGAIN: Code = Code::ConcurrentTransactions;
+
 /// Of TxnOffsetCommit, given the code that a plain commit would get. A code that a producer does not
 /// expect ends it for good, where these refusals should only end its transaction.
 pub fn transactional_commit(code: i16, version: i16) -> i16 {
@@ -187,6 +190,12 @@ pub fn transactional_commit(code: i16, version: i16) -> i16 {
             | Code::RebalanceInProgress
             | Code::GroupIdNotFound,
         ) => Code::IllegalGeneration.code(),
+        // Every client tries again at either, with the same coordinator. But KafkaJS, which stops at
+        // version 1, does so only at the first.
+        Some(Code::CoordinatorLoadInProgress | SEND_OFFSETS_AGAIN) => match version {
+            ..=1 => Code::UnknownTopicOrPartition.code(),
+            _ => Code::CoordinatorLoadInProgress.code(),
+        },
         _ => code,
     }
 }
@@ -362,12 +371,11 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::OnAnotherShard => Code::NotCoordinator,
         GroupRefusal::TooLong | GroupRefusal::InvalidHeartbeat(_) => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
-        // It is the group's coordinator that says so, and the client must not go looking for another.
         GroupRefusal::Transaction(
             TransactionRefusal::Concurrent
             | TransactionRefusal::OnAnotherShard
             | TransactionRefusal::Unavailable,
-        ) => Code::CoordinatorLoadInProgress,
+        ) => SEND_OFFSETS_AGAIN,
         GroupRefusal::Transaction(refusal) => transactional_produce(*refusal).0,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
     }

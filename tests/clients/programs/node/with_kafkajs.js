@@ -140,6 +140,8 @@ async function transactions(producer) {
     if (step.begin) {
       transaction = await producer.transaction();
       await transaction.send({ topic, messages: step.begin.map(({ key, value }) => ({ key, value })) });
+    } else if (step.offset) {
+      await transaction.sendOffsets({ consumerGroupId: job.group, topics: [{ topic, partitions: [{ partition: 0, offset: step.offset }] }] });
     } else {
       await transaction[step.end]();
     }

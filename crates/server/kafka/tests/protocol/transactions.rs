@@ -199,6 +199,22 @@ async fn a_transactions_offset_that_goes_backward_is_refused_with_a_code_that_on
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn offsets_that_may_be_late_are_refused_at_once_with_a_code_that_their_client_retries() {
+    let fake = Fake::by_hand();
+    let mut client = client(&fake);
+    for version in 0..=5 {
+        client.send(&commit(), version).await;
+        let refusal = GroupRefusal::Transaction(TransactionRefusal::Unavailable);
+        fake.answer(Reply::Group(Ok(GroupReply::Refused(refusal)))).await;
+        let response = tokio::select! {
+            response = client.receive::<TxnOffsetCommitResponse>() => response,
+            (request, _) = fake.next() => panic!("it goes on to {request:?}"),
+        };
+        assert_eq!(response.topics[0].partitions[0].error_code, if version < 2 { 3 } else { 14 });
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn an_offset_that_a_transaction_has_pending_is_unstable_even_if_it_is_the_groups_first() {
     let fake = Fake::by_hand();
     let (mut client, partition) = (client(&fake), fake.partition("scans", 0));
