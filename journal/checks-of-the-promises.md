@@ -1,7 +1,48 @@
 # Checks of the promises
 
 What each check found, newest first. [tests/PROMISES.md](../tests/PROMISES.md) numbers the promises, and has their present verdicts.
-The first section uses its ids. The others use those of the list before it, which `git show 3e6cb107:tests/PROMISES.md` prints.
+The first two sections use its ids. The others use those of the list before it, which `git show 3e6cb107:tests/PROMISES.md` prints.
+
+## The new features together
+
+| commit | runs of the tester's checker | runs of `scripts/chaos` | faults | records acknowledged |
+|---|---|---|---|---|
+| 3ce05c68 | 8 | 2 | 147 | 14 million |
+| 987be365 | 14 | 3 | 304 | 26 million |
+
+The independent tester of the record used release builds on a starved machine. None of the runs found a record lost, altered, reordered or repeated, or an offset reused.
+
+The checker gained clients and claims of its own for what version 7 added. They ran together, through faults, moves, restores and revivals, and mostly with the clients in zones and over a bucket with a p99 of 2 s.
+
+| feature | what was recorded and judged |
+|---|---|
+| compaction | Readers rebuilt a table that idempotent and transactional producers kept changing. They needed each key's latest record, and could lack only an old tombstone. |
+| regrouping | Fifty small topics were read at random offsets while their history was rewritten, and swept afterwards. |
+| sessions | Readers followed 40 quiet partitions, and needed each new record within 10 s. |
+| rewinds | Operators rewound groups, and sent old rewinds again. No disaster could undo a confirmed one. |
+| the link | Two links copied from another Weir, and were killed 158 times. Every read of the copy was compared with the source, and so was its group after the promotion. |
+
+The check noticed all 43 records that were doctored to test it, of which 11 aim at new claims.
+
+**`scripts/chaos --machines --secure` had stopped working.** It asked for the status with a password in the clear, which the admin port no longer takes from another machine. No test runs that pair of flags. It now uses TLS, and has `--slow-bucket`.
+
+**Four runs at 987be365 broke a claim, each through the check's own doing.**
+
+- One sweep did not end in 35 s, and `weir verify` not in 150 s. Ranges of 256 KiB had left hundreds of extents in a partition, and the slow bucket gave about five fetches a second. The sweeps of those scenarios now have a quick bucket.
+- Two moves had not ended after 100 s, behind a bucket that stayed narrower than the load. That scenario now has no moves.
+- A group that a restore took back from its first commit had the log start, as the documents say.
+- A session seemed silent for 18 s. It was 20 ms old, and had the id of one from before its broker's restart.
+
+**The simulator** ran at 987be365. Seeds 19 and 124 of `--kafka --wild zones` and seed 3 of `--lopsided` had failed on earlier builds, whose draws differed. They passed here, as did all of the first 200 and 80 seeds of those plans. So their causes stay unknown.
+Of 240 seeds of four plans that add zones to other features, one failed. Four failed of a fifth plan, which was stopped before its 60 seeds had ended. None of these concerns a record.
+
+- **Compaction made no progress for two minutes** (seeds 780020, 780021 and 780030 of `--reshaping --wild zones,compaction,slow-bucket`). Each request takes 2 s there, and a broker is killed every 30 s. We traced the last two.
+  A round waits for the catalog's archive twice, before it reads and before it records. Each wait took 5 to 15 s, and up to 55 s while brokers were killed. Reading and writing took about 20 s more. So the rounds were overtaken or killed, and an interrupted round keeps nothing.
+  Zones seem to play no part, so `compaction_goes_on_through_rolling_restarts_over_a_slow_bucket` may meet this when its draws shift. A round could skip its first wait by reading a catalog that is already archived. That was not tried, and this is a known issue.
+- **Leads went to and fro** (seed 780090 of `--reshaping --survivors --wild zones,transactions,rewind,compaction`). With nearly every disk short, a lead left its broker once that log was about 80% full, and returned as the preferred one once it had drained. This is a known issue too.
+- Seed 780009 of the first of those plans ended with three clocks that were each a year from the next, and a partition that was never wholly compacted. Compaction waits for an agreed time, which the audit allows for only where there is a `min.compaction.lag.ms`. We did not trace it.
+
+The 64 records that [a plain librdkafka once stored twice](taking-turns-behind-a-narrow-bucket.md) are still unexplained. In three runs behind a narrow bucket, with leaders that failed, no batch was stored that had only been refused.
 
 ## Cluster version 7
 
