@@ -478,6 +478,8 @@ fn is_repeated(world: &World) -> bool {
 fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
     let had_a_disaster = world.oracle.borrow().era() != Default::default();
     let was_restored = || world.cluster().catalog().is_some_and(|it| it.generation().0 > 0);
+    let shards = || world.cluster().catalog().map_or(0, |it| it.shards().len());
+    let has_added_shards = || shards() > world.plan.shards as usize;
     match code {
         Code::ProducerFenced | Code::InvalidProducerEpoch => {
             world.counts.borrow_mut().transactions.fenced += 1;
@@ -487,6 +489,8 @@ fn note_refusal<T>(world: &World, code: Code) -> Option<T> {
         // Groups fill only the smallest log, or one in which that operator has left hundreds behind.
         Code::GroupMaxSizeReached if world.plan.log_capacity <= 1 << 20 || world.plan.undeletes => {
         }
+        // Split among added shards, that log leaves room for a dozen participants.
+        Code::PolicyViolation if world.plan.log_capacity <= 1 << 20 && has_added_shards() => {}
         // Another instance has taken the group further.
         Code::TransactionAbortable | Code::IllegalGeneration => {}
         Code::InvalidProducerIdMapping | Code::OutOfOrderSequenceNumber if had_a_disaster => {}
