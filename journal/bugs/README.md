@@ -609,6 +609,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [The simulator demanded a commit while most clocks were a year behind](seeds-187-and-191.md).
 - [Over a slow bucket a log holds twice as much as it did](what-the-looks-cost-over-a-slow-bucket.md).
 - [A late copy of an aborted batch was stored after an undeletion](a-late-copy-after-an-undeletion.md).
+- [A recreation came back below its namesake's new offsets](a-recreation-that-came-back-late.md).
 - [Shards that crowded three short disks were not spread again](shards-that-crowded-three-short-disks.md).
 - [Overlapping writes hid a failure, and damage on a single broker](two-flaws-of-overlapping-writes.md).
 - [Overload caused elections](overload-and-elections.md).

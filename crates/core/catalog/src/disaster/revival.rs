@@ -453,4 +453,45 @@ mod tests {
         revive(&mut catalog);
         assert_eq!(doubts(&catalog), [true, true]);
     }
+
+    #[test]
+    #[should_panic(expected = "the name reuses offsets")]
+    fn a_topic_that_a_shard_gives_back_late_begins_above_its_namesakes_new_offsets() {
+        let (cluster, version, broker) =
+            (ClusterId(1), weir_types::ClusterVersion::NEWEST, BrokerId(0));
+        let mut lost =
+            Catalog::found(Founding { cluster, brokers: 1, shards: 2, replicas: 1, version });
+        lost.apply(Command::Register { broker, info: Default::default() }).unwrap();
+        let create = |catalog: &mut Catalog| {
+            let (name, settings) = ("scans".into(), Vec::new());
+            let create =
+                Command::CreateTopic { name, partitions: 1, settings, validate_only: false };
+            catalog.apply(create).unwrap();
+            PartitionId::new(catalog.topic("scans").unwrap().id, 0)
+        };
+        let old = create(&mut lost);
+        let (segment, through) = (lost.archive.next_segment, lost.version);
+        lost.apply(Command::Archived { segment, through }).unwrap();
+        let (mut catalog, shard) = (lost.clone(), lost.shard_of(old).unwrap());
+
+        lost.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+        lost.apply(lost.ends_to_report(shard, lost.version, |_| Some(Offset(9))).unwrap()).unwrap();
+        lost.apply(Command::FreeNames { through: lost.version }).unwrap();
+        let new = create(&mut lost);
+        let logged = lost.outlines_of([old.topic, new.topic].into_iter());
+
+        // Only the other shard has logged that, and it is down.
+        catalog.begin_incarnation(&[broker].into());
+        let (incarnation, among) = (catalog.shard_incarnation(shard), [broker].into());
+        catalog
+            .apply(Command::Revive { shard, incarnation, among, salvage: Box::default() })
+            .unwrap();
+        let shown = catalog.sealed_end_past_holes(old) + 100;
+        while let Some(change) = catalog.lost_change(&logged, lost.version) {
+            catalog.apply(change).unwrap();
+        }
+        let has_the_name = catalog.topic("scans").is_some_and(|it| it.id == new.topic);
+        let next = catalog.sealed_end_past_holes(new);
+        assert!(!has_the_name || next >= shown, "the name reuses offsets: {next} follows {shown}");
+    }
 }
