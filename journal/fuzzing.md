@@ -40,3 +40,41 @@ changed entry was applied that a node could not read. Messages that are held bac
 
 **Not covered:** the requests for users and ACLs after a login, the peers' greeting and outer frame, the admin API, a log entry
 forged with both its checksums, and what zstd's C code allocates.
+
+## Cluster version 7
+
+Four targets are new. The older ones gained shared, regrouped and compacted objects, requests that name topics by id or have Weir's
+own fields, and the stored samples of every version. The samples cost no code for each field, but no life led to them, so they reach less far.
+
+| Target | Inputs | Got past the decoder |
+|---|---|---|
+| authorities, revocation lists and certificates | 3.1 million | 19% |
+| a link's properties file and key stores | 0.6 million | 45% |
+| a link's source's batches | 3.1 million | 55% |
+| a follower that stands in, and its leader | 3 million | 46% |
+| tokens and key sets | 1.5 million | 19% |
+| Kafka frames, batches, peers' messages, the catalog and shards | 3 million or more each | 14 to 39% |
+| compacted extents | 4.5 million | 35% |
+| data objects, index objects and the archive | 0.5 million or more each | 60%, 5% and 17% |
+
+**What it found.**
+- An extent whose last offset had no record failed an assertion of compaction, which would have stopped any broker that took the job.
+  The target was there already, but the gate runs ten rounds and this needed round 140. It is now an error.
+- The library for properties files panicked on one that is only the start of a byte order mark.
+- A source's record at the highest offset overflowed a sum in the link. A release build threw that sum away.
+
+**Not covered:** a source's responses other than their batches, and the file of a broker's connections. That has a checksum and only the standard
+library's parser, and a broker started with an empty one, one of noise and one of odd lines. A revocation list whose issuer's name is damaged
+can still be read, and then revokes nothing, since it looks like an intermediate authority's.
+
+**Limits.** One broker was filled on a crowded machine, and then asked for one more.
+
+| Limit | Refused in | Most memory |
+|---|---|---|
+| 150,000 topics | 3 ms | 363 MB |
+| 1,500,000 partitions | 30 ms | 555 MB |
+| 1,500,000 users | 2 ms | 1.9 GB |
+| 4,096 ACLs of a user | 1 ms | 106 MB |
+| 4,096 members, in each protocol | about 1 s from the first join | 195 MB |
+
+Three minutes made only 2.8 of the 3 million ACLs, so that limit was not reached. A key set from a file has no limit on its size: one of 50 MB took 450 MB to refuse.
