@@ -105,8 +105,9 @@ def test_a_revival_names_a_committed_transaction_that_it_tears_and_takes_its_gro
     pause_all(stricken)
     replace_disks(*stricken)
     cluster.wait_for_trouble(f"revive --shard {lost['id']}")
-    assert '"copier"' in weir("revive", f"--shard={lost['id']}", "--dry-run", f"--admin={asked.admin}")
-    assert '"copier"' in revive(asked, f"--shard={lost['id']}")
+    dry_run = weir("revive", f"--shard={lost['id']}", "--dry-run", f"--admin={asked.admin}")
+    for said in dry_run, revive(asked, f"--shard={lost['id']}"):
+        assert '"copier"' in said and f'"{group}": orders/{source}' in said, said
     assert read(cluster) == ["kept"]
     wait_until(lambda: committed(asked.kafka, group, "orders", source) == 0, "the group to go back")
 
