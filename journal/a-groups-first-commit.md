@@ -36,6 +36,8 @@ I guessed that the wait would be one PUT. A segment takes a PUT and a look, one 
 As first built, the wait had no end. So over such a bucket a first transaction of Kafka Streams could reach its 10 s timeout. The listing stays open for 30 s, so the next attempt passes at once.
 But the application first asks where its group is, and at `latest` the cure itself would make it skip. So a listing that is not archived within 5 s stores the starts at once.
 
+A wide commit goes to its shard in parts of 4,096 partitions, and each part used to begin its wait only once the one before had passed. At a steady 2 s, 13,000 partitions took 16.4 s, which is beyond Streams' timeout. The parts now wait together, and took 4.1 s.
+
 We thought that to let commits through in an outage would keep the loss for just the case in which a restore loses most.
 
 ## The endless wait lost input without any disaster

@@ -209,6 +209,10 @@ async fn commit_parts<B: Backend>(
         let commit = GroupRequest::Commit(Commit { offsets, resets, ..head.clone() });
         let answered = match ask_each(call, commit).await {
             Ok(answered) => answered,
+            // A first commit waits for the bucket, and its other parts must not wait in turn.
+            Err(code) if head.transactor.is_some() && code == codes::group(&GroupRefusal::Busy) => {
+                vec![code.code(); places.len()]
+            }
             // A client may send all of it again: an offset that is repeated changes nothing.
             Err(code) => {
                 codes.fill(code.code());

@@ -215,6 +215,31 @@ async fn offsets_that_may_be_late_are_refused_at_once_with_a_code_that_their_cli
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn the_parts_of_a_wide_first_commit_wait_for_the_bucket_together() {
+    let fake = Fake::by_hand();
+    let (mut client, mut wide) = (client(&fake), commit());
+    let (partitions, at_once) =
+        (&mut wide.topics[0].partitions, weir_group::limits::PARTITIONS_AT_ONCE);
+    partitions.resize(at_once + 1, partitions[0].clone());
+    client.send(&wide, 5).await;
+    for is_listed in [false, true] {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        for count in [at_once, 1] {
+            let reply = match is_listed {
+                false => GroupReply::Refused(GroupRefusal::Busy),
+                true => GroupReply::Each(vec![Ok(()); count]),
+            };
+            let Request::Group(_, asked) = fake.answer(Reply::Group(Ok(reply))).await else {
+                panic!()
+            };
+            assert!(matches!(asked.request, GroupRequest::Commit(it) if it.offsets.len() == count));
+        }
+    }
+    let response: TxnOffsetCommitResponse = client.receive().await;
+    assert!(response.topics[0].partitions.iter().all(|it| it.error_code == 0));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn an_offset_that_a_transaction_has_pending_is_unstable_even_if_it_is_the_groups_first() {
     let fake = Fake::by_hand();
     let (mut client, partition) = (client(&fake), fake.partition("scans", 0));
