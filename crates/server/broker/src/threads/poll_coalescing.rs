@@ -6,6 +6,9 @@
 //! interrupts. A quiet thread never does this, so a lone producer does not wait. A shard's answers
 //! do end the sleep, since they come dozens at a time anyway. While a shard is paced, the sleep
 //! keeps to the `entry_ticks`.
+//!
+//! The entry of a tick waits until the producers' threads have served what they found. So one that finds much
+//! also looks between ticks, if processors are idle (journal/a-leader-near-a-full-thread.md).
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -25,8 +28,16 @@ const AVERAGED_OVER: f32 = 16.0;
 /// A thread that has lately slept for less than this share of its time is full.
 const LEAST_SLEEP: f32 = 0.1;
 const SLEEP_AVERAGED_OVER: Duration = Duration::from_millis(50);
+/// A thread that sleeps for less than this share of its time would hold up each entry for over half a tick.
+const FINDS_MUCH_BELOW: f32 = 0.55;
+/// A nap ends about 0.05 ms late if a processor is idle. On a crowded machine, more naps only lengthen its queues.
+const PUNCTUAL: Duration = Duration::from_micros(150);
+/// One stall says little about the processors, so it counts for no more than this.
+const LATEST: Duration = Duration::from_millis(2);
+const LATENESS_AVERAGED_OVER: u32 = 64;
 
 thread_local! {
+    static LATENESS: Cell<Lateness> = Cell::default();
     static SLEEP_SHARE: Cell<SleepShare> = Cell::new(SleepShare { share: 1.0, at: Instant::now() });
     static REQUESTS: Cell<f32> = const { Cell::new(0.0) };
     static WOKE_AT: Cell<Instant> = Cell::new(Instant::now());
@@ -66,6 +77,20 @@ impl SleepShare {
     }
 }
 
+/// A moving average of how late this thread's naps have ended.
+#[derive(Clone, Copy, Default)]
+struct Lateness(Duration);
+
+impl Lateness {
+    fn after(self, late: Duration) -> Self {
+        Self((self.0 * (LATENESS_AVERAGED_OVER - 1) + late.min(LATEST)) / LATENESS_AVERAGED_OVER)
+    }
+
+    fn allows_looks_between_ticks(self, sleep_share: f32) -> bool {
+        self.0 < PUNCTUAL && sleep_share < FINDS_MUCH_BELOW
+    }
+}
+
 impl PollCoalescing {
     /// Call when the thread has nothing left to do, before it waits for its sockets.
     pub fn sleep(&self) {
@@ -83,7 +108,22 @@ impl PollCoalescing {
         }
         if is_busy {
             let until = next.looks_at.map_or(woke_at + self.nap, |at| clock.instant(at));
-            self.answers.nap(until.saturating_duration_since(Instant::now()));
+            let looks_between = self.among_producers.is_some()
+                && next.looks_at.is_some()
+                && LATENESS.get().allows_looks_between_ticks(SLEEP_SHARE.get().share);
+            self.nap_until(if looks_between {
+                until.min(Instant::now() + self.nap / 2)
+            } else {
+                until
+            });
+        }
+    }
+
+    fn nap_until(&self, until: Instant) {
+        let Some(longest) = until.checked_duration_since(Instant::now()) else { return };
+        self.answers.nap(longest);
+        if let Some(late) = Instant::now().checked_duration_since(until) {
+            LATENESS.set(LATENESS.get().after(late));
         }
     }
 
@@ -115,5 +155,18 @@ mod tests {
         assert!(!is_full_after(1000, 850));
         assert!(!is_full_after(20, 1000));
         assert!(is_full_after(1000, 950));
+    }
+
+    #[test]
+    fn a_thread_looks_between_ticks_only_while_it_finds_much_and_processors_are_idle() {
+        let after = |from: Lateness, naps, micros| {
+            (0..naps).fold(from, |it, _| it.after(Duration::from_micros(micros)))
+        };
+        let idle = after(Lateness::default(), 1000, 50);
+        assert!(idle.allows_looks_between_ticks(0.4) && !idle.allows_looks_between_ticks(0.8));
+        assert!(after(idle, 1, 100_000).allows_looks_between_ticks(0.4), "one stall");
+        let crowded = after(idle, 100, 400);
+        assert!(!crowded.allows_looks_between_ticks(0.4));
+        assert!(after(crowded, 100, 50).allows_looks_between_ticks(0.4));
     }
 }
