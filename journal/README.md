@@ -171,6 +171,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
 - [Pacing fetches by their number, and making each cheaper](pacing-fetches-by-their-number.md). No pace for a lone consumer; why the shard still serves fetches.
 - [Subscriptions for quiet partitions](subscriptions-for-quiet-partitions.md). Why `peak` collapsed beside them, which was the window's doing.
+- [A leader near a full thread](a-leader-near-a-full-thread.md). A regression that no commit made, earlier spreading, and looks between ticks.
 - [Subscriptions that stand, and three trials that gained nothing](standing-subscriptions.md). What tail fetches cost with tens of thousands of partitions.
 - [A reader at its limit, and what a tail fetch costs](a-reader-at-its-limit.md). Why readers fell seconds behind at 1 GB/s.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.

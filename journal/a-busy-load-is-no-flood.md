@@ -95,7 +95,7 @@ In the model, nothing waits 2.7 s after a hiccup, with commits of 5, 6 and 8 ms.
 | in bursts of 1 MB | 60 MB/s | 201 | 23 | 22 | 5 | 3 |
 | in bursts of 1 MB | 12.5 MB/s | 969 | 877 | 410 | 7 | 13 |
 
-So the price is at most 1 MiB ahead of a light batch, for about 2 s. The longer waits are those of a window that had grown for the bursts, which the rule does not hold open.
+Without the rule, the first three rows have 5 or 6 ms in seconds 2 and 3, and the rest is the same within 1 ms. So the price is at most 1 MiB ahead of a light batch, for about 2 s.
 A link that carries between 1 and 1.25 times the load keeps that 1 MiB while the load catches up, or for 20 s if it has become a flood.
 
 **No cluster has shown the collapse, or its cure.** Half of `peak` ran on three brokers beside a light producer, with commits of 8 ms and a leader's pause of 0.2 s. It caught up within a second, with the rule and without, in one run each.
