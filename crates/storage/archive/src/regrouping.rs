@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use weir_bucket::{Bucket, Found, Pacer, find_unit, has_landed, make_objects, retry, store};
 use weir_catalog::{Catalog, Command};
 use weir_index::{Closed, Erasure, Extent, ObjectKey, Pace, Policy, ReadFailure, TopicObject};
-use weir_types::{LogIndex, ShardId, Timestamp};
+use weir_types::{LogIndex, ShardId};
 
 use crate::maintenance::find;
 use crate::{Absence, CompactingBroker};
@@ -187,13 +187,10 @@ impl Worker<'_> {
     async fn step(&self, shard: ShardId, memo: &mut Memo, random: u64) -> Result<bool, Trouble> {
         loop {
             let archived = self.broker.archived_catalog().await;
-            let Some(now) = self.broker.wall().filter(|_| self.may_run(&archived)) else {
-                return Ok(false);
-            };
-            if !memo.has_its_turn(archived.history().erasure(shard)) {
+            if !self.may_run(&archived) || !memo.has_its_turn(archived.history().erasure(shard)) {
                 return Ok(false);
             }
-            let found = match self.find_unit(&archived, now, shard, memo.given_up).await {
+            let found = match self.find_unit(&archived, shard, memo.given_up).await {
                 Ok(Some(found)) => found,
                 Ok(None) => return Ok(false),
                 Err(failure) => return self.explain(failure, None, memo).await,
@@ -234,16 +231,17 @@ impl Worker<'_> {
     async fn find_unit(
         &self,
         catalog: &Catalog,
-        now: Timestamp,
         shard: ShardId,
         given_up: LogIndex,
     ) -> Result<Option<Found>, ReadFailure> {
         let RegroupingConfig { least_topics, least_life, object_bytes, bytes_per_s, .. } =
             self.config;
+        // While the brokers know no time, nothing expires.
+        let soon = self.broker.wall().map(|now| now + least_life);
         let class = |topic| catalog.retention_class(topic);
         let lasts = |it: &Extent| {
             let class = class(it.partition.topic);
-            let expires_soon = |age| it.max_timestamp + age < now + least_life;
+            let expires_soon = |age| soon.is_some_and(|soon| it.max_timestamp + age < soon);
             let goes_soon =
                 class.is_compacted || it.arrival.is_none() && class.time.is_some_and(expires_soon);
             catalog.uncompacted_start(it.partition).is_some_and(|start| start < it.end)

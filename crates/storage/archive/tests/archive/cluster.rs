@@ -52,6 +52,7 @@ pub struct Cluster {
     pub key_count: Option<u64>,
     pub records_are_late_by: Duration,
     pub clock_is_off_by_ms: i64,
+    pub knows_the_time: bool,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -128,6 +129,7 @@ impl Cluster {
             upgrades_before_a_sweep: Arc::default(),
             records_are_late_by: Duration::ZERO,
             clock_is_off_by_ms: 0,
+            knows_the_time: true,
             doubt: 0.0,
             stale_view: None,
         };
@@ -336,7 +338,7 @@ impl LocalBroker for Cluster {
     }
 
     fn wall(&self) -> Option<Timestamp> {
-        Some(Timestamp(
+        self.knows_the_time.then_some(Timestamp(
             1_800_000_000_000 + self.clock_is_off_by_ms + self.began.elapsed().as_millis() as i64,
         ))
     }

@@ -87,6 +87,17 @@ async fn topics_that_are_few_or_expire_soon_or_are_compacted_stay_as_they_were_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn history_is_regrouped_while_the_clocks_agree_on_no_time() {
+    let (mut cluster, partitions) = sealed(5, 9, Duration::ZERO).await;
+    let before = read(&cluster, &partitions).await;
+    cluster.knows_the_time = false;
+    let _running = [cluster.maintenance(), cluster.regrouper()];
+    settle().await;
+    assert_eq!((cluster.keys(SHARED).len(), behind(&cluster)), (0, 0));
+    assert!(read(&cluster, &partitions).await == before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_index_object_that_is_too_large_for_the_memory_is_passed_over_unread() {
     let (mut cluster, _) = sealed(40, 3, Duration::ZERO).await;
     let [index] = &cluster.keys(".index-")[..] else { panic!("three ranges make one") };
