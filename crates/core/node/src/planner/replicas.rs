@@ -175,7 +175,9 @@ impl<'a> Layout<'a> {
         spares.min_by_key(|&spare| {
             let has_the_log = log.report.in_sync.contains(&spare);
             let rack_mates = self.rack_mates(log, out, spare);
-            (self.is_doubtful(log, spare), rack_mates, Reverse(has_the_log), self.held(spare))
+            // One that surely cannot be filled comes after one that is only in quarantine.
+            let doubt = (!self.view.can_take_replica(spare, log.id), self.is_doubtful(log, spare));
+            (doubt, rack_mates, Reverse(has_the_log), self.held(spare))
         })
     }
 

@@ -95,6 +95,20 @@ fn a_repair_passes_over_a_spare_that_is_stalled_cut_off_or_in_quarantine() {
 }
 
 #[test]
+fn a_repair_takes_a_spare_in_quarantine_before_one_that_is_stalled_or_cut_off() {
+    for fault in [stall_broker_3, cut_off_broker_3] {
+        let mut stage = with_spares_in(&[2, 1]);
+        stage.down.insert(2);
+        let both = |view: &mut View| {
+            fault(view);
+            let quarantine = Condition { symptom: None, since: Moment::START };
+            view.health.unfit.insert(BrokerId(4), quarantine);
+        };
+        assert_eq!(newcomers_if(&mut stage, &[3], both), [4]);
+    }
+}
+
+#[test]
 fn a_repair_chooses_again_if_its_spare_is_then_stalled_or_cut_off() {
     for fault in [stall_broker_3, cut_off_broker_3] {
         let mut stage = with_spares_in(&[2, 1]);
