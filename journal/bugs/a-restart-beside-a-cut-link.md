@@ -25,3 +25,14 @@ once that reports the trouble, and unless the other end is out of sync and so un
 **Test.** `test_some_broker_is_not_ready_beside_a_cut_between_two_followers[3]`.
 
 **Cost.** If the other end is unready for a reason of its own, both are.
+
+## On a crowded machine
+
+The tester's case failed once in a crowded run of a3d1acb5, and passed alone. That run's logs were not kept. Reading found two ways for a gate to pass, and each showed at the first attempt on a3d1acb5, beside a control that held.
+
+**The restarted broker had not heard one end of the cut.** It knows of a cut only from the heartbeats of both ends, but it has the list of those in sync from the leader. So `/readyz?cluster` passed while one heartbeat was late. `weir status --wait` held, since it took that broker for down.
+A log is now whole only if the asked broker hears all its voters. `test_a_restarted_broker_does_not_call_a_shard_whole_before_it_has_heard_every_voter` failed before.
+The cost is that `/readyz?cluster` also fails at a broker that is cut from any voter, as `weir status --wait` already did.
+
+**One end stood still for 2 s.** It then counted as down, so the cut's 10 s began again, and plain `/readyz` passed everywhere meanwhile. The other two gates held.
+That stays, because a shorter wait would make a serving broker unready whenever a peer dies or returns. The manual states it.

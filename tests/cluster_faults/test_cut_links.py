@@ -333,6 +333,29 @@ def test_a_rolling_restart_is_held_up_by_a_cut_between_two_followers(start_clust
         cluster.wait_for_all(lambda it: not it["troubles"], "the link to be back")
 
 
+def test_a_restarted_broker_does_not_call_a_shard_whole_before_it_has_heard_every_voter(start_cluster, ports):
+    """It learns of a cut only from the heartbeats of its ends, and one of those is late."""
+    cluster = start_cluster(brokers=4, shards=1, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        leader, one, other = (cluster.brokers[it] for it in cluster.status()["shards"][0]["replicas"])
+        (restarted,) = set(cluster.brokers) - {leader, one, other}
+
+        def passes():
+            with contextlib.suppress(HTTPError):
+                return http(f"{restarted.admin}/readyz?cluster")
+
+        def has_the_leaders_report():
+            with contextlib.suppress(OSError):
+                return [len(it["in_sync"]) for it in restarted.status()["shards"]] == [3]
+
+        restarted.kill()
+        with network.cut(between(one, [other, restarted])):
+            restarted.restart()
+            wait_until(has_the_leaders_report, "the leader's report")
+            assert not within(3, passes)
+        wait_until(passes, "the links to be back")
+
+
 @pytest.mark.parametrize("shards", [1, 3])
 def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_cluster, ports, shards):
     cluster = start_cluster(shards=shards, settings=SMALL)

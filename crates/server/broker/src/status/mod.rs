@@ -214,12 +214,14 @@ impl Status {
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
         let needs_three = self.brokers.len() > 1;
+        // Only its own heartbeat shows whom a replica hears, and a broker that has just started may lack one.
+        let is_heard = |id| self.broker(id).is_some_and(|it| it.up);
         self.caught_up
             && logs.all(|log| {
                 log.leader.is_some()
                     && !log.has_cut_link
                     && (!needs_three || log.in_sync.len() >= REPLICAS)
-                    && log.replicas.iter().all(|it| log.in_sync.contains(it))
+                    && log.replicas.iter().all(|&it| log.in_sync.contains(&it) && is_heard(it))
             })
     }
 
