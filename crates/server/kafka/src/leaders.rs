@@ -29,22 +29,21 @@ pub fn leader_to_name(view: &View, shard: ShardId) -> Option<BrokerId> {
     leader(view, shard).or_else(|| Some(view.leader_by_hearsay(shard)?.broker))
 }
 
-/// The follower to name to a client in its zone, in place of the leader of a partition of this topic.
-pub fn stand_in(
-    client: Whereabouts,
-    view: &View,
-    topic: &Topic,
-    shard: ShardId,
-) -> Option<BrokerId> {
+/// The follower to name to a client in its zone, in place of the shard's leader.
+pub fn stand_in(client: Whereabouts, view: &View, shard: ShardId) -> Option<BrokerId> {
     let follower = view.read_replica(shard, client.zone?)?;
-    let factor = topic.settings.replication_factor;
-    let is_listed = factor.is_none() || listed_replicas(view, shard, factor).contains(&follower);
-    (is_listed && client.is_beside(view, follower) && client.listener.reaches(view, follower))
+    (client.is_beside(view, follower) && client.listener.reaches(view, follower))
         .then_some(follower)
 }
 
-/// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
-pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<BrokerId> {
+/// The replicas that clients are told of: the one that is `named` as the leader, and no more in all than the topic
+/// asked for.
+pub fn listed_replicas(
+    view: &View,
+    shard: ShardId,
+    named: Option<BrokerId>,
+    at_most: Option<u8>,
+) -> Vec<BrokerId> {
     let leader = leader_to_name(view, shard);
     // While a shard moves, those who hold it may not yet be those who should.
     let all = view.replicas(shard).iter().chain(view.in_sync(shard)).chain(&leader);
@@ -54,7 +53,9 @@ pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<
     let mut replicas = distinct(all.copied().collect(), |&id| id);
     if let Some(count) = at_most {
         // Such a topic has all its copies too, and should not look short of them for one that is down.
-        replicas.sort_by_key(|&id| (Some(id) != leader, !view.in_sync(shard).contains(&id)));
+        replicas.sort_by_key(|&id| {
+            (Some(id) != named, Some(id) != leader, !view.in_sync(shard).contains(&id))
+        });
         replicas.truncate(count.into());
     }
     replicas
@@ -102,7 +103,7 @@ impl<'a> Hints<'a> {
         index: i32,
     ) -> Option<Hint> {
         let (partition, shard) = locate(topic, index)?;
-        let stand_in = self.client.whereabouts(|it| stand_in(it, view, topic?, shard));
+        let stand_in = self.client.whereabouts(|it| stand_in(it, view, shard));
         let hint =
             Hint { broker: stand_in.or(leader(view, shard))?, epoch: view.epoch(partition)? };
         let is_led_elsewhere = code == Code::NotLeaderOrFollower && hint.broker != me;

@@ -89,9 +89,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         view: &view,
         listener: &call.client.listener,
         another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
-        stand_in: &|topic, shard| {
-            call.client.whereabouts(|it| leaders::stand_in(it, &view, topic, shard))
-        },
+        stand_in: &|shard| call.client.whereabouts(|it| leaders::stand_in(it, &view, shard)),
         shards: BTreeMap::new(),
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
@@ -232,7 +230,7 @@ struct Answer<'a> {
     view: &'a View,
     listener: &'a Listener,
     another_to_try: &'a dyn Fn(ShardId) -> Option<BrokerId>,
-    stand_in: &'a dyn Fn(&Topic, ShardId) -> Option<BrokerId>,
+    stand_in: &'a dyn Fn(ShardId) -> Option<BrokerId>,
     /// By shard and replication factor.
     shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
@@ -279,7 +277,7 @@ impl Answer<'_> {
             topic.shards.iter().zip(&topic.placement_epochs).enumerate()
         {
             let leader = || {
-                (self.stand_in)(topic, id)
+                (self.stand_in)(id)
                     .or_else(|| leaders::leader_to_name(self.view, id))
                     .or_else(|| (self.another_to_try)(id))
             };
@@ -350,12 +348,12 @@ fn encode_shard(
     replicas: Option<u8>,
     version: i16,
 ) -> EncodedShard {
+    let replicas = leaders::listed_replicas(view, shard, leader, replicas);
     let (code, leader) = match leader {
         Some(leader) if listener.reaches(view, leader) => (0, leader.0.into()),
         Some(_) if version >= 6 => (Code::ListenerNotFound.code(), -1),
         _ => (Code::LeaderNotAvailable.code(), -1),
     };
-    let replicas = leaders::listed_replicas(view, shard, replicas);
     let hearsay = view.leader_by_hearsay(shard);
     let is_heard_of = |id: &BrokerId| hearsay.is_some_and(|leader| leader.broker == *id);
     let is_in_sync = |id: &BrokerId| view.is_up(*id) && view.in_sync(shard).contains(id);

@@ -110,7 +110,7 @@ pub async fn describe_log_dirs<B: Backend>(
 fn held_by(view: &View, me: BrokerId, topic: &Topic) -> impl Iterator<Item = PartitionId> {
     let is_held = move |id: &PartitionId| {
         let shard = topic.shards[id.index as usize];
-        leaders::listed_replicas(view, shard, topic.settings.replication_factor).contains(&me)
+        leaders::listed_replicas(view, shard, None, topic.settings.replication_factor).contains(&me)
     };
     topic.partitions().filter(is_held)
 }

@@ -17,7 +17,6 @@ use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
 use crate::fetcher::Positions;
-use crate::leaders::listed_replicas;
 use crate::names::locate_at;
 
 /// franz-go goes wherever it is sent without a pause, and would spin while no replica has a leader.
@@ -146,7 +145,8 @@ pub(super) fn leader_elsewhere<B: Backend>(
     (leader != call.wire.config.me).then_some(leader)
 }
 
-/// Java goes only to a replica that Metadata lists, and a topic may have asked for fewer than it has.
+/// Metadata may not list it, if the topic has asked for fewer replicas than it has. Java does not go there then,
+/// and so is served like any reader that returns.
 fn follower_for<B: Backend>(
     call: &Call<B>,
     view: &View,
@@ -154,11 +154,7 @@ fn follower_for<B: Backend>(
     rack: &str,
 ) -> Option<BrokerId> {
     let shard = view.catalog.shard_of(partition).filter(|&shard| leads(call, view, shard))?;
-    let follower =
-        view.read_replica(shard, rack).filter(|&it| call.client.listener.reaches(view, it))?;
-    let factor = view.catalog.topic_by_id(partition.topic)?.settings.replication_factor;
-    (factor.is_none() || listed_replicas(view, shard, factor).contains(&follower))
-        .then_some(follower)
+    view.read_replica(shard, rack).filter(|&it| call.client.listener.reaches(view, it))
 }
 
 fn leads<B: Backend>(call: &Call<B>, view: &View, shard: ShardId) -> bool {

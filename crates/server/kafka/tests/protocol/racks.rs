@@ -86,12 +86,15 @@ async fn no_reader_is_sent_to_a_follower_that_is_not_fit() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn no_reader_is_sent_to_a_replica_that_metadata_does_not_list() {
+async fn a_reader_is_sent_to_a_replica_that_metadata_does_not_list_and_served_if_it_does_not_go() {
     let fake = in_racks(Fake::new());
     fake.create("single", &[(REPLICATION_FACTOR, "1")]);
     let mut request = from("rack-2", &[(0, 60)]);
     request.topics[0].topic = name("single");
-    assert_eq!(said(Client::of(&fake).call(&request, 12).await), [(0, 90, -1)]);
+    let mut client = Client::of(&fake);
+    for follower in [2, -1] {
+        assert_eq!(said(client.call(&request, 12).await), [(0, 90, follower)]);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
