@@ -5,6 +5,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 The key decisions that came from bugs are [dating by the clock](date-by-the-clock-and-expire-late.md), [a restore that guesses nothing](a-restore-guesses-nothing.md), [erasure by revisions](erasure-by-revisions.md) and [a quota that only delays](a-quota-that-only-delays.md).
 [The journal's index](../README.md) has the others.
 
+- [A low replication factor sent reads across zones](a-low-factor-crossed-zones.md).
+- [Regrouping stood still while the clocks disagreed](regrouping-without-a-time.md).
+- [Four likely outages that have no small cure](outages-without-a-small-cure.md).
 - [A backlog under a quota was never acknowledged](a-backlog-under-a-quota.md).
 - [A broker that died after its greeting](a-broker-that-died-after-its-greeting.md).
 - [A pause of one broker ended a Kafka Streams application](a-commit-after-the-timeout.md).
