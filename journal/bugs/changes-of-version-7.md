@@ -38,7 +38,7 @@
 
 ## Fixed
 
-- A topic with a replication factor of 1 or 2 is [read in every zone](a-low-factor-crossed-zones.md).
+- A topic with a replication factor of 1 or 2 can be [read in every zone](a-low-factor-crossed-zones.md).
 - `/readyz?cluster` no longer passes [before the broker has heard every voter](a-restart-beside-a-cut-link.md#on-a-crowded-machine), and a repair takes a spare in quarantine before one that cannot be filled.
 - Sealing keeps up with thousands of topics over a slow bucket, and goes on while listings fail. Small topics [share objects](../../docs/history.md#when-the-bytes-go) more often.
 - Trimmed or expired records just below a partition's start [leave the bucket](../../docs/history.md#when-the-bytes-go). `weir upgrade finish` has the index read once, to find those that are there already.
