@@ -9,6 +9,8 @@
 - A leader names the replica in the reader's rack, listed or not. librdkafka and sarama go there. Java does not, nor does franz-go unless that broker is listed for some other partition. They return at the same offset, which [already keeps a reader at the leader](../reading-from-followers.md#how-clients-leave-a-follower) for 10 s. By their sources, aiokafka goes there and kafka-python does not.
 - For a client whose zone is known, the replica there is named as the leader and is the first that is listed. The count is still the factor.
 
+The reviewer's script, which reads with librdkafka, now shows 0%.
+
 **What is left.** A request for Metadata does not carry `client.rack`, and may go to any broker. So Java, franz-go and kafka-python need `zone=` in their id, or a listener with a rack. To list three replicas for everybody would make Terraform recreate the topic.
 
 **Cost.** Without those, such a reader gets one answer without records for each such partition every 10 s. By their sources, Java and franz-go then refresh their Metadata.
