@@ -35,4 +35,5 @@ A log is now whole only if the asked broker hears all its voters. `test_a_restar
 The cost is that `/readyz?cluster` also fails at a broker that is cut from any voter, as `weir status --wait` already did.
 
 **One end stood still for 2 s.** It then counted as down, so the cut's 10 s began again, and plain `/readyz` passed everywhere meanwhile. The other two gates held.
-That stays, because a shorter wait would make a serving broker unready whenever a peer dies or returns. The manual states it.
+That is open, and `test_a_pause_at_one_end_of_a_cut_does_not_make_every_broker_ready` is expected to fail. A shorter wait would make a serving broker unready whenever a peer dies or returns.
+To remember a cut that has lasted while its other end is down should cure it, but also changes when leads move. That was not built.

@@ -356,6 +356,26 @@ def test_a_restarted_broker_does_not_call_a_shard_whole_before_it_has_heard_ever
         wait_until(passes, "the links to be back")
 
 
+@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="all are ready"), reason="the cut's 10 s begin again")
+def test_a_pause_at_one_end_of_a_cut_does_not_make_every_broker_ready(start_cluster, ports):
+    cluster = start_cluster(shards=1, settings=SMALL)
+
+    def all_are_ready():
+        with contextlib.suppress(HTTPError):
+            return all(http(f"{it.admin}/readyz") for it in cluster.brokers)
+
+    with relays_between(cluster, ports) as network:
+        leader = cluster.leader()
+        one, other = (it for it in cluster.brokers if it is not leader)
+        with network.cut(between(one, [other])):
+            named = f"broker {other.id}: it does not reach broker {one.id}"
+            wait_until(lambda: named in str(leader.status()["troubles"]), "the cut to be named")
+            one.pause()
+            time.sleep(3)
+            one.resume()
+            assert not within(5, all_are_ready), "all are ready beside the cut"
+
+
 @pytest.mark.parametrize("shards", [1, 3])
 def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_cluster, ports, shards):
     cluster = start_cluster(shards=shards, settings=SMALL)
