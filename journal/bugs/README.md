@@ -279,6 +279,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
 - [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).
 - [KafkaJS retries a transaction's offsets at one code only](kafkajs-retries-offsets-at-one-code.md).
+- [A broker named no leader for 1.5 s after a link was cut](no-leader-just-after-a-cut.md).
 - [One cut link stopped most groups' commits](commits-across-a-cut-link.md).
 - [Admin clients were sent to a broker that could not reach the catalog](a-controller-without-the-catalog.md).
 - [A shard that was cut off from the catalog's leader alone filled its log](cut-from-the-catalogs-leader.md).

@@ -158,6 +158,22 @@ def test_one_cut_link_hides_no_leader_from_clients(start_cluster, ports):
             assert within(30, lambda: names_live_leaders(one) and names_live_leaders(other))
 
 
+def test_a_broker_names_a_leader_all_through_the_first_seconds_of_a_cut_from_it(start_cluster, ports):
+    """kafka-go fails its writes without a retry once it has been told that nobody leads."""
+    cluster = start_cluster(shards=1, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        topic = Topic(cluster, partitions=1)
+        leader, catalogs = leader_of(topic), catalog_leader(cluster)
+        asked = next(it for it in cluster.brokers if it not in (leader, catalogs))
+        wait_until(lambda: leaders_named_by(asked, topic)[0] == {leader.id}, "it to know the topic")
+        with network.cut(between(asked, [leader])):
+            until = time.monotonic() + 5
+            while time.monotonic() < until:
+                leaders, listed = leaders_named_by(asked, topic)
+                assert leaders <= listed, "it names no leader"
+                time.sleep(0.02)
+
+
 COORDINATOR_NOT_AVAILABLE = 15
 
 

@@ -42,6 +42,8 @@ pub(crate) struct PeerTable {
     looked_at: Moment,
     revivers: BTreeSet<BrokerId>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
+    /// What those led that have just fallen silent, until the peers' word on them counts.
+    last_led: BTreeMap<LogId, Leader>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
 
@@ -113,7 +115,7 @@ impl PeerTable {
         }
     }
 
-    pub fn lose_the_silent(&mut self, now: Moment) {
+    pub fn lose_the_silent(&mut self, now: Moment, me: BrokerId) {
         let away = now - std::mem::replace(&mut self.looked_at, now);
         if away >= OWN_PAUSE_FROM {
             // Some of it counts, so that a broker which is starved for good still misses the dead.
@@ -123,8 +125,11 @@ impl PeerTable {
         let is_silent =
             |broker: &BrokerId| now - self.last_heard[broker] >= timing::BROKER_DOWN_AFTER;
         let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
-        for broker in silent {
-            self.lose(broker);
+        if !silent.is_empty() {
+            let led = self.leaders_other_than(me).into_iter();
+            self.last_led.extend(led.filter(|(_, it)| silent.contains(&it.broker)));
+            silent.into_iter().for_each(|broker| self.lose(broker));
+            self.gather_hearsay(now, me);
         }
 
         let before = self.lingering.len();
@@ -138,11 +143,17 @@ impl PeerTable {
         let is_unheard = |it| {
             self.last_heard.get(&it).is_none_or(|&at| now - at >= 2 * timing::BROKER_DOWN_AFTER)
         };
+        let told = self.heard_by.values().flatten().filter(|(_, it)| is_unheard(it.broker));
+        // Until then a silent leader stands while a peer hears it. kafka-go fails its writes if none is named.
+        self.last_led
+            .retain(|_, it| !is_unheard(it.broker) && !self.brokers.contains_key(&it.broker));
+        let is_heard =
+            |it| self.brokers.iter().any(|(&peer, its)| peer != me && its.hears.contains(it));
+        let standing = self.last_led.iter().filter(|(_, it)| is_heard(it.broker));
         let mut hearsay = BTreeMap::<_, Leader>::new();
-        for (&log, &leader) in self.heard_by.values().flatten() {
+        for (&log, &leader) in told.chain(standing) {
             let is_news = |it: &LogReport| it.leader.is_none() && it.term <= leader.term;
             if leader.broker != me
-                && is_unheard(leader.broker)
                 && self.logs.get(&log).is_none_or(is_news)
                 && hearsay.get(&log).is_none_or(|other| other.term < leader.term)
             {
@@ -214,10 +225,31 @@ mod tests {
         let woken = Moment::START + timing::BROKER_DOWN_AFTER * 2;
         let mut looks = (0..100).map(|turn| Duration::from_millis(50) * turn);
         let missed_after = looks.find(|&after| {
-            table.lose_the_silent(woken + after);
+            table.lose_the_silent(woken + after, BrokerId(0));
             !table.brokers.contains_key(&peer)
         });
         let in_time = timing::BROKER_DOWN_AFTER / 2..=timing::BROKER_DOWN_AFTER;
         assert!(in_time.contains(&missed_after.unwrap()), "{missed_after:?}");
+    }
+
+    #[test]
+    fn a_leader_that_falls_silent_is_named_only_while_a_peer_hears_it() {
+        let (mut table, [me, peer, leader]) = (PeerTable::default(), [0, 1, 2].map(BrokerId));
+        let mut leads = BrokerHeartbeat::default();
+        let report = LogReport { leader: Some(leader), ..LogReport::default() };
+        leads.leading.insert(LogId::Catalog, report);
+        table.hear(Moment::START, leader, leads);
+        for turn in 0..10 {
+            let (now, is_heard) = (Moment::START + timing::BROKER_HEARTBEAT_EVERY * turn, turn < 9);
+            let mut heartbeat = BrokerHeartbeat::default();
+            heartbeat.broker.hears = is_heard.then_some(leader).into_iter().collect();
+            table.hear(now, peer, heartbeat);
+            table.gather_hearsay(now, me);
+            table.lose_the_silent(now, me);
+            let named =
+                table.leader(LogId::Catalog).or(table.hearsay.get(&LogId::Catalog).copied());
+            assert_eq!(named.map(|it| it.broker), is_heard.then_some(leader), "turn {turn}");
+            assert_eq!(table.brokers.contains_key(&leader), turn < 8);
+        }
     }
 }

@@ -52,7 +52,7 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
-    /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
+    /// The leaders that a peer hears, and that are silent to this broker. They are only for
     /// directing clients, who may well reach them.
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,

@@ -35,7 +35,7 @@ pub(super) struct Chores {
 impl Node {
     pub(super) fn housekeeping(&mut self, now: Moment) {
         self.housekeeping_at = next_housekeeping(now);
-        self.peer_table.lose_the_silent(now);
+        self.peer_table.lose_the_silent(now, self.config.me);
         self.compare_clocks(now);
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
         self.notice_being_left_behind(now);
