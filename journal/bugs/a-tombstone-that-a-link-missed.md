@@ -25,8 +25,10 @@ The status compares a partition that stands at a gap, for 5 s at most.
 - It could see a value whose tombstone then expired before it got there. An independent tester showed that by holding one fetch. It now reads the uncopied offsets first, and the keys afterwards.
   A tombstone that the first reading missed had lost its value before the second began, so no clock is involved. `test_a_link_misses_no_tombstone_that_comes_and_goes_while_it_compares_keys` failed before.
 
-**What is left.** A topic that ceased to be compacted while the link was away is not compared, which is a known issue.
-Comparing at every gap of every topic would cure that. But a topic that was once linked has its transactions' gaps, and the keys of a long history would not fit in memory.
+**A topic that ceased to be compacted** while the link was away was not compared at first. Now the gap decides, and not the policy (`test_a_link_misses_no_tombstone_of_a_topic_that_is_no_longer_compacted`).
+A mark on the copy would miss a topic that was compacted only while no link ran. Keeping `compact` on the copy would let Weir drop records that the source keeps.
+A Kafka topic that was never compacted has no gaps, so it is never read twice. But a Weir's topic that was itself once linked has its transactions' gaps.
+A link that restarts while it copies those compares the partition, and needs memory for all its keys. The status also fetches once from each partition that is behind.
 
 **Tests.** `test_a_link_that_was_away_misses_no_tombstone` failed before. `test_a_link_stops_before_the_gap_of_a_missed_tombstone_until_the_key_is_written_again` shows the rest.
 

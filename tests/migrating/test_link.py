@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 import threading
+import time
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, Producer
@@ -221,11 +222,6 @@ def test_a_link_that_was_away_misses_no_tombstone(pair):
         check_no_deleted_key_is_caught_up(pair)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a deleted key lives on"),
-    reason="a link looks for missed tombstones only in a topic that is compacted now",
-)
 def test_a_link_misses_no_tombstone_of_a_topic_that_is_no_longer_compacted(pair):
     start_a_table(pair)
     # A link stops anyway if the source lacks the last record that was copied.
@@ -238,6 +234,8 @@ def test_a_link_misses_no_tombstone_of_a_topic_that_is_no_longer_compacted(pair)
     with pair.link.running():
         wait_until(lambda: pair.here.settings_of("table")["cleanup.policy"] == "delete", "the setting to be copied")
         check_no_deleted_key_is_caught_up(pair)
+    for flags in ["--dry-run"], []:
+        assert "live on in Weir" in pair.link.command("promote", "--quiet-for=0s", *flags, succeeds=False)
 
 
 def test_a_link_misses_no_tombstone_that_comes_and_goes_while_it_compares_keys(start_cluster, ports):
@@ -520,6 +518,21 @@ def test_a_link_waits_for_a_cluster_that_is_down_when_it_starts(pair, down, capf
     assert pair.has_a_copy()
 
 
+def test_a_link_waits_for_weir_behind_a_proxy_that_hangs_up(pair, capfd):
+    pair.write(10)
+    (broker,) = pair.target.brokers
+    with Proxy(broker) as proxy:
+        broker.kill()
+        with Link(pair.source.bootstrap, proxy.address).running():
+            said = f"{proxy.address} hung up without a word; it may be a proxy whose brokers are down, or the settings for TLS"
+            wait_until(lambda: said in "".join(capfd.readouterr()), "the link to say so")
+            time.sleep(3)  # A refusal ends it within that time.
+            broker.restart()
+            pair.target.wait_in_sync()
+            pair.link.wait_caught_up("scans")
+    assert pair.has_a_copy()
+
+
 def test_a_link_refuses_a_bad_login_though_other_brokers_are_down(start_cluster, tmp_path, ports):
     secrets = subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split()
     target, down = start_cluster(*secrets, brokers=1, settings=QUICK), f"127.0.0.1:{next(ports)}"
@@ -527,6 +540,7 @@ def test_a_link_refuses_a_bad_login_though_other_brokers_are_down(start_cluster,
     login = [f"--tls-ca={tmp_path}/certificate.pem", f"--password-file={tmp_path}/password"]
     assert "cannot log in" in Link(down, f"{target.bootstrap},{down}", *login).command("run", succeeds=False)
     assert "whether it needs --tls-ca" in Link(down, f"{target.bootstrap},{down}").command("run", succeeds=False)
+    assert "--password-file" in Link(down, f"{target.bootstrap},{down}", login[0]).command("run", succeeds=False)
 
 
 def test_bad_input_gets_an_error_that_names_its_cause(pair, ports):

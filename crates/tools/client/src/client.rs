@@ -14,7 +14,7 @@ use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::Request;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::refusal::{is_down, is_final};
+use crate::refusal::{HungUp, is_down, is_final};
 use crate::{Address, Connection, Dialer, Partition, Unreached};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -166,7 +166,7 @@ impl Client {
                 None => {
                     return Err(failures
                         .into_iter()
-                        .max_by_key(|it| (is_final(it), !is_down(it)))
+                        .max_by_key(|it| (is_final(it), !is_down(it), it.is::<HungUp>()))
                         .expect("there is a candidate"));
                 }
             }

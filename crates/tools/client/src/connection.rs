@@ -2,6 +2,8 @@
 //!
 //! Invariant: after a call fails or is cancelled the connection is dropped, never used again.
 
+use std::io;
+
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
@@ -21,6 +23,8 @@ static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
 const KEPT_BYTES: usize = 16 << 10;
 /// Weir's own field in both headers. See `changes`.
 const CATALOG_VERSION_TAG: i32 = 119;
+/// How the answer to a greeting begins at a port that wants TLS.
+const TLS_ALERT: [u8; 2] = [21, 3];
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
@@ -134,6 +138,8 @@ impl Connection {
     async fn receive(&mut self) -> Result<Bytes> {
         self.received.reserve(KEPT_BYTES.saturating_sub(self.received.len()));
         self.fill(4).await?;
+        let is_an_alert = self.served.is_empty() && self.received.starts_with(&TLS_ALERT);
+        ensure!(!is_an_alert, "the broker hung up, since that port speaks TLS");
         let length = self.received.get_u32() as usize;
         ensure!(length <= LARGE_RESPONSES_BYTES, "that port does not speak Kafka's protocol");
         let _room = match length {
@@ -154,10 +160,10 @@ impl Connection {
         while self.received.len() < bytes {
             let read = match self.socket.read_buf(&mut self.received).await {
                 // That is how TLS reports an end without a farewell. Frames show if one is cut short.
-                Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => 0,
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
                 read => read?,
             };
-            ensure!(read > 0, "the broker hung up");
+            ensure!(read > 0, io::Error::new(io::ErrorKind::UnexpectedEof, "the broker hung up"));
         }
         Ok(())
     }

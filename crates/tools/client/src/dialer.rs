@@ -1,5 +1,6 @@
 //! Opens a connection: TCP, then TLS, then a login.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -9,6 +10,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::connection::Socket;
+use crate::refusal::HungUp;
 use crate::{Address, Connection, Login, Unreached};
 
 /// How a process connects to its cluster's brokers.
@@ -23,6 +25,18 @@ impl Dialer {
     pub async fn connect(&self, address: &Address) -> Result<Connection> {
         let socket = TcpStream::connect(address.socket).await;
         let socket = socket.with_context(|| Unreached(format!("connecting to {address}")))?;
+        let greeted = self.greet(socket, address).await;
+        let mut connection = greeted.map_err(|error| match is_a_hang_up(&error) {
+            true => error.context(HungUp(address.to_string())),
+            false => error,
+        })?;
+        if let Some(login) = &self.login {
+            login.perform(&mut connection).await?;
+        }
+        Ok(connection)
+    }
+
+    async fn greet(&self, socket: TcpStream, address: &Address) -> Result<Connection> {
         socket.set_nodelay(true)?;
         let socket: Box<dyn Socket> = match &self.tls {
             Some(tls) => {
@@ -33,10 +47,14 @@ impl Dialer {
             }
             None => Box::new(socket),
         };
-        let mut connection = Connection::greet(socket, self.client_id).await?;
-        if let Some(login) = &self.login {
-            login.perform(&mut connection).await?;
-        }
-        Ok(connection)
+        Connection::greet(socket, self.client_id).await
     }
+}
+
+fn is_a_hang_up(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(
+        kind,
+        Some(ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
+    )
 }

@@ -24,6 +24,13 @@ pub(crate) struct Final(pub String);
 #[error("{0}")]
 pub struct Unreached(pub String);
 
+/// A proxy does so while the brokers behind it are down.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} hung up without a word; it may be a proxy whose brokers are down, or the settings for TLS or the login may be wrong"
+)]
+pub(crate) struct HungUp(pub String);
+
 pub fn check(code: i16) -> Result<(), Refusal> {
     check_explained(code, &None)
 }
@@ -46,9 +53,9 @@ pub fn is_final(error: &anyhow::Error) -> bool {
         })
 }
 
-/// Whether the cluster is down, or cannot answer just now. One that hangs up may be refusing the client's settings.
+/// Whether the cluster is down, or cannot answer just now. One that hangs up after its greeting may want a login.
 pub fn is_down(error: &anyhow::Error) -> bool {
-    (error.is::<Unreached>() || error.is::<Refusal>()) && !is_final(error)
+    (error.is::<Unreached>() || error.is::<HungUp>() || error.is::<Refusal>()) && !is_final(error)
 }
 
 pub fn is_out_of_range(error: &anyhow::Error) -> bool {

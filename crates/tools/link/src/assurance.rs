@@ -1,4 +1,4 @@
-//! Decides which gaps of a compacted partition a link may cross.
+//! Decides which gaps of a partition a link may cross. Its topic's policy of today does not say what made them.
 //!
 //! A gap does not say what it held. If it held a tombstone for a value that Weir has, the key would live on.
 //!

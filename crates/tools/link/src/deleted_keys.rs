@@ -1,4 +1,4 @@
-//! Finds keys that live on in a compacted copy, since the source dropped their tombstones before they were copied.
+//! Finds keys that live on in a copy, since the source dropped their tombstones before they were copied.
 //!
 //! A gap does not say what it held, so this reads both partitions.
 //!
@@ -20,7 +20,7 @@ use crate::cluster::{Clusters, Leader};
 use crate::copier::Fetched;
 use crate::records::{self, Asked, Bound, PARTITION_BYTES};
 use crate::standing::Stop;
-use crate::survey::{WAIT_MS, is_lasting, layout_of, offsets};
+use crate::survey::{Surveyed, WAIT_MS, is_lasting, layout_of, offsets, survey_patiently};
 use crate::topics::{self, Linked, LinkedTopic};
 
 pub const COMPARED_AT_ONCE: usize = 8;
@@ -34,17 +34,28 @@ struct LiveKeys {
     hasher: RandomState,
 }
 
-/// Each compacted partition that has such keys.
+/// Each partition that has such keys. One that is not compacted now is read only if its copy stands before a gap.
 pub async fn find(clusters: &Clusters, linked: &Linked) -> Result<BTreeMap<Partition, Stop>> {
-    let is_compared =
-        |it: &Partition| linked[&it.topic].is_compacted && linked[&it.topic].is_current;
-    let compared = stream::iter(topics::partitions(linked).filter(is_compared)).map(async |it| {
-        let stop = compare(clusters, &it, &linked[&it.topic], None).await;
-        let stop = stop.with_context(|| format!("the keys of {it} cannot be compared"))?.err();
+    let surveyed = survey_patiently(clusters, linked).await?;
+    let is_current = |it: &Partition| linked[&it.topic].is_current;
+    let compared = stream::iter(topics::partitions(linked).filter(is_current)).map(async |it| {
+        let topic = &linked[&it.topic];
+        let stop = match surveyed[&it].as_ref().ok().and_then(|found| behind(&it, found)) {
+            _ if topic.is_compacted => compare(clusters, &it, topic, None).await.map(Result::err),
+            Some(asked) => find_ahead(clusters, asked, topic).await,
+            None => Ok(None),
+        };
+        let stop = stop.with_context(|| format!("the keys of {it} cannot be compared"))?;
         anyhow::Ok(stop.map(|stop| (it, stop)))
     });
     let found: Vec<_> = compared.buffer_unordered(COMPARED_AT_ONCE).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
+}
+
+/// What a link would fetch next, if the copy has records and lacks others.
+pub fn behind<'a>(partition: &'a Partition, it: &'a Surveyed) -> Option<Asked<'a, i64>> {
+    let next = *it.next.as_ref().ok()?;
+    (!it.weir.is_empty() && next < it.source.end).then_some((partition, &it.from, next))
 }
 
 /// What a link would find that is about to fetch from `next`. It compares only if there is a gap.

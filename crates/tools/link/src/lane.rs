@@ -203,14 +203,14 @@ impl<'a> Lane<'a> {
             let (now, retention) = (SystemTime::now(), topic.delete_retention);
             let may_cross =
                 |gap| tracked.assurance.as_ref().is_some_and(|it| it.covers(gap, now, retention));
-            let is_cut = match topic.is_compacted && !self.crosses_every_gap {
-                true => fetched.cut_at_a_gap(next, may_cross),
-                false => Ok(false),
+            let is_cut = match self.crosses_every_gap {
+                true => Ok(false),
+                false => fetched.cut_at_a_gap(next, may_cross),
             };
             match is_cut.and_then(|is_cut| Ok((is_cut, copying.copier.take(&fetched)?))) {
                 Ok((true, Taken::Batches(batches))) if batches.is_empty() => {
                     tracked.state = State::AtAGap(copying.copier.end);
-                    let why = "its keys are being compared, since the source has compacted uncopied records";
+                    let why = "its keys are being compared, since the source has a gap among its uncopied records";
                     tracked.status.waiting = tracked.status.stopped.is_none().then(|| why.into());
                 }
                 Ok((_, Taken::Batches(batches))) => {

@@ -105,7 +105,7 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
     }
 }
 
-/// A broker hangs up when it stops, but also on a client without TLS or a login. So any failure but that of a
+/// A broker hangs up when it stops, but also on a client without a login. So any failure but that of a
 /// cluster which is down gets one more try.
 async fn once_both_are_up<T>(mut start: impl AsyncFnMut() -> Result<T>) -> Result<T> {
     let (mut was_refused, mut logged_at) = (false, None::<Instant>);

@@ -75,19 +75,18 @@ async fn stops_at_gaps(
     surveyed: &Outcomes<Surveyed>,
     notes: &mut Notes,
 ) -> BTreeMap<Partition, Stop> {
-    let behind = Vec::from_iter(surveyed.iter().filter_map(|(partition, it)| {
-        let it = it.as_ref().ok().filter(|it| !it.weir.is_empty())?;
-        let next = *it.next.as_ref().ok().filter(|&&next| next < it.source.end)?;
-        linked[&partition.topic].is_compacted.then_some((partition, &it.from, next))
-    }));
-    let found = stream::iter(&behind).map(async |&asked| {
+    let behind = surveyed.iter().filter_map(|(id, it)| deleted_keys::behind(id, it.as_ref().ok()?));
+    // The others seldom have a gap, so they get the time that is left, and no note.
+    let (compacted, others): (Vec<_>, Vec<_>) =
+        behind.partition(|it| linked[&it.0.topic].is_compacted);
+    let found = stream::iter(compacted.iter().chain(&others)).map(async |&asked| {
         let stop = deleted_keys::find_ahead(clusters, asked, &linked[&asked.0.topic]).await;
         Some((asked.0.clone(), stop.ok()?))
     });
     let found =
         found.buffer_unordered(deleted_keys::COMPARED_AT_ONCE).take_until(sleep(COMPARES_FOR));
     let found = BTreeMap::from_iter(found.collect::<Vec<_>>().await.into_iter().flatten());
-    notes.extend(behind.iter().filter(|it| !found.contains_key(it.0)).map(|it| {
+    notes.extend(compacted.iter().filter(|it| !found.contains_key(it.0)).map(|it| {
         format!(
             "topic {}: its keys could not be compared in a moment; if it does not catch up, see the link's log, or give --compare-keys",
             it.0.topic
