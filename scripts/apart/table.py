@@ -37,7 +37,10 @@ class Machine:
         }
         totals = self.seen["totals"]
         totals = [it for it in totals if it["metrics"]] or totals
-        self.first, self.last = totals[0], totals[-1]
+        # A broker that has started again counts from zero, so only its last life is shown.
+        writes = [it["metrics"].get("log_write_seconds_count", 0) for it in totals]
+        began_again = [place for place in range(1, len(writes) - 1) if writes[place] < writes[place - 1]]
+        self.first, self.last = totals[max(began_again, default=0)], totals[-1]
         self.seconds = self.last["at"] - self.first["at"]
 
     def rate(self, kind: str, name: str) -> float:
