@@ -101,3 +101,60 @@ On three healthy brokers that took `workloads/even.toml` at scale 3, a produce c
 1. Do fetches give way beside 400 replays that fill real links? If not, is the sign of a full link ever given there?
 2. Does the new judgement do harm on noisy machines: in the main job, beside a hot partition, or when a rack is lost and returns?
 3. Where does the main job's time go now, beside `a3d1acb5`?
+
+The build is `32b3f2e4`, and "before" is `987be365`. Some runs used a copy that also logs the sign once a second. Hosts took 1 to 2 of a broker's cores on average, and up to 4.7.
+The links are tunnels with packets of 60,000 bytes, under BBR. So a connection's smallest window is 240 KB, and **an ordinary network may behave otherwise.** No run found a lost or altered record.
+
+### Replays are not cured
+
+Producers offered 146 MB/s to 4,000 partitions, three groups read the tail, and 400 groups asked for 3.7 GB/s for 20 s. Before the replays began, a second's ack p99 was mostly 50 to 200 ms.
+
+| build | ack p99, ms | end-to-end p99, s | MB/s acknowledged | MB/s replayed | elections |
+|---|---|---|---|---|---|
+| before | 10,240; 7,516 | 14; 14 | 128; 131 | 2,228; 2,309 | 5; 5 |
+| fetches give way | 7,184; 5,706 | 13; 14 | 135; 138 | 2,283; 2,000 | 4; 8 |
+| a trial that paces readers of the bucket | 1,294 | 8 | 144 | 1,584 | 2 |
+| and every reader whose answer has over 500 KB | 381 | 17 | 146 | 991 | 2 |
+| only readers whose records are over 5 s old | 3,365; 649 | 14; 4 | 145; 146 | 1,161; 1,461 | 4; 2 |
+
+**The sign is hardly ever given.** In the first run it came at 236 of 18,162 looks, while round trips were 100 to 250 ms longer than their shortest.
+The likely reason is that a broker replicated only about 10 MB/s, which mostly fits its peers' windows. So the bytes wait in the link, and not in the sockets.
+Links that were capped at 80 MB/s did no better. One broker of nine gave the sign, and ack p99 was 3.5 s beside 43 MB/s.
+
+**The trials go by the peers' round trips.** Every 100 ms they take the least that any peer's smoothed round trip has exceeded its shortest. Above 20 to 35 ms the replays' rate falls by 7 to 10%, and otherwise it rises by 3 or 4%.
+That does see the queue, and producers keep their rate. None was kept, for three reasons.
+
+- A machine whose host takes its cores shows 15 to 45 ms with no replay at all. Its replays then stay at their floor, of 20 or 50 MB/s.
+- A consumer of the tail that falls behind once can be taken for a replay, and then shares that rate with 400 others.
+- The last trial's two runs differ fivefold, and its cost to a healthy cluster was not measured.
+
+### A hot partition gains or loses, by what is the limit
+
+These brokers had 6 cores, and took an even 33 MB/s, whose calm p99 was about 50 ms. One partition was then offered more for 30 s, and six groups read it.
+
+| 80 MB/s, on links of 400 MB/s or more | the others' ack p99, ms | the hot partition's MB/s | its ack p99, s | its readers' MB/s |
+|---|---|---|---|---|
+| before | 256; 156 | 63; 67 | 6.7; 4 to 6 | 239; 266 |
+| fetches give way | 166; 187 | 60; 62 | 10.2; 7.0 | **86; 172** |
+| a trial in which they do only behind 25 ms of queue | 130; 146 | 74; 74 | 3.9; 3.0 | 214; 270 |
+
+**Here the sign is false.** It was given at about half of all looks, while the link carried 240 MB/s and had 5 to 15 ms of queue. The limit seems to be the one connection to each follower. So readers were held to replication's rate, and producers gained nothing.
+The hot partition was checked in full only in the trial's runs. Three others ended before its readers had caught up, and the parts of the fourth were not merged.
+
+| 8 MB/s, on links capped at 80 MB/s; one run each | the others' ack p99, ms | the hot partition's, s | its end-to-end p99, s | leads moved for slowness |
+|---|---|---|---|---|
+| before | 3,398 | 4.5 | 8 | 0 |
+| fetches give way | 333 | 1.0 | 29 | **25** |
+| that trial, with old records paced too | 484 | 1.6 | 21 | 10 |
+
+**Here producers gain tenfold, but leads flap.** Most moves came after the hot writer had stopped, while its readers caught up. Three shards then went round their three voters every 2 s, for 16 s.
+The likely cause is the missing sign again: readers alone fill the link, so each new leader passes for sick. A longer queue as a second condition was not kept, since it would undo the gain on the modelled links, which have 5 ms.
+
+### The main job, and a lost rack
+
+At a tenth no lead moved in [three runs](where-the-time-goes.md#the-third-table). The median generator's p99 was 75 to 95 ms, against 129 in one run of the build before.
+Neither build carried a third on these machines. This one took 284 of 330 MB/s and replayed 506, with one election. The one before took 292 and replayed 345, with four. Those are single runs.
+At a third, four brokers counted as full for 7 to 14% of the time, on links that carried 190 to 300 MB/s.
+
+A rack was cut off and lost its power at 33 MB/s, and started again 15 s later. The longest gap between acknowledgements was 0.48 s, ack p99 was 49 ms, and the sign was never given.
+Some readers were 19 s behind, as in the first trial. Two leads moved in the 45 s after the return.

@@ -165,6 +165,47 @@ The slow generator had the same producer in both runs: the one with the hottest 
 **What stands in the way.** The median acknowledgement is within twice the least at a tenth, and p99 is 2.4 times it. A bare round trip between these machines has a p99 of 14 ms, so they cannot show the target of 10 ms.
 In Weir, the work for each batch and partition keeps a broker at 4 to 10 MB/s a core, and its busy threads queue for a processor about as long as they run.
 
+## The third table
+
+This is `32b3f2e4` at a tenth, three times in turn with `a3d1acb5`. Neither was built with link-time optimization, and both had the newer generator. The machines were of the same sizes, but noisier: hosts took 1.0 to 2.1 of a broker's cores on average.
+
+| | `32b3f2e4` | `a3d1acb5` |
+|---|---|---|
+| MB/s acknowledged | 100; 100; 100 | 97; 100; 100 |
+| MB/s replayed | 216; 223; 212 | 89; 137; 175 |
+| ack p50, ms | 21; 28; 23 | 45; 34; 30 |
+| the least, ms | 13; 17; 13 | 21; 17; 15 |
+| ack p99 at the median generator, ms | 79; 95; 75 | 370; 196; 83 |
+| ack p99 over all records, ms | 163; 103; 1,269 | 22,970; 217; 357 |
+| the least, ms | 44; 48; 40 | 88; 51; 41 |
+| brokers' cores | 19.1; 19.9; 22.5 | 24.7; 26.2; 28.7 |
+| a broker's cores for shards | 0.81; 0.73; 0.81 | 1.07; 1.24; 1.38 |
+| for consumers | 0.47; 0.39; 0.42 | 0.49; 0.59; 0.63 |
+| taken by the host | 1.35; 1.82; 0.97 | 2.13; 1.54; 1.20 |
+| leads moved while it measured | 0; 0; 0 | 3; 0; 0 |
+
+| the first run of `32b3f2e4`, ms | mean | p50 | p99 | median | 90% | last |
+|---|---|---|---|---|---|---|
+| **the whole acknowledgement** | | 20.9 | 163 | 79.4 | 117 | 777 |
+| unsent | | 3.1 | 57.1 | 20.8 | 194 | 673 |
+| from sending to the answer | | 17.9 | 90.1 | 52.8 | 64.4 | 192 |
+| of that, a bare round trip from a generator | 6.0 | 3.8 | 34.7 | 15.6 | 43.6 | 84.4 |
+| **in the broker** | 13.4 | 12.1 | 43.0 | 42.9 | 46.0 | 46.0 |
+| in the socket | 1.0 | 0.8 | 4.8 | 5.0 | 6.8 | 6.8 |
+| in the shard's queue | 0.5 | 0.1 | 3.5 | 3.8 | 3.8 | 3.8 |
+| commit | 8.4 | 7.5 | 26.5 | 26.1 | 29.0 | 29.0 |
+| of that, one disk's write | 3.0 | 1.5 | 21.5 | 7.3 | 28.3 | 37.9 |
+| of that, a bare round trip between brokers | 6.9 | 5.0 | 31.1 | 27.8 | 37.1 | 52.3 |
+| the rest | 3.6 | | | | | |
+| **sealing:** from a cut until its range is uploaded | 6,000 | | | | | |
+| **replay:** a fetch of history | 43.9 | 28.1 | 238 | 237 | 245 | 246 |
+
+In that run, 2.1 of a broker's eight cores worked for Weir, 1.1 for the tunnels and the rest of the machine, and 3.2 were idle. Its disk was busy for 29% of the time.
+
+**The brokers need 22 to 24% fewer cores than `a3d1acb5`'s, and replay more.** The median acknowledgement takes 1.6 to 1.7 times the least, and the median generator's p99 about twice the least. The slowest replay kept a third of its pace, and none on `a3d1acb5`.
+The last machine is a generator. In the first two runs it is the one with the slowest bare round trips. In the third, one generator's records waited 3 s to be sent, while no broker's p99 was over 67 ms. That looks like the client's window again, but was not traced.
+These machines [did not carry a third](full-or-sick.md#the-main-job-and-a-lost-rack).
+
 ## At the limits
 
 These used `8f29153f` and 4,000 partitions, with TLS. No record was lost or altered in any. The run of `fleet` ended with 0.14% of its reads not yet made.
@@ -230,4 +271,4 @@ That gains nothing with SCRAM, or where every client has a user of its own. The 
 **Replays on a full link: not cured.** We had their fetches take turns, at a rate that falls with each sign of a full link, as uploads do. Responses were cut to 1 MiB in turn, and to 64 KiB for a fetch that found none within its wait.
 On the machines nothing changed, and a bare round trip still took 244 ms at p99. We did not find out whether the sign was ever given, since it needs unsent bytes in two peers' sockets.
 Two faults are known. Over a third of the bytes were served from the log and not the bucket, and those took no turns. And in simulated time the rate settled at two fifths of what the link could spare, which fails the trial's own test.
-It is in the history, with its revert. A next attempt should pace every reader that is far behind, and go by the peers' round trips. [A later one](full-or-sick.md#replays) paces every reader, by the same sign.
+It is in the history, with its revert. A next attempt should pace every reader that is far behind, and go by the peers' round trips. [A later one](full-or-sick.md#replays) paces every reader, by the same sign, and [did not cure it here](full-or-sick.md#replays-are-not-cured) either.
