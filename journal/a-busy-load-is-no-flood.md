@@ -100,3 +100,12 @@ A link that carries between 1 and 1.25 times the load keeps that 1 MiB while the
 
 **No cluster has shown the collapse, or its cure.** Half of `peak` ran on three brokers beside a light producer, with commits of 8 ms and a leader's pause of 0.2 s. It caught up within a second, with the rule and without, in one run each.
 A load that needs over 1 MiB in flight, or whose hiccup lasts into the judged second, is narrowed as before. That remains a known issue.
+
+These are a light producer's ack p99s in ms, from `weir bench neighbours --warmup 1s --duration 4s` on three brokers and one shard. The builds ran in turn, and the one with the rule also had other work of that day.
+
+| heavy user | without the rule | with it |
+|---|---|---|
+| tiny records | 4.4, 4.5, 4.1 | 4.4, 3.9, 3.5 |
+| backfill | 9.9, 4.1, 4.1, 17.9, 18.9, 27.1, 8.2 | 11.5, 4.4, 12.1, 17.8, 11.1, 11.5, 17.1 |
+
+They show no loss beyond their noise, which is large beside a backfill. There both builds mostly miss the aim of 7 ms, and more so the faster the backfill goes. We did not find why.
