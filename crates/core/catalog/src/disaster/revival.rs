@@ -246,7 +246,12 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         match outline {
-            Some(outline) => {
+            Some(mut outline) => {
+                if as_of.is_some_and(|it| self.name_may_have_gone_on(id, &outline.name, it)) {
+                    let other = names_for(&outline.name, id).nth(1);
+                    outline.name = other.expect("there are more names than topics");
+                    outline.renamed_at = Some(Arc::make_mut(&mut self.topics).take_id());
+                }
                 self.recover_partitions(id, outline.clone(), as_of)?;
                 self.recover_lifecycle(id, outline, version);
             }
@@ -254,6 +259,26 @@ impl Catalog {
         }
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
+    }
+
+    /// Whether another topic may have taken records under the name since a shard logged this one, at
+    /// offsets that this one would use again. No used name is known before cluster version 7.
+    fn name_may_have_gone_on(&self, id: TopicId, name: &str, as_of: CatalogVersion) -> bool {
+        let used = self.topics.used_names.get(name).filter(|it| it.deleted_at > as_of);
+        let Some(used) = used.filter(|it| it.holder != Some(id)) else { return false };
+        let holder = used.holder.and_then(|it| self.topics.get(it));
+        // Every log had an earlier holder's deletion, so only one that began since can have served it.
+        // Of a shard that was revived more than once, only the last beginning is known.
+        let may_have_served = |shard: &ShardId| {
+            let log = self.progress(*shard);
+            log.began > as_of
+                && (log.began < used.deleted_at || log.incarnation > Incarnation(1))
+                && holder.is_none_or(|it| it.shards.contains(shard))
+        };
+        // A holder that was created after the revival needed no such log.
+        let last_lost =
+            self.revival.as_ref().map(|it| it.first_lost + (MAX_UNARCHIVED_COMMANDS - 1));
+        used.holder > last_lost.max(Some(id)) || self.shards.keys().any(may_have_served)
     }
 
     pub(crate) fn note_deletion(&mut self, id: TopicId) {
@@ -428,15 +453,14 @@ fn names_for(name: &str, id: TopicId) -> impl Iterator<Item = String> {
 
 #[cfg(test)]
 mod tests {
-    use weir_types::ClusterId;
+    use weir_types::{ClusterId, ClusterVersion};
 
     use super::*;
     use crate::Founding;
 
     #[test]
     fn only_a_log_that_is_older_than_the_last_revival_may_have_lost_a_placement() {
-        let (cluster, version, broker) =
-            (ClusterId(1), weir_types::ClusterVersion::NEWEST, BrokerId(0));
+        let (cluster, version, broker) = (ClusterId(1), ClusterVersion::NEWEST, BrokerId(0));
         let mut catalog =
             Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 1, version });
         catalog.apply(Command::Register { broker, info: Default::default() }).unwrap();
@@ -454,44 +478,159 @@ mod tests {
         assert_eq!(doubts(&catalog), [true, true]);
     }
 
+    /// A revived catalog that has lost the deletion of `old` and the creation of `new`, both as "scans".
+    struct Recreation {
+        catalog: Catalog,
+        lost: Catalog,
+        old: PartitionId,
+        new: PartitionId,
+    }
+
+    fn create(catalog: &mut Catalog) -> PartitionId {
+        let (name, settings) = ("scans".into(), Vec::new());
+        let create = Command::CreateTopic { name, partitions: 1, settings, validate_only: false };
+        catalog.apply(create).unwrap();
+        PartitionId::new(catalog.topic("scans").unwrap().id, 0)
+    }
+
+    fn delete(catalog: &mut Catalog) {
+        let shard = catalog.topic("scans").unwrap().shards[0];
+        catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+        if let Some(ends) = catalog.ends_to_report(shard, catalog.version, |_| Some(Offset(9))) {
+            catalog.apply(ends).unwrap();
+        }
+    }
+
+    impl Recreation {
+        fn at(version: ClusterVersion) -> Self {
+            let (cluster, broker) = (ClusterId(1), BrokerId(0));
+            let mut lost =
+                Catalog::found(Founding { cluster, brokers: 1, shards: 2, replicas: 1, version });
+            lost.apply(Command::Register { broker, info: Default::default() }).unwrap();
+            let old = create(&mut lost);
+            let (segment, through) = (lost.archive.next_segment, lost.version);
+            lost.apply(Command::Archived { segment, through }).unwrap();
+            let mut catalog = lost.clone();
+            catalog.begin_incarnation(&[broker].into());
+
+            delete(&mut lost);
+            lost.apply(Command::FreeNames { through: lost.version }).unwrap();
+            let new = create(&mut lost);
+            Self { catalog, lost, old, new }
+        }
+
+        fn old_shard(&self) -> ShardId {
+            self.lost.stored_shard_of(self.new).expect("it took its namesake's place")
+        }
+
+        fn revive(&mut self, shard: ShardId) {
+            let (incarnation, among) =
+                (self.catalog.shard_incarnation(shard), [BrokerId(0)].into());
+            let revive = Command::Revive { shard, incarnation, among, salvage: Box::default() };
+            self.catalog.apply(revive).unwrap();
+        }
+
+        fn give_back(&mut self, changed: &[PartitionId]) {
+            let logged = self.lost.outlines_of(changed.iter().map(|it| it.topic));
+            while let Some(change) = self.catalog.lost_change(&logged, self.lost.version) {
+                self.catalog.apply(change).unwrap();
+            }
+        }
+
+        /// Gives both changes back, and returns whether the new topic has its own name or the other.
+        fn keeps_the_name(&mut self) -> bool {
+            self.give_back(&[self.old, self.new]);
+            let name = &self.catalog.topic_by_id(self.new.topic).unwrap().name;
+            assert!(name == "scans" || *name == format!("scans.recovered-{}", self.new.topic));
+            name == "scans"
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "the name reuses offsets")]
     fn a_topic_that_a_shard_gives_back_late_begins_above_its_namesakes_new_offsets() {
-        let (cluster, version, broker) =
-            (ClusterId(1), weir_types::ClusterVersion::NEWEST, BrokerId(0));
-        let mut lost =
-            Catalog::found(Founding { cluster, brokers: 1, shards: 2, replicas: 1, version });
-        lost.apply(Command::Register { broker, info: Default::default() }).unwrap();
-        let create = |catalog: &mut Catalog| {
-            let (name, settings) = ("scans".into(), Vec::new());
-            let create =
-                Command::CreateTopic { name, partitions: 1, settings, validate_only: false };
-            catalog.apply(create).unwrap();
-            PartitionId::new(catalog.topic("scans").unwrap().id, 0)
-        };
-        let old = create(&mut lost);
+        let mut it = Recreation::at(ClusterVersion::NEWEST);
+        // Only the other shard has logged the changes, and it is down.
+        it.revive(it.old_shard());
+        let shown = it.catalog.sealed_end_past_holes(it.old) + 100;
+        let has_the_name = it.keeps_the_name();
+        let next = it.catalog.sealed_end_past_holes(it.new);
+        assert!(!has_the_name || next >= shown, "the name reuses offsets: {next} follows {shown}");
+        assert!(it.catalog.floor_of_name("scans") >= shown);
+    }
+
+    #[test]
+    fn a_recreated_topic_keeps_its_name_if_the_old_one_cannot_have_taken_a_record() {
+        let mut both_first = Recreation::at(ClusterVersion::NEWEST);
+        assert!(both_first.keeps_the_name());
+        both_first.revive(both_first.old_shard());
+        assert!(both_first.keeps_the_name());
+
+        let mut deletion_first = Recreation::at(ClusterVersion::NEWEST);
+        deletion_first.give_back(&[deletion_first.old]);
+        deletion_first.revive(deletion_first.old_shard());
+        assert!(deletion_first.keeps_the_name());
+
+        let mut elsewhere = Recreation::at(ClusterVersion::NEWEST);
+        elsewhere.revive(ShardId(1 - elsewhere.old_shard().0));
+        assert!(elsewhere.keeps_the_name());
+    }
+
+    #[test]
+    fn a_late_topic_gets_another_name_if_a_namesake_has_come_and_gone_since_the_revival() {
+        let Recreation { mut lost, .. } = Recreation::at(ClusterVersion::NEWEST);
         let (segment, through) = (lost.archive.next_segment, lost.version);
         lost.apply(Command::Archived { segment, through }).unwrap();
-        let (mut catalog, shard) = (lost.clone(), lost.shard_of(old).unwrap());
+        let mut catalog = lost.clone();
+        catalog.begin_incarnation(&[BrokerId(0)].into());
+        let (name, settings) = (String::from("parcels"), Vec::new());
+        let create = Command::CreateTopic {
+            name: name.clone(),
+            partitions: 1,
+            settings,
+            validate_only: false,
+        };
+        lost.apply(create.clone()).unwrap();
+        let id = lost.topic(&name).unwrap().id;
 
-        lost.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
-        lost.apply(lost.ends_to_report(shard, lost.version, |_| Some(Offset(9))).unwrap()).unwrap();
-        lost.apply(Command::FreeNames { through: lost.version }).unwrap();
-        let new = create(&mut lost);
-        let logged = lost.outlines_of([old.topic, new.topic].into_iter());
+        catalog.apply(create).unwrap();
+        catalog.apply(Command::DeleteTopic { name }).unwrap();
+        let logged = lost.outlines_of([id].into_iter());
+        catalog.apply(catalog.lost_change(&logged, lost.version).unwrap()).unwrap();
+        assert_eq!(catalog.topic_by_id(id).unwrap().name, format!("parcels.recovered-{id}"));
+    }
 
-        // Only the other shard has logged that, and it is down.
-        catalog.begin_incarnation(&[broker].into());
-        let (incarnation, among) = (catalog.shard_incarnation(shard), [broker].into());
-        catalog
-            .apply(Command::Revive { shard, incarnation, among, salvage: Box::default() })
-            .unwrap();
-        let shown = catalog.sealed_end_past_holes(old) + 100;
-        while let Some(change) = catalog.lost_change(&logged, lost.version) {
-            catalog.apply(change).unwrap();
+    #[test]
+    fn a_second_revival_of_the_shard_does_not_hide_that_it_served_the_old_topic() {
+        let mut it = Recreation::at(ClusterVersion::NEWEST);
+        it.revive(it.old_shard());
+        it.give_back(&[it.old]);
+        it.revive(it.old_shard());
+        assert!(!it.keeps_the_name());
+    }
+
+    #[test]
+    fn a_topic_that_is_given_back_late_keeps_its_name_at_version_6() {
+        let mut it = Recreation::at(ClusterVersion::SIXTH);
+        it.revive(it.old_shard());
+        assert!(it.keeps_the_name());
+    }
+
+    #[test]
+    fn a_late_topic_gets_another_name_also_after_a_purge_or_an_undeletion() {
+        for is_purged in [false, true] {
+            let mut it = Recreation::at(ClusterVersion::NEWEST);
+            it.revive(it.old_shard());
+            if !is_purged {
+                delete(&mut it.lost);
+                it.lost.apply(Command::FreeNames { through: it.lost.version }).unwrap();
+            }
+            let (deletion, _) = it.lost.deleted_topics().next_back().unwrap();
+            let command = match is_purged {
+                true => Command::PurgeTopic(deletion),
+                false => Command::UndeleteTopic { deletion, name: "scans".into() },
+            };
+            it.lost.apply(command).unwrap();
+            assert!(!it.keeps_the_name(), "purged: {is_purged}");
         }
-        let has_the_name = catalog.topic("scans").is_some_and(|it| it.id == new.topic);
-        let next = catalog.sealed_end_past_holes(new);
-        assert!(!has_the_name || next >= shown, "the name reuses offsets: {next} follows {shown}");
     }
 }
