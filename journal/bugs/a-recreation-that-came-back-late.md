@@ -28,3 +28,7 @@ The catalog cannot know whether a client did write meanwhile, so it may rename a
 
 **Tests.** `a_topic_that_a_shard_gives_back_late_begins_above_its_namesakes_new_offsets`, `a_recreated_topic_keeps_its_name_if_the_old_one_cannot_have_taken_a_record`, and four more beside them.
 The simulator's oracle no longer holds a renamed topic above the offsets of the name that it has lost.
+
+**What is left.** By reading, the rule misses an older topic that is undeleted under the name, written and deleted again, all before the late shard returns and on shards that were not revived.
+Renaming whenever a client has deleted the name's holder since the revival would only narrow that, since a purge hides who deleted it. Refusing such undeletions until every shard is back should end it. Neither has been tried.
+The rename has been shown in unit tests only, since the seed's draws have shifted.
