@@ -15,6 +15,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A waiting fetch followed its topic to another name](a-fetch-that-followed-a-rename.md).
 - [A waiting fetch outlived its ACL](a-fetch-that-outlived-its-acl.md).
 - [A fenced producer's flood caused elections](a-flood-at-the-gate.md).
+- [A flood of tiny produces deposes its leader as it hangs up](a-flood-that-hangs-up.md).
 - [`weir consume --follow` in an outage of the bucket](a-follower-that-left-in-an-outage.md).
 - [An aborted batch that the broker held was committed with the next transaction](a-held-batch-in-the-next-transaction.md).
 - [A held produce was stored in the next topic of its name](a-held-produce-in-the-next-topic.md).
