@@ -16,14 +16,15 @@ const SMALL_ANSWER: usize = 1 << 10;
 const PIECE: usize = 64 << 10;
 
 pub(crate) struct GivingWay {
-    fetches: Uplink,
+    pub fetches: Uplink,
+    pub replays: Option<(Uplink, std::sync::Arc<std::sync::atomic::AtomicBool>)>,
     /// `None` if its last write found no limit.
-    turn: Option<Pin<Box<Sleep>>>,
+    pub turn: Option<Pin<Box<Sleep>>>,
 }
 
 impl GivingWay {
     pub fn new(fetches: Uplink) -> Self {
-        Self { fetches, turn: None }
+        Self { fetches, replays: None, turn: None }
     }
 
     pub fn poll_write(
@@ -44,7 +45,10 @@ impl GivingWay {
                 ready!(stream.poll_write_vectored(cx, &first_piece(slices)))?
             }
         };
-        self.turn = self.fetches.has_sent(written).map(|turn| Box::pin(sleep_until(turn)));
+        let as_a_replay = self.replays.as_ref().and_then(|(replays, is_one)| {
+            is_one.load(std::sync::atomic::Ordering::Relaxed).then(|| replays.has_sent(written))?
+        });
+        self.turn = self.fetches.has_sent(written).max(as_a_replay).map(|turn| Box::pin(sleep_until(turn)));
         Poll::Ready(Ok(written))
     }
 }
