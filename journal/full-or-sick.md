@@ -75,11 +75,3 @@ These are single runs, on a machine whose calm p99 was about 100 ms.
 - A link that has lost a fifth of its speed or less passes for full. Its consumers then lag, and no broker is named.
 - A stall that is spent in the queue for a processor, as under a container's limit, is still found only by probes.
 - The simulator has no model of a link's queues or of the scheduler, so it runs neither signal.
-
-## On separate machines
-
-**The questions.** All of the above had modelled links and one scheduler. Nine brokers, with the stores and generators of [the first trial](where-the-time-goes.md#the-machines), are the fewest that answer these.
-
-1. Do fetches give way beside 400 replays that fill real links? If not, is the sign of a full link ever given there?
-2. Does the new judgement do harm on noisy machines: in the main job, beside a hot partition, or when a rack is lost and returns?
-3. Where does the main job's time go now, beside `a3d1acb5`?

@@ -215,9 +215,8 @@ impl Here {
     /// Serves a connection until it ends, or belongs on another thread and is sent on.
     async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn, _watch: Rc<Watch>) {
         let LoggedIn { mut arrival, from, ends, mut slot, counted } = connection;
-        let replays = Some((self.node.replays.clone(), arrival.is_far_behind()));
-        arrival.stream.tcp().giving_way = (self.role != Role::Producer)
-            .then(|| GivingWay { replays, ..GivingWay::new(self.node.fetches.clone()) });
+        arrival.stream.tcp().giving_way =
+            (self.role != Role::Producer).then(|| GivingWay::new(self.node.fetches.clone()));
         let id = arrival.id();
         let here = self.clone();
         let belongs_here = move |ThreadWish { role, goes_apart }| {

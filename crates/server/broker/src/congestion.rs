@@ -31,15 +31,11 @@ pub(crate) struct Look {
     pub is_full: bool,
     /// What the peers have taken since the last look.
     pub replicated_bytes: u64,
-    /// How much longer than its shortest the round trip is, for the peer that has the least of that.
-    pub queueing: Option<Duration>,
-    pub most_unsent: u64,
 }
 
 #[derive(Default)]
 struct Queue {
     last: Sending,
-    moved_at: Option<Instant>,
     /// Since when it has had unsent bytes at every look, and the figures of that time.
     standing: Option<(Instant, Sending)>,
 }
@@ -53,21 +49,12 @@ impl Congestion {
     /// Call it every few milliseconds.
     pub fn look(&self) -> Look {
         let (now, mut standing, mut replicated_bytes) = (Instant::now(), 0, 0);
-        let (mut delays, mut most_unsent) = (Vec::new(), 0);
         for (&socket, queue) in self.lock().iter_mut() {
             let Some(seen) = sending(socket) else { continue };
             replicated_bytes += seen.acknowledged.saturating_sub(queue.last.acknowledged);
-            if seen.acknowledged > queue.last.acknowledged {
-                queue.moved_at = Some(now);
-            }
-            if queue.moved_at.is_some_and(|at| now - at < Duration::from_millis(500)) {
-                delays.push(seen.smoothed_round_trip.saturating_sub(seen.round_trip));
-            }
-            most_unsent = most_unsent.max(seen.unsent);
             standing += usize::from(queue.stands(now, seen));
         }
-        let queueing = delays.iter().min().copied().filter(|_| delays.len() >= FEWEST_PEERS);
-        Look { is_full: standing >= FEWEST_PEERS, replicated_bytes, queueing, most_unsent }
+        Look { is_full: standing >= FEWEST_PEERS, replicated_bytes }
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<RawFd, Queue>> {

@@ -16,15 +16,14 @@ const SMALL_ANSWER: usize = 1 << 10;
 const PIECE: usize = 64 << 10;
 
 pub(crate) struct GivingWay {
-    pub fetches: Uplink,
-    pub replays: Option<(Uplink, std::sync::Arc<std::sync::atomic::AtomicBool>)>,
+    fetches: Uplink,
     /// `None` if its last write found no limit.
-    pub turn: Option<Pin<Box<Sleep>>>,
+    turn: Option<Pin<Box<Sleep>>>,
 }
 
 impl GivingWay {
     pub fn new(fetches: Uplink) -> Self {
-        Self { fetches, replays: None, turn: None }
+        Self { fetches, turn: None }
     }
 
     pub fn poll_write(
@@ -45,10 +44,7 @@ impl GivingWay {
                 ready!(stream.poll_write_vectored(cx, &first_piece(slices)))?
             }
         };
-        let as_a_replay = self.replays.as_ref().and_then(|(replays, is_one)| {
-            is_one.load(std::sync::atomic::Ordering::Relaxed).then(|| replays.has_sent(written))?
-        });
-        self.turn = self.fetches.has_sent(written).max(as_a_replay).map(|turn| Box::pin(sleep_until(turn)));
+        self.turn = self.fetches.has_sent(written).map(|turn| Box::pin(sleep_until(turn)));
         Poll::Ready(Ok(written))
     }
 }

@@ -26,7 +26,6 @@ const SHRUNK_BELOW: f64 = 0.6;
 
 pub(crate) async fn watch(node: NodeHandle, uploads: Uplink) {
     let (fetches, mut carried) = (&node.fetches, Carried::default());
-    let mut trial = Trial::new();
     loop {
         let gathers = node.view().brokers.get(&node.me).is_some_and(|it| !it.gathers.is_empty());
         let matters = gathers || uploads.is_in_use() || fetches.is_in_use() || carried.is_busy();
@@ -36,7 +35,6 @@ pub(crate) async fn watch(node: NodeHandle, uploads: Uplink) {
         let replicated = look.replicated_bytes as f64 / elapsed.as_secs_f64();
         carried.note(elapsed, replicated, uploads.rate() + fetches.rate(), look.is_full);
         let is_full = matters && look.is_full;
-        trial.note(&node, &look, carried.replicated, view.is_full(node.me));
         if is_full {
             let (carries, has_shrunk) = (carried.all as u64, carried.has_shrunk());
             node.tell(Event::LinkFull { carries, has_shrunk });
@@ -44,95 +42,13 @@ pub(crate) async fn watch(node: NodeHandle, uploads: Uplink) {
         if is_shedding(&view, node.me) && view.is_full(node.me) {
             // Those partitions pause until all that the shard has is sealed, and their move ends the overload.
             uploads.lift_limit();
-            if trial.holds_fetches(&look) {
-                fetches.give_way(carried.replicated / 2.0);
-            }
+            fetches.give_way(carried.replicated / 2.0);
         } else if is_full {
             let has_room = view.fullest_log(node.me) < UPLOADS_GIVE_WAY_BELOW;
             let have_given_way = uploads.is_in_use() && has_room && uploads.give_way(0.0);
-            if !have_given_way && view.is_full(node.me) && trial.holds_fetches(&look) {
+            if !have_given_way && view.is_full(node.me) {
                 fetches.give_way(carried.replicated);
             }
-        }
-    }
-}
-
-/// An experiment, which the environment steers. It paces replays by the peers' round trips.
-struct Trial {
-    target_ms: Option<f64>,
-    paces_all: bool,
-    least_queue_ms: f64,
-    falls: f64,
-    rises: f64,
-    limit: Option<f64>,
-    began: Instant,
-    least_ms: f64,
-    the_rest: f64,
-    steps: Vec<u32>,
-    looks: [u64; 4],
-}
-
-impl Trial {
-    fn new() -> Self {
-        let knob = |name| std::env::var(name).ok().and_then(|it| it.parse::<f64>().ok());
-        Self {
-            target_ms: knob("TRIAL_TARGET_MS"),
-            least_queue_ms: knob("TRIAL_LEAST_QUEUE_MS").unwrap_or(0.0),
-            paces_all: knob("TRIAL_ALL").is_some(),
-            falls: knob("TRIAL_FALLS").unwrap_or(0.85),
-            rises: knob("TRIAL_RISES").unwrap_or(1.05),
-            limit: None,
-            began: Instant::now(),
-            least_ms: f64::MAX,
-            the_rest: 0.0,
-            steps: Vec::new(),
-            looks: [0; 4],
-        }
-    }
-
-    fn holds_fetches(&self, look: &crate::congestion::Look) -> bool {
-        look.queueing.unwrap_or_default().as_secs_f64() * 1e3 >= self.least_queue_ms
-    }
-
-    fn note(&mut self, node: &NodeHandle, look: &crate::congestion::Look, replicated: f64, counts: bool) {
-        self.looks[0] += 1;
-        self.looks[1] += u64::from(look.is_full);
-        self.looks[2] += u64::from(look.most_unsent > 0);
-        self.looks[3] += u64::from(counts);
-        self.least_ms = self.least_ms.min(look.queueing.unwrap_or_default().as_secs_f64() * 1e3);
-        if self.began.elapsed() < Duration::from_millis(100) {
-            return;
-        }
-        let paced = if self.paces_all { &node.fetches } else { &node.replays };
-        if let Some(target) = self.target_ms {
-            let rate = paced.rate();
-            self.the_rest += 0.05 * (replicated + (node.fetches.rate() - rate).max(0.0) - self.the_rest);
-            let floor = self.the_rest.max(50e6);
-            self.limit = match self.limit {
-                limit if self.least_ms > target && rate > floor / 2.0 => {
-                    Some(floor.max(limit.unwrap_or(rate).min(rate * 1.2) * self.falls))
-                }
-                Some(limit) => Some(limit * self.rises).filter(|&it| it < 4e9),
-                None => None,
-            };
-            match self.limit {
-                Some(limit) => paced.set_limit(limit),
-                None => paced.lift_limit(),
-            }
-        }
-        self.steps.push(self.least_ms as u32);
-        (self.began, self.least_ms) = (Instant::now(), f64::MAX);
-        if self.steps.len() == 10 {
-            let mb = |rate: f64| (rate / 1e6) as u64;
-            tracing::info!(
-                "TRIAL looks,full,unsent,counts={:?} fetches={} replays={} replicated={} limit={:?} queueing={:?}",
-                std::mem::take(&mut self.looks),
-                mb(node.fetches.rate()),
-                mb(node.replays.rate()),
-                mb(replicated),
-                self.limit.map(mb),
-                std::mem::take(&mut self.steps),
-            );
         }
     }
 }

@@ -31,8 +31,6 @@ pub(crate) struct NodeHandle {
     pub congestion: Congestion,
     /// The share of the link that its consumers' connections have.
     pub fetches: weir_bucket::Uplink,
-    /// The part of that which replays have.
-    pub replays: weir_bucket::Uplink,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// The second is for clients whose zone is known, and so counts stand-ins too.
@@ -78,7 +76,6 @@ impl NodeHandle {
             versions,
             congestion,
             fetches: Default::default(),
-            replays: Default::default(),
             probed,
             silent_leader_replaced,
             listens,

@@ -39,8 +39,6 @@ pub struct Sending {
     pub waited_for_receiver: Duration,
     /// The shortest of late.
     pub round_trip: Duration,
-    /// The mean of the last few.
-    pub smoothed_round_trip: Duration,
 }
 
 #[cfg(target_os = "linux")]
@@ -51,7 +49,6 @@ pub fn sending(socket: RawFd) -> Option<Sending> {
         acknowledged: info.tcpi_bytes_acked,
         waited_for_receiver: Duration::from_micros(info.tcpi_rwnd_limited),
         round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-        smoothed_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
     })
 }
 

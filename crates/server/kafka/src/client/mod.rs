@@ -88,8 +88,6 @@ pub struct FetcherState {
     pub is_at_its_limit: Cell<bool>,
     /// It has had a large response from the bucket, and has not caught up or had one from the tail alone since.
     pub is_replaying: Cell<bool>,
-    /// The last records that it got were some seconds old.
-    pub is_far_behind: std::sync::Arc<std::sync::atomic::AtomicBool>,
     /// When its last fetch was answered.
     pub answered: Cell<Option<Instant>>,
     /// An offset that it has been asking this follower for in vain, and since when.

@@ -134,10 +134,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         self.client.dating.kernel = Some(Box::new(kernel));
     }
 
-    pub fn is_far_behind(&self) -> std::sync::Arc<std::sync::atomic::AtomicBool> {
-        self.client.fetcher.is_far_behind.clone()
-    }
-
     pub fn user(&self) -> String {
         self.client.user()
     }

@@ -137,17 +137,6 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let cold_bytes: usize = served(&parts).map(|it| it.cold_bytes).sum();
     let is_from_the_tail = taken > 0 && cold_bytes == 0;
     let is_bulk = cold_bytes >= LEAST_REPLAYED_BYTES.max(taken / 2);
-    static BULK: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("TRIAL_BULK").ok().and_then(|it| it.parse().ok()).unwrap_or(usize::MAX)
-    });
-    let is_bulk = is_bulk || taken >= *BULK;
-    let largest = served(&parts).max_by_key(|it| it.record_bytes());
-    if let Some(time) = largest.and_then(|it| it.records.first()?.get(35..43)) {
-        let time = i64::from_be_bytes(time.try_into().expect("eight bytes"));
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        let is_old = now.saturating_sub(time) > 5000;
-        call.client.fetcher.is_far_behind.store(is_old, std::sync::atomic::Ordering::Relaxed);
-    }
     let goes_on = || !is_from_the_tail && served(&parts).any(Served::is_behind);
     call.client.fetcher.is_replaying.update(|was| is_bulk || (was && goes_on()));
     is_busy.set(is_from_the_tail && took <= crowd.busy_within());

@@ -71,10 +71,6 @@ impl Uplink {
         state.next
     }
 
-    pub fn set_limit(&self, rate: f64) {
-        self.state().fell = Some((Instant::now(), rate));
-    }
-
     pub fn lift_limit(&self) {
         self.state().fell = None;
     }
