@@ -221,3 +221,5 @@ impl<B: Backend> Wire<B> {
         })
     }
 }
+
+pub mod trial;
