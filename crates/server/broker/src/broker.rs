@@ -60,7 +60,6 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
     settings.check()?;
     weir_process::manage_memory()?;
-    weir_kafka::trial::start();
     if settings.cold_memory().min(settings.log.capacity.0) < HUGE_PAGES_FROM {
         weir_process::use_small_pages();
     }

@@ -89,9 +89,8 @@ impl ClientThreads {
         })?;
         let routes = Routes { admin: Some(admin), consumers: None };
 
-        let [(mut producers, to_producers), (consumers, to_consumers), (replayers, to_replayers)] =
+        let [(producers, to_producers), (consumers, to_consumers), (replayers, to_replayers)] =
             std::array::from_fn(|_| Threads::new(of_each_role));
-        producers.in_use.is_producers = true;
         let dealer = Arc::new(Dealer { producers, consumers, replayers });
         let last_look = LastLook::default();
         let doors = zip(zip(to_producers, to_consumers), to_replayers);

@@ -221,5 +221,3 @@ impl<B: Backend> Wire<B> {
         })
     }
 }
-
-pub mod trial;

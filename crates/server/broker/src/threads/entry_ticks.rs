@@ -57,11 +57,9 @@ impl EntryTicks {
             match state.measured.1.saturating_sub(before).div_duration_f64(now - then) {
                 SLOWER_ABOVE.. => state.pace = self.configured * 3 / 2,
                 ..QUICKER_BELOW => state.pace = self.configured,
-                _ if state.pace != self.configured => state.pace = self.configured * 3 / 2,
                 _ => {}
             }
         }
-        if let Some(pace) = weir_kafka::knob!(PACE) { state.pace = Duration::from_micros((pace * 1e3) as u64); }
     }
 
     /// The thread last `looked` at its sockets then. Nobody waits for one that is not busy.
@@ -74,10 +72,7 @@ impl EntryTicks {
             true => tick,
             false => Moment::NEVER,
         };
-        let is_last = has_looked && match weir_kafka::knob!(HALF) {
-            Some(_) => { let n = looks.iter().filter(|&&it| it != Moment::NEVER).count(); looks.iter().filter(|&&it| it <= tick).count() == n / 2 }
-            None => looks.iter().all(|&other| other > tick),
-        };
+        let is_last = has_looked && looks.iter().all(|&other| other > tick);
         Next {
             tells_the_shards: is_last.then_some(*pace),
             looks_at: Some(looks[thread]).filter(|&it| it != Moment::NEVER),

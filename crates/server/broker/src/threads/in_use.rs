@@ -30,13 +30,12 @@ const SWAMPED_AFTER: Duration = Duration::from_millis(8);
 pub(crate) struct ThreadsInUse {
     /// The first so many are.
     count: AtomicUsize,
-    pub is_producers: bool,
     pub awake: Vec<Arc<AwakeTime>>,
 }
 
 impl ThreadsInUse {
     pub fn new(threads: usize) -> Self {
-        Self { is_producers: false, count: 1.into(), awake: (0..threads).map(|_| Arc::default()).collect() }
+        Self { count: 1.into(), awake: (0..threads).map(|_| Arc::default()).collect() }
     }
 
     /// One that `goes_apart` gets the last thread, as long as the others leave that free. It then waits
@@ -51,7 +50,7 @@ impl ThreadsInUse {
     }
 
     fn thread_for(&self, connection: ConnectionId) -> usize {
-        connection.0 as usize % weir_kafka::knob!(THREADS).filter(|_| self.is_producers).or(weir_kafka::knob!(CTHREADS).filter(|_| !self.is_producers)).map_or(self.count.load(Relaxed), |it| it as usize)
+        connection.0 as usize % self.count.load(Relaxed)
     }
 
     /// For the thread of this number to call before each request.

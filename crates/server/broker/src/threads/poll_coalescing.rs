@@ -83,20 +83,7 @@ impl PollCoalescing {
         }
         if is_busy {
             let until = next.looks_at.map_or(woke_at + self.nap, |at| clock.instant(at));
-            thread_local!(static LATE: Cell<f64> = const { Cell::new(0.0) });
-            let began = Instant::now();
-            let mut nap = until.saturating_duration_since(began);
-            if self.among_producers.is_some() {
-                let most = weir_kafka::knob!(NAP).filter(|_| LATE.get() < weir_kafka::knob!(LATE).unwrap_or(99.0) && 1.0 - f64::from(SLEEP_SHARE.get().share) > weir_kafka::knob!(SHARE).unwrap_or(0.0));
-                weir_kafka::trial::stat(0, if most.is_some() { 1.0 } else { 0.0 });
-                weir_kafka::trial::stat(1, LATE.get());
-                weir_kafka::trial::stat(2, 1.0 - f64::from(SLEEP_SHARE.get().share));
-                nap = nap.min(Duration::from_secs_f64(most.unwrap_or(99.0) / 1e3));
-            }
-            self.answers.nap(nap);
-            if let Some(late) = began.elapsed().checked_sub(nap).filter(|_| !nap.is_zero()) {
-                LATE.set(LATE.get() + (late.as_secs_f64().min(0.002) * 1e3 - LATE.get()) / 64.0);
-            }
+            self.answers.nap(until.saturating_duration_since(Instant::now()));
         }
     }
 

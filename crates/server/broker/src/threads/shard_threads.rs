@@ -96,7 +96,6 @@ impl ShardThreads {
     pub async fn balance(self: Arc<Self>) {
         let mut threads = vec![ThreadLoad::default(); self.threads.len()];
         let (mut looked_at, mut calm_looks) = (Instant::now(), 0);
-        let mut last_variant = 0;
         while threads.len() > 1 {
             tokio::time::sleep(LOOK_EVERY).await;
             let now = Instant::now();
@@ -107,26 +106,6 @@ impl ShardThreads {
                 load.backed_up.update(queue.backed_up_for(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
-            let variant = weir_kafka::trial::VARIANT.load(Relaxed);
-            if std::mem::replace(&mut last_variant, variant) != variant {
-                tasks.iter().for_each(|it| it.1.thread.store(0, Relaxed));
-                calm_looks = 0;
-            }
-            if threads.iter().map(|it| it.busy.share).sum::<f64>() > 0.6 {
-                weir_kafka::trial::stat(3, threads[0].busy.share);
-                weir_kafka::trial::stat(4, threads[0].backed_up.share);
-                weir_kafka::trial::stat(5, tasks.iter().filter(|it| it.1.thread.load(Relaxed) > 0).count() as f64);
-            }
-            if let Some(way) = weir_kafka::knob!(SOCK) {
-                let way = if threads.iter().map(|it| it.busy.share).sum::<f64>() > 0.7 { way } else { 0.0 };
-                let mut shards = 0;
-                for (name, task, _) in tasks.iter() {
-                    let is_shard = name.starts_with("shard");
-                    let to = match way as u32 { 0 => 0, 1 => usize::from(!is_shard), 2 => if is_shard { shards += 1; (shards - 1) % threads.len() } else { 0 }, _ => if is_shard { shards += 1; shards % threads.len() } else { 0 } };
-                    task.thread.store(to, Relaxed);
-                }
-                continue;
-            }
             let place = |(_, task, load): &mut (String, Arc<Task>, Load)| {
                 load.update(task.busy_for(), elapsed);
                 PlacedTask { thread: task.thread.load(Relaxed), share: load.share }
@@ -153,8 +132,8 @@ fn to_spread(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<(usize, usi
     let busy = |thread: usize| threads[thread].busy.share;
     let idlest = (1..threads.len()).min_by(|&a, &b| busy(a).total_cmp(&busy(b)))?;
     let should_leave = |task: &PlacedTask| {
-        busy(task.thread) > weir_kafka::knob!(SPREAD).unwrap_or(SPREAD_ABOVE)
-            && threads[task.thread].backed_up.share > weir_kafka::knob!(BACKED).unwrap_or(BACKED_UP_ABOVE)
+        busy(task.thread) > SPREAD_ABOVE
+            && threads[task.thread].backed_up.share > BACKED_UP_ABOVE
             && task.share > WORTH_A_MOVE
             && busy(idlest) + task.share < busy(task.thread) - WORTH_A_MOVE
     };
@@ -164,7 +143,7 @@ fn to_spread(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<(usize, usi
 
 /// The place of a task that would fit on the first thread.
 fn to_gather(threads: &[ThreadLoad], tasks: &[PlacedTask]) -> Option<usize> {
-    tasks.iter().position(|it| it.thread > 0 && threads[0].busy.share + it.share < weir_kafka::knob!(GATHER).unwrap_or(GATHER_BELOW))
+    tasks.iter().position(|it| it.thread > 0 && threads[0].busy.share + it.share < GATHER_BELOW)
 }
 
 impl Load {

@@ -517,7 +517,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if answered.is_pending() {
                 break;
             }
-            if api == Api::Produce { crate::trial::note(self.turn_began - *came_at); }
             self.wire.meters.tally().answered(api, self.turn_began - *came_at);
             let profile = self.client.profile.get();
             self.silent_leaders.note_answered(

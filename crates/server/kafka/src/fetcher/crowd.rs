@@ -78,7 +78,7 @@ impl Crowd {
         let load = consumers + partitions / PARTITIONS_FOR_A_CONSUMER;
         let ticks = rounded(load, CONSUMERS_FOR_A_TICK).min(TICKS);
         let stretched = rounded(consumers, CONSUMERS_FOR_A_FURTHER_TICK).min(TICKS * LONGEST);
-        let pace = FetchPace { tick: self.tick, ticks: crate::knob!(FTICKS).map_or(ticks.max(stretched) as u32, |it| it as u32) };
+        let pace = FetchPace { tick: self.tick, ticks: ticks.max(stretched) as u32 };
         (pace, is_busy.then(|| InCrowd { crowd: self, user }))
     }
 

@@ -70,7 +70,7 @@ impl Quiet {
             && position.told.is_some_and(is_at_the_end)
             && wanted.offset > was.offset
             && wanted.epoch == was.epoch
-            && in_a_row < crate::knob!(BUSY).map_or(BUSY_AFTER_FETCHES, |it| it as u8)
+            && in_a_row < BUSY_AFTER_FETCHES
         {
             position.moves = (in_a_row, self.fetch);
             self.sum_of_offsets =
@@ -133,7 +133,7 @@ impl Quiet {
             }
         }
         self.active.sort_unstable();
-        let is_quiet = |position: &Position| position.quiet_fetches >= crate::knob!(QUIET).map_or(QUIET_AFTER_FETCHES, |it| it as u8);
+        let is_quiet = |position: &Position| position.quiet_fetches >= QUIET_AFTER_FETCHES;
         if !self.active.iter().any(|&place| is_quiet(&all[place])) {
             return;
         } else if !self.has_room(view, all.len()) {

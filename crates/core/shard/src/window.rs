@@ -5,13 +5,9 @@
 //! does (RFC 6817): it keeps a commit within a millisecond or two of one that has nothing ahead of it. That is enough
 //! to keep the slowest stage busy, whichever it is.
 
-mod steady_rate;
-
 use std::time::Duration;
 
 use weir_types::Moment;
-
-use self::steady_rate::SteadyRate;
 
 const SLACK: Duration = Duration::from_micros(700);
 /// A long pipeline's entries leave on ticks, so it needs this much slack to stay full.
@@ -52,7 +48,6 @@ pub struct Window {
     /// How many have committed since then.
     probes: u32,
     keeps_up_until: Moment,
-    steady_rate: SteadyRate,
 }
 
 /// One entry's place in the window.
@@ -71,7 +66,6 @@ impl Default for Window {
             probe_at: Moment::START,
             probes: 0,
             keeps_up_until: Moment::START,
-            steady_rate: SteadyRate::default(),
         }
     }
 }
@@ -125,7 +119,6 @@ impl Window {
 
     pub fn committed(&mut self, now: Moment, share: WindowShare, took: Duration) {
         self.in_flight -= share.weight;
-        self.steady_rate.committed(now, share.weight, self.keeps_up_until);
         let Some(base) = self.base.or(share.is_probe.then_some(took)) else { return };
         // One with others behind it may have been sent and written together with them.
         if share.is_probe && self.in_flight == 0 {
@@ -142,7 +135,7 @@ impl Window {
             let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
             self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
             let least = if now < self.keeps_up_until { AMPLE } else { LEAST };
-            self.size = self.size.clamp(self.steady_rate.needs(took).clamp(least, AMPLE), MOST);
+            self.size = self.size.clamp(least, MOST);
         }
     }
 
@@ -237,22 +230,21 @@ mod tests {
         assert!(window.size <= LEAST);
     }
 
-    /// A load of `rate` a millisecond, whose commits soon take `usual` ms whatever the window is, since other shards
-    /// keep the same threads busy. It meets a hiccup after `calm` ms. Returns what still waits at the `end`.
-    fn after_a_hiccup(rate: usize, usual: u64, calm: u64, end: u64) -> usize {
+    /// Its commits take 2 ms whatever the window is, since other shards keep the same threads busy.
+    #[test]
+    fn a_steady_load_catches_up_after_a_hiccup_though_an_idle_shards_commits_were_much_quicker() {
         let (mut window, mut flying) = (Window::default(), VecDeque::new());
         let (ms, start) = (Duration::from_millis, Moment::START + Duration::from_secs(10));
         let probe = window.proposed(start, PROBE, PROBE);
         window.committed(start, probe, Duration::from_micros(300));
-        let (mut waiting, hiccup) = (0, start + ms(calm)..start + ms(calm + 300));
-        for now in (0..end).map(|it| start + ms(it)) {
+        let (mut waiting, hiccup) = (0, start + ms(1000)..start + ms(1300));
+        for now in (0..2000).map(|it| start + ms(it)) {
             while let Some((share, proposed)) = flying.pop_front_if(|it: &mut (_, Moment)| {
-                let usual = if now < start + ms(100) { 2 } else { usual };
-                now - it.1 >= ms(if hiccup.contains(&now) { 30 } else { usual })
+                now - it.1 >= ms(if hiccup.contains(&now) { 30 } else { 2 })
             }) {
                 window.committed(now, share, now - proposed);
             }
-            waiting += rate;
+            waiting += 150_000;
             while let weight @ 1.. = window.room(now).min(waiting) {
                 flying.push_back((window.proposed(now, weight, weight), now));
                 waiting -= weight;
@@ -261,75 +253,7 @@ mod tests {
                 window.caught_up(now);
             }
         }
-        waiting
-    }
-
-    #[test]
-    fn a_steady_load_catches_up_after_a_hiccup_though_an_idle_shards_commits_were_much_quicker() {
-        assert_eq!(after_a_hiccup(150_000, 2, 1000, 2000), 0);
-        for usual in [5, 6, 8] {
-            assert_eq!(after_a_hiccup(95_000, usual, 2000, 5000), 0, "commits of {usual} ms");
-        }
-    }
-
-    /// A load of 100 MB/s comes in a `burst` at a time, and its link slows to `slow` bytes a second. Returns the longest
-    /// wait at the link in each of the next 20 seconds.
-    fn waits_at_a_slowed_link(burst: usize, slow: f64) -> [Duration; 20] {
-        let (mut window, mut flying) = (Window::default(), VecDeque::new());
-        let (mut free_at, mut waiting, mut longest) = (Moment::START, 0, [Duration::ZERO; 20]);
-        for micros in (0..25_000_000).step_by(100) {
-            let now = Moment::START + Duration::from_micros(micros as u64);
-            while let Some((share, proposed, committed)) =
-                flying.pop_front_if(|it: &mut (_, _, _)| it.2 <= now)
-            {
-                window.committed(now, share, committed - proposed);
-            }
-            waiting += if micros % (burst / 100) == 0 { burst } else { 0 };
-            let slow_second = (micros / 1_000_000).checked_sub(5);
-            while let weight @ 1.. = window.room(now).min(waiting) {
-                let rate = if slow_second.is_some() { slow } else { 1e9 };
-                free_at = free_at.max(now) + Duration::from_secs_f64(weight as f64 / rate);
-                let committed = free_at + Duration::from_millis(1);
-                flying.push_back((window.proposed(now, weight, weight), now, committed));
-                waiting -= weight;
-                if waiting == 0 {
-                    window.caught_up(now);
-                }
-                slow_second.inspect(|&it| longest[it] = longest[it].max(free_at - now));
-            }
-        }
-        longest
-    }
-
-    #[test]
-    fn a_load_that_its_link_can_no_longer_carry_is_narrowed_like_a_flood() {
-        for (burst, slow, millis) in
-            [(20_000, 95e6, 5), (20_000, 60e6, 5), (1_000_000, 60e6, 5), (1_000_000, 12.5e6, 15)]
-        {
-            let waits = waits_at_a_slowed_link(burst, slow);
-            let longest = *waits[4..].iter().max().unwrap();
-            assert!(longest < Duration::from_millis(millis), "{burst} at {slow}: {waits:?}");
-        }
-    }
-
-    #[test]
-    fn a_steady_load_that_becomes_a_flood_is_narrowed() {
-        let (mut window, mut now) = (Window::default(), Moment::START);
-        let (link, ms) = (100e6, Duration::from_millis(1));
-        for _ in 0..3000 {
-            let share = window.proposed(now, PROBE, PROBE);
-            window.caught_up(now);
-            now = now + ms;
-            window.committed(now, share, ms);
-        }
-        let end = now + CATCHES_UP_WITHIN + Duration::from_secs(1);
-        while now < end {
-            let (weight, queued) = (window.room(now), window.size / link);
-            let share = window.proposed(now, weight, weight);
-            now = now + Duration::from_secs_f64(weight as f64 / link);
-            window.committed(now, share, ms.max(Duration::from_secs_f64(queued)));
-        }
-        assert!(window.size / link < 0.003, "{} bytes", window.size);
+        assert_eq!(waiting, 0);
     }
 
     #[test]
