@@ -4,10 +4,11 @@ import contextlib
 import random
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 
 import pytest
-from confluent_kafka import KafkaException
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
 
 import raw_kafka
 from cluster import SMALL_LOG, WEIR, Broker, Cluster, http, wait_until, weir
@@ -16,7 +17,7 @@ from kits import record_requests as wire
 from kits.elections import blame_an_election
 from kits.linking import Link, contents
 from kits.previous_release import PREVIOUS, needs_previous
-from kits.single_links import SMALL, between, relays_between, take_the_catalog_from, within
+from kits.single_links import SMALL, between, catalog_leader, relays_between, take_the_catalog_from, within
 from proxy import put_proxies_before
 from raw_kafka import NOT_LEADER, OUT_OF_ORDER
 from stock import CLIENTS, Client
@@ -253,3 +254,40 @@ def test_a_producer_that_never_retries_keeps_its_order_when_its_follower_returns
         may_pass.set()
         producer.flush(120)
     assert offsets != {"second": 0, "first": 1}, "it has overtaken the first"
+
+
+def test_a_consumer_in_its_zone_skips_nothing_of_a_topic_that_a_leader_has_not_heard_of(
+    start_cluster: Start, ports: Iterator[int]
+) -> None:
+    """librdkafka goes to the end if it is told that the partition whose start it seeks is unknown."""
+    cluster = start_cluster("--racks=3", shards=3, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        cluster.wait_in_sync()
+        time.sleep(3)  # Followers are named only once they have been in sync for a while.
+        head = catalog_leader(cluster)
+        behind, near = (it for it in cluster.brokers if it is not head)
+        settings = {"bootstrap.servers": near.kafka, "client.id": f"app,zone={rack_of(near)}"}
+        acknowledged, read, errors = set(), set(), []
+
+        def has_read_all() -> bool:
+            for it in consumer.consume(500, 0.02):
+                errors.append(it.error()) if it.error() else read.add((it.partition(), it.offset()))
+            return acknowledged <= read
+
+        def note(error: object, message) -> None:
+            errors.append(error) if error else acknowledged.add((message.partition(), message.offset()))
+
+        with network.cut(between(head, [behind])):
+            time.sleep(0.3)
+            any_request.ask(head.kafka, "CreateTopics", 7, timeoutMs=3000, Topics=[{"Name": "fresh", "NumPartitions": 6, "ReplicationFactor": -1}])
+            with contextlib.closing(Consumer(settings | {"group.id": "g", "enable.auto.commit": False})) as consumer:
+                consumer.assign([TopicPartition("fresh", it, OFFSET_BEGINNING) for it in range(6)])
+                producer, began = Producer(settings | {"enable.idempotence": True}), time.monotonic()
+                while time.monotonic() < began + 8:
+                    for partition in range(6):
+                        producer.produce("fresh", b"x", partition=partition, on_delivery=note)
+                    producer.poll(0)
+                    has_read_all()
+                assert producer.flush(60) == 0
+                wait_until(has_read_all, "every acknowledged record to be read")
+        assert acknowledged and not errors

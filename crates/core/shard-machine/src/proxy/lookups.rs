@@ -103,7 +103,13 @@ impl ShardMachine {
         if nonce.boot_id == self.around.config.boot_id
             && let Some(asked) = self.proxying.lookups.outgoing.remove(&nonce.number)
         {
-            let found = if found.len() == asked.count { found } else { refusals(asked.count) };
+            let mut found = if found.len() == asked.count { found } else { refusals(asked.count) };
+            // The leader's copy of the catalog may be behind this one, and clients take "unknown" for final.
+            for unknown in
+                found.iter_mut().filter(|it| matches!(it, Err(Refusal::UnknownPartition)))
+            {
+                *unknown = Err(Refusal::NotLeader);
+            }
             self.around.out.reply(asked.ticket, Reply::Found(found));
         }
     }
