@@ -20,6 +20,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 import raw_groups
 import raw_kafka
 from cluster import ROOT, http, wait_until
+from kits import any_request
 from kits.single_links import SMALL, between, catalog_leader, relays_between, take_the_catalog_from, within
 from raw_groups import array
 from raw_kafka import string
@@ -409,3 +410,16 @@ def test_some_broker_is_not_ready_beside_a_cut_between_two_followers(start_clust
             wait_until(lambda: named in str(leader.status()["troubles"]), "the cut to be named")
             assert within(PATIENCE, lambda: list(filter(refuses, cluster.brokers)) in ([one], [other]))
         wait_until(lambda: not any(map(refuses, cluster.brokers)), "every broker to be ready")
+
+
+def test_a_client_that_knows_an_epoch_is_not_told_that_its_partition_is_unknown(start_cluster):
+    """A broker cannot tell at once that it is cut from the catalog, and librdkafka resets its position at error 3."""
+    broker = start_cluster(shards=1, settings=SMALL).brokers[0]
+
+    def code(epoch):
+        partitions = [{"PartitionIndex": 0, "CurrentLeaderEpoch": epoch, "Timestamp": -2}]
+        answer = any_request.ask(broker.kafka, "ListOffsets", 5, ReplicaId=-1, Topics=[{"Name": "fresh", "Partitions": partitions}])
+        return answer["Topics"][0]["Partitions"][0]["ErrorCode"]
+
+    wait_until(lambda: code(-1) == 3, "the broker to trust its catalog")
+    assert code(0) == 6

@@ -124,8 +124,15 @@ async fn list_each<B: Backend>(
     for topic in &request.topics {
         let named = call.topic(&view, Operation::Describe, &topic.name);
         questions.extend(topic.partitions.iter().map(|asked| {
-            let partition =
-                named.partition_at(asked.partition_index, asked.current_leader_epoch)?;
+            let believed = asked.current_leader_epoch;
+            // A client that knows an epoch may have heard of the partition before this broker has.
+            // librdkafka takes "unknown" as a reason to reset, and would skip records.
+            let partition = match named.partition_at(asked.partition_index, believed) {
+                Err(Code::UnknownTopicOrPartition) if believed >= 0 => {
+                    Err(Code::NotLeaderOrFollower)
+                }
+                found => found,
+            }?;
             match (asked.timestamp, call.version()) {
                 (LATEST | EARLIEST, _)
                 | (EARLIEST_LOCAL, 8..)
