@@ -1,6 +1,123 @@
 # Figures of earlier versions
 
-These runs are of cluster versions 1 to 6, and of earlier builds of 7. [The page on performance](../docs/performance.md) has today's.
+These runs are of cluster versions 1 to 6, and of earlier builds of 7. [The page on performance](../docs/performance.md) has today's, and the first two sections here have the comparisons behind it.
+
+## Commit 839e4a58 against cluster version 6
+
+Commit `839e4a58` ran in turn with `a3d1acb5`, three times each, under [these conditions](../docs/performance.md#conditions). Both were plain release builds, under the newer commit's generator and scripts.
+Every record was read back and checked, and no run had an error. In `peak-beside-quiet`, that covers only `peak`: the report of the quiet load was not kept.
+
+A cell has the rounds in order. The ratio is of the medians, and is bold where the new build is worse. Two scenarios ran only on the new build.
+The host's cores are the kernel's count of stolen time, averaged over a scenario with its set-up. The host disturbed the new build's first round most, and the old build's second.
+
+| scenario | figure | `a3d1acb5` | `839e4a58` | ratio |
+|---|---|---|---|---|
+| `production` | ack p50, ms | 10.1, 11.7, 10.0 | 12.6, 11.0, 10.4 | **1.09** |
+| | ack p99, ms | 19.2, 25.4, 18.0 | 24.8, 20.3, 17.6 | **1.06** |
+| | end-to-end p99, ms | 29.9, 47.7, 25.5 | 36.6, 28.9, 24.9 | 0.97 |
+| | cores | 17.70, 16.31, 17.71 | 15.98, 16.28, 16.74 | 0.92 |
+| | mean commit, ms | 3.62, 4.40, 3.68 | 4.63, 4.08, 3.85 | **1.11** |
+| | all bytes between zones, for each byte | 1.81, 1.80, 1.81 | 1.80, 1.82, 1.81 | 1.00 |
+| | peers' bytes between zones | 0.84, 0.84, 0.84 | 0.84, 0.85, 0.84 | 1.00 |
+| | bytes to disks | 1.37, 1.35, 1.37 | 1.33, 1.35, 1.34 | 0.98 |
+| | consumers' bytes, of three groups | 4.12, 4.03, 4.13 | 4.05, 4.11, 4.15 | 1.00 |
+| | generator's lag p99, ms | 5.3, 7.7, 4.6 | 6.5, 4.7, 3.6 | |
+| | cores that the host took | 0.00, 1.27, 0.00 | 0.89, 0.15, 0.01 | |
+| `production-in-zones` | ack p50, ms | | 23.3, 14.2, 13.3 | |
+| | ack p99, ms | | 57.5, 26.5, 23.2 | |
+| | end-to-end p99, ms | | 1,322, 40.1, 32.3 | |
+| | cores | | 16.33, 17.59, 18.44 | |
+| | all bytes between zones, for each byte | | 0.86, 0.89, 0.89 | |
+| | generator's lag p99, ms | | 11.9, 6.2, 4.9 | |
+| | cores that the host took | | 4.08, 0.37, 0.01 | |
+| `one-shard` | ack p50, ms | 7.9, 8.7, 8.0 | 8.6, 8.3, 8.4 | **1.05** |
+| | ack p99, ms | 11.8, 13.4, 11.9 | 12.6, 12.1, 12.2 | **1.03** |
+| | end-to-end p99, ms | 19.8, 20.8, 19.9 | 20.4, 20.0, 20.2 | **1.02** |
+| | cores | 5.84, 7.15, 6.12 | 7.26, 6.70, 6.75 | **1.10** |
+| | mean commit, ms | 3.30, 3.78, 3.35 | 3.12, 2.99, 3.02 | 0.90 |
+| | generator's lag p99, ms | 0.5, 0.5, 0.5 | 0.7, 0.5, 0.5 | |
+| | cores that the host took | 0.00, 0.02, 0.00 | 0.22, 0.00, 0.00 | |
+| `light` | ack p50, ms | 6.7, 6.9, 6.8 | 6.8, 6.6, 6.6 | 0.97 |
+| | ack p99, ms | 9.6, 9.8, 9.7 | 9.6, 9.4, 9.4 | 0.97 |
+| | end-to-end p99, ms | 12.0, 12.4, 12.1 | 12.2, 11.9, 11.9 | 0.98 |
+| | cores | 2.11, 2.37, 2.19 | 2.46, 2.19, 2.21 | **1.01** |
+| | mean commit, ms | 2.51, 2.61, 2.55 | 2.64, 2.54, 2.55 | 1.00 |
+| | generator's lag p99, ms | 0.4, 0.4, 0.4 | 0.4, 0.4, 0.4 | |
+| | cores that the host took | 0.00, 0.00, 0.00 | 0.00, 0.00, 0.00 | |
+| `wide` | ack p50, ms | 8.7, 9.3, 8.8 | 8.3, 7.8, 7.8 | 0.89 |
+| | ack p99, ms | 12.8, 14.5, 12.9 | 13.4, 12.0, 11.9 | 0.93 |
+| | end-to-end p99, ms | 26.2, 28.9, 21.8 | 23.3, 20.0, 19.9 | 0.76 |
+| | cores | 17.26, 15.82, 16.47 | 9.65, 8.32, 8.19 | 0.51 |
+| | generator's lag p99, ms | 0.8, 1.2, 0.6 | 0.9, 0.5, 0.5 | |
+| | cores that the host took | 0.00, 0.50, 0.01 | 1.11, 0.00, 0.00 | |
+| `peak` | ack p50, ms | 5.7, 7.5, 6.0 | 9.7, 6.3, 6.3 | **1.05** |
+| | ack p99, ms | 9.5, 13.7, 10.1 | 19.1, 10.1, 10.3 | **1.02** |
+| | end-to-end p99, ms | 15.9, 18.9, 16.2 | 26.4, 16.6, 16.8 | **1.04** |
+| | cores | 13.80, 14.35, 14.64 | 13.89, 12.63, 13.59 | 0.95 |
+| | generator's lag p99, ms | 0.5, 1.8, 0.7 | 2.9, 0.5, 0.5 | |
+| | cores that the host took | 0.00, 1.71, 0.12 | 3.88, 0.01, 0.00 | |
+| `peak-on-disk` | ack p50, ms | 9.4, 10.5, 10.2 | 16.9, 7.7, 9.1 | 0.89 |
+| | ack p99, ms | 40.7, 35.5, 50.2 | 39.0, 13.7, 17.3 | 0.43 |
+| | end-to-end p99, ms | 36.3, 34.7, 44.1 | 55.1, 19.8, 24.8 | 0.68 |
+| | cores | 15.23, 15.59, 15.80 | 13.02, 14.82, 15.41 | 0.95 |
+| | generator's lag p99, ms | 1.0, 1.9, 1.9 | 3.4, 0.6, 1.0 | |
+| | cores that the host took | 0.16, 0.04, 0.01 | 4.20, 0.00, 0.18 | |
+| `peak-beside-quiet` | ack p50, ms | | 11.9, 6.7, 7.6 | |
+| | ack p99, ms | | 27.2, 12.6, 15.2 | |
+| | end-to-end p99, ms | | 38.6, 18.7, 21.3 | |
+| | cores | | 15.81, 16.10, 17.06 | |
+| | generator's lag p99, ms | | 3.2, 0.8, 1.1 | |
+| | cores that the host took | | 1.95, 0.00, 0.05 | |
+| `peak-gigabyte` | ack p50, ms | 43.0, 27.7, 28.7 | 52.8, 17.2, 20.5 | 0.71 |
+| | ack p99, ms | 1,647, 64.6, 81.4 | 3,473, 39.4, 41.8 | 0.51 |
+| | end-to-end p99, ms | 4,710, 1,240, 2,607 | 4,448, 73.1, 293 | 0.11 |
+| | cores | 18.06, 16.99, 18.27 | 18.01, 19.17, 19.01 | **1.05** |
+| | MB/s acknowledged, of 999 | 943, 1,001, 1,002 | 960, 1,001, 1,001 | 1.00 |
+| | generator's lag p99, ms | 20.8, 2.7, 4.8 | 21.5, 3.5, 3.7 | |
+| | cores that the host took | 0.33, 0.22, 0.00 | 1.32, 0.00, 0.04 | |
+| `half-replay` | ack p50, ms | 15.3, 10.4, 9.0 | 12.5, 7.5, 8.8 | 0.85 |
+| | ack p99, ms | 94.9, 48.8, 35.4 | 31.1, 18.0, 20.0 | 0.41 |
+| | end-to-end p99, ms | 282, 160, 132 | 47.1, 29.1, 30.8 | 0.19 |
+| | cores | 19.45, 18.37, 18.74 | 14.86, 17.21, 17.94 | 0.92 |
+| | MB/s replayed | 1,667, 1,722, 1,742 | 1,456, 1,616, 1,546 | **0.90** |
+| | the slowest group's pace | 0.49, 0.75, 0.68 | 0.48, 0.62, 0.55 | **0.81** |
+| | the median second's ack p99 before the replay, ms | 8.2, 8.4, 8.2 | 13.2, 8.7, 9.5 | **1.16** |
+| | the same during it | 44.8, 19.9, 15.8 | 30.6, 13.2, 16.7 | 0.84 |
+| | generator's lag p99, ms | 12.6, 10.9, 8.2 | 4.6, 1.8, 2.7 | |
+| | cores that the host took | 0.07, 0.02, 0.00 | 4.08, 0.00, 0.22 | |
+
+- The new build is better in every round in `wide`'s cores and in `half-replay`'s latency. On a real disk and at 1 GB/s, its ack p99 is clearly better only in the last two rounds.
+- The ack p99s of `production`, `one-shard` and `peak` lie within the old build's range, at the median.
+- Replays are slower than on version 6 in every round, in all and for the slowest group.
+- In the first round of `peak-gigabyte`, sealing fell behind on both builds, as it did at `a777ca0a`. We have not found why.
+
+These are the longest waits for an acknowledgement, in seconds, in one run of `scripts/stock-failures roll zone-kill` on the new build. Every record was read at its offset, and none failed or was stored twice.
+
+| | Java | librdkafka | franz-go |
+|---|---|---|---|
+| a rolling restart | 0.07 | 0.13 | 0.24 |
+| a zone is killed | 0.09 | 0.13 | 0.24 |
+| that zone returns | 0.01 | 0.13 | 0.02 |
+
+[The manual](../docs/performance.md#the-targets) sets these runs against their targets. The other targets were not measured again, and keep [their earlier results](#the-targets).
+
+## Beside the first version and Kafka
+
+Commit `2ef0b3cf` ran in turn with the first version and with Kafka 4.4, three times each, on a machine of the same kind and under one generator. Its broker differs from `839e4a58`'s only in how shards are revived after a disaster.
+Files were in memory, every record was checked, and no run had an error. The host took at most 0.11 cores.
+
+| load | broker | ack p50, ms | ack p99, ms | end-to-end p99, ms | cores | generator's lag p99, ms |
+|---|---|---|---|---|---|---|
+| `peak` | `623b8b2` | 11.5, 9.5, 9.0 | 58.0, 21.4, 19.8 | 74.3, 31.2, 28.9 | 16.38, 17.13, 17.32 | 3.7, 3.5, 3.2 |
+| | `2ef0b3cf` | 7.0, 6.8, 6.3 | 11.8, 11.4, 10.4 | 17.9, 17.7, 17.0 | 14.98, 14.94, 14.23 | 0.8, 0.8, 0.6 |
+| `half-peak`, on three brokers | Kafka, no fsync | 505, 423, 401 | 699, 691, 505 | 688, 671, 496 | 24.89, 25.15, 25.16 | 2.7, 2.3, 2.1 |
+| | `2ef0b3cf` | 6.0, 5.8, 5.7 | 9.3, 9.2, 8.9 | 16.0, 15.9, 15.8 | 7.81, 7.55, 7.25 | 0.4, 0.4, 0.4 |
+
+Kafka's fetchers use whatever processors are free, and it crowded this machine, so these runs do not show its best. It had a fresh cluster and a minute's warm-up in each round:
+
+```sh
+TMPDIR=/dev/shm scripts/bench --kafka no-fsync --brokers 3 peak --scale 0.5 --warmup 60s --duration 12s --drain 15s
+```
 
 ## Commit 86a7691b against cluster version 6
 

@@ -80,6 +80,20 @@ Clients send and fetch their batches as they are, so only compression in the pro
 
 Through a NAT gateway, at $0.045 a GB, the example's uploads would cost $10,000 to $39,000 a month.
 
+## The bill with measured traffic between zones
+
+The manual's column for JSON events takes its traffic from [`production` at `839e4a58`](figures-of-earlier-versions.md#commit-839e4a58-against-cluster-version-6), in place of the figures above.
+That load has TLS, some keys and some compression, at half of the example's rate. Each byte that crosses a zone, for each byte of keys and values, costs $15,800 a month: 0.79 PB at $0.02 a GB.
+
+| | bytes for each byte | a month |
+|---|---|---|
+| replication | 0.84, measured | $13,300 |
+| producers | 0.97, which is the measured 1.81 less replication | $15,300 |
+| both, if producers write in their own zone | 0.89, measured | $14,100 |
+| six readers without `client.rack` | two thirds of six times the measured 1.37 | $86,600 |
+
+With the other rows unchanged, the total is $49,000. It is $35,000 if producers write in their own zone, and $135,000 if no client names its zone.
+
 ## The limits on counts
 
 | what | limit | before `weir upgrade finish` | beyond it |
