@@ -9,7 +9,7 @@ The first three sections use its ids. The others use those of the list before it
 |---|---|---|---|---|
 | 839e4a58 | 8 | 2 | 108 | 14.4 million |
 | 76bc5fba | 4 | 2 | 70 in the checker's runs | 6.1 million in those |
-| 2cdf975f | 4 | 1 | 74 in the checker's runs | 6.6 million in those |
+| 2cdf975f | 5 | 1 | 82 in the checker's runs | 9.8 million in those |
 
 These were release builds on a crowded machine. The direct questions of the checker's tour and all 77 cases held, and the check noticed all 43 records that were doctored to test it.
 No claim demands that a transaction's offsets survive a disaster, so that was checked by hand in three runs.
@@ -19,7 +19,9 @@ No claim demands that a transaction's offsets survive a disaster, so that was ch
 **A second tester found the same answer at 76bc5fba, without a zone.** A broker that is cut from the catalog's leader takes about 1.5 s to notice. Until then it answers ListOffsets with error 3 for a new topic, which the other brokers' Metadata already lists.
 CreateTopics was answered only after that time, so a consumer that waited for its answer skipped nothing, in one trial.
 A librdkafka consumer that was assigned at the beginning 50 ms after the request went to the end, by its default `auto.offset.reset`. It skipped 372, 338 and 0 of about 2,300 records in three trials, and 422 in one at a3d1acb5.
-2cdf975f fixes that for clients that name a leader epoch. The runs at the last two commits broke no claim, and each set had nine secured brokers, the slow bucket, a revival and the upgrade. The author of the fixes started the last set, whose fifth run was still going when this row was written.
+2cdf975f fixes that for clients that name a leader epoch. Each set of runs at the last two commits had nine secured brokers, the slow bucket, a revival and the upgrade. The author of the fixes ran the last set.
+One of those runs broke one claim, that a promoted copy ends where its source does. It was promoted and then restored, and all three partitions ended exactly 2³² beyond the source, with the same records.
+That is the hole which every restore leaves, and the claim does not allow for it. Nobody else has checked this reading.
 
 A produce that a follower passes on got error 3 for 2 s in such a trial at 839e4a58. Java, librdkafka, franz-go, kafka-python and aiokafka each had all 40 records acknowledged, and a transaction's 40 were read once and in order.
 
