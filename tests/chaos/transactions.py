@@ -14,6 +14,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaExcepti
 from chaos.history import Recorder
 from chaos.load import create_topic
 from chaos.probe import Router
+from kits.polling import poll_many
 
 TOPIC, PARTITIONS, IDS = "payments", 6, 3
 TIMEOUT_SECONDS = 10
@@ -106,7 +107,7 @@ def reader(target: Any, isolation: str = "read_committed") -> Consumer:
 
 def take(consumer: Consumer, recorder: Recorder, name: str) -> dict[Any, Any]:
     """Records what comes. Returns the offset at which each partition has been found to end."""
-    messages = consumer.consume(1000, 0.2)
+    messages = poll_many(consumer, 1000, 0.2)
     if keys := [(it.key() or b"").decode() for it in messages if not it.error()]:
         recorder.record("committed_read", client=name, keys=keys)
     at_ends = (it for it in messages if (error := it.error()) and error.code() == KafkaError._PARTITION_EOF)

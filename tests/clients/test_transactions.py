@@ -21,6 +21,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaExcepti
 import raw_kafka
 from cluster import ROOT, SMALL_LOG, WEIR, Cluster, http, wait_until, weir
 from kits import any_request as wire
+from kits.polling import poll_many
 from kits.single_links import relays_between, settle
 from kits.restores import lose_every_disk_and_restore
 from proxy import put_proxies_before
@@ -548,7 +549,7 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
             so_far = set(topic.given.copy()) | {"k0"}
 
             def are_copied():
-                followed.extend(it.key().decode() for it in follower.consume(10_000, 0.1) if not it.error())
+                followed.extend(it.key().decode() for it in poll_many(follower, 10_000, 0.1) if not it.error())
                 return so_far <= set(followed)
 
             wait_until(are_copied, "the copies")
