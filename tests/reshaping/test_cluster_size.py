@@ -182,7 +182,7 @@ def test_a_single_broker_of_the_previous_release_grows_before_its_upgrade_is_fin
     first.command[0] = cluster.binary = WEIR
     grow(cluster)
     topic.write(1000)
-    assert "from version 6 to 7" in weir("upgrade", "finish", f"--dir={cluster.dir}")
+    assert "from version 6 to 8" in weir("upgrade", "finish", f"--dir={cluster.dir}")
     topic.write(1000)
     topic.check()
 

@@ -114,7 +114,7 @@ def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_chang
     topic.write(10)
     cluster.wait_sealed()
     older_clusters.roll(cluster, WEIR)
-    older_clusters.finish(cluster, 7)
+    older_clusters.finish(cluster, 8)
     topic.write(10)
     wait_until(lambda: cluster.verify()["records"] == 20, "the seal")
     broker.kill()

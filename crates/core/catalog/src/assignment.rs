@@ -52,6 +52,8 @@ pub struct ShardAssignment {
     pub is_too_old: bool,
     /// From here on the shard applies its log by the rules of cluster version 7.
     pub is_at_version_7: bool,
+    /// Likewise for cluster version 8.
+    pub is_at_version_8: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
     pub amends: Option<Amendment>,
 }
@@ -120,6 +122,7 @@ impl Catalog {
             has_producer_table: true,
             is_too_old: false,
             is_at_version_7: self.cluster_version.has_seventh_ledger_rules(),
+            is_at_version_8: self.cluster_version.has_eighth_ledger_rules(),
             amends: None,
         }
     }

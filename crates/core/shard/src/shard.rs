@@ -312,7 +312,8 @@ impl Shard {
             let last = self.last_aborts.entry(told.id).or_default();
             *last = told.placement_epoch.from.max(*last);
         }
-        let was_before_version_7 = self.is_assigned() && !self.is_at_version_7();
+        let rules = |it: &Self| (it.is_at_version_7(), it.is_at_version_8());
+        let earlier_rules = self.is_assigned().then(|| rules(self));
         let leaves_partitions_alone = assignment.amends_no_partition()
             && self.outgoing_moves().stages().next().is_none()
             && (assignment.writable, assignment.last_undeletion)
@@ -322,7 +323,7 @@ impl Shard {
             self.repartitioned = self.ledger.adopted;
         }
         // So that no later build needs the rules by which the entries before this one were applied.
-        if was_before_version_7 && self.is_at_version_7() {
+        if earlier_rules.is_some_and(|it| it != rules(self)) {
             (self.open.dirty, self.open.has_upgrade) = (true, true);
         }
         self.release(sealed)
@@ -499,6 +500,11 @@ impl Shard {
     /// Whether its log is applied by the rules of cluster version 7.
     pub fn is_at_version_7(&self) -> bool {
         self.ledger.is_at_version_7
+    }
+
+    /// Whether its log is applied by the rules of cluster version 8.
+    pub fn is_at_version_8(&self) -> bool {
+        self.ledger.is_at_version_8
     }
 
     pub fn census(&self) -> &Census {

@@ -51,6 +51,7 @@ fn take_what_lasts(donor: &mut Ledger) -> (Ledger, Parts) {
         is_too_old: _,
         is_assigned: _,
         is_at_version_7: _,
+        is_at_version_8: _,
         outgoing_moves: _,
         last_undeletion: _,
         unarchived: _,

@@ -25,6 +25,7 @@ const FORMATS: &[Formats] = &[
     Formats { bucket: 8, log: 8, peers: 8 },
     Formats { bucket: 9, log: 9, peers: 9 },
     Formats { bucket: 10, log: 10, peers: 10 },
+    Formats { bucket: 11, log: 11, peers: 11 },
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,8 +74,9 @@ impl ClusterVersion {
     pub const FOURTH: Self = Self(4);
     pub const FIFTH: Self = Self(5);
     pub const SIXTH: Self = Self(6);
-    /// CHANGELOG.md lists what it brings.
     pub const SEVENTH: Self = Self(7);
+    /// CHANGELOG.md lists what it brings.
+    pub const EIGHTH: Self = Self(8);
     /// The oldest that this build runs at. It still reads what earlier ones stored.
     pub const OLDEST: Self = Self::SIXTH;
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
@@ -197,6 +199,11 @@ impl ClusterVersion {
     /// Whether a topic may be linked to another cluster's, and an ACL may give the right to do that.
     pub fn has_links(self) -> bool {
         self >= Self::SEVENTH
+    }
+
+    /// Whether assignments tell shards to apply their logs by the rules of version 8.
+    pub fn has_eighth_ledger_rules(self) -> bool {
+        self >= Self::EIGHTH
     }
 
     /// `NONE` passes, since it belongs to no cluster yet.

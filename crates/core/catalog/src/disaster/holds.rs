@@ -147,7 +147,7 @@ mod tests {
 
     fn revive(catalog: &mut Catalog) {
         let broker = weir_types::BrokerId(0);
-        let info = crate::BrokerInfo { knows: ClusterVersion::SEVENTH, ..Default::default() };
+        let info = crate::BrokerInfo { knows: ClusterVersion::NEWEST, ..Default::default() };
         catalog.apply(Command::Register { broker, info }).unwrap();
         archive(catalog);
         let (incarnation, among) = (catalog.shard_incarnation(SHARD), [broker].into());

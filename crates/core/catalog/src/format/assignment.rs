@@ -40,6 +40,7 @@ impl Format for ShardAssignment {
             has_producer_table,
             is_too_old,
             is_at_version_7,
+            is_at_version_8,
             amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
@@ -70,6 +71,7 @@ impl Format for ShardAssignment {
             has_producer_table: *has_producer_table,
             is_at_version_6: !is_too_old,
             is_at_version_7: *is_at_version_7,
+            is_at_version_8: *is_at_version_8,
             amends: amends.to_proto(),
         }
     }
@@ -107,6 +109,7 @@ impl Format for ShardAssignment {
             has_producer_table: proto.has_producer_table,
             is_too_old: !proto.is_at_version_6,
             is_at_version_7: proto.is_at_version_7,
+            is_at_version_8: proto.is_at_version_8,
             amends: live(proto.amends)?,
         })
     }

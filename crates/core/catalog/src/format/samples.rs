@@ -611,6 +611,7 @@ fn an_assignment_keeps_its_encoding() {
         has_producer_table: false,
         is_too_old: true,
         is_at_version_7: false,
+        is_at_version_8: false,
         amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);

@@ -37,6 +37,7 @@ impl Format for Ledger {
             is_too_old,
             is_assigned,
             is_at_version_7,
+            is_at_version_8,
             clock,
             census: _,
             arriving: _,
@@ -67,6 +68,7 @@ impl Format for Ledger {
             retry_window_seconds: (*is_assigned || *is_too_old).then_some(clock.retry_window),
             is_at_version_6: *is_assigned,
             is_at_version_7: *is_at_version_7,
+            is_at_version_8: *is_at_version_8,
             horizon_seconds: clock.horizon.0,
             dated_cuts: dated_cuts
                 .iter()
@@ -119,6 +121,7 @@ impl Ledger {
             is_too_old: age == Age::TooOld,
             is_assigned: age == Age::Current,
             is_at_version_7: proto.is_at_version_7,
+            is_at_version_8: proto.is_at_version_8,
             clock,
             census,
             sweep,

@@ -56,6 +56,8 @@ pub(crate) struct Ledger {
     pub is_too_old: bool,
     /// From the first assignment that says so. Until then version 6's rules hold, as at an older build.
     pub is_at_version_7: bool,
+    /// Likewise for cluster version 8.
+    pub is_at_version_8: bool,
     pub clock: Clock,
     /// Oldest first: the latest cut whose batches are past their retry window, and a few since.
     pub dated_cuts: VecDeque<(LogIndex, Uptime)>,
@@ -273,6 +275,7 @@ impl Ledger {
         }
         (self.is_assigned, self.odd_millis) = (true, 0);
         self.is_at_version_7 |= assignment.is_at_version_7;
+        self.is_at_version_8 |= assignment.is_at_version_8;
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves
             .adopt(&assignment.move_roles, assignment.sealed.max(assignment.recorded));
