@@ -8,7 +8,7 @@ use weir_types::{BatchView, Offset, Record};
 
 use crate::CleanError;
 use crate::key_map::{BYTES_PER_KEY, KeyMap};
-use crate::round::{checked_batches, for_each_record};
+use crate::round::{checked_batches, for_each_record, require};
 
 pub struct Check {
     keys: KeyMap,
@@ -84,8 +84,4 @@ impl Check {
         require(self.found == self.expected, "a record is missing or changed")?;
         Ok(self.outcome)
     }
-}
-
-fn require(holds: bool, otherwise: &'static str) -> Result<(), CleanError> {
-    holds.then_some(()).ok_or(CleanError::NotCovered(otherwise))
 }

@@ -7,6 +7,9 @@ use std::mem;
 
 use weir_types::{ArrivalTime, BatchView, Offset, Record, SparseBatch, Timestamp};
 
+use crate::CleanError;
+use crate::round::require;
+
 /// Unless one batch is larger.
 const EXTENT_BYTES: usize = 1 << 20;
 
@@ -46,46 +49,49 @@ impl ExtentWriter {
         }
     }
 
-    pub fn copy(&mut self, batch: BatchView, arrival: Option<ArrivalTime>) {
-        self.end_sparse_batch();
-        self.append(batch.bytes(), arrival);
+    pub fn copy(&mut self, batch: &[u8], arrival: Option<ArrivalTime>) -> Result<(), CleanError> {
+        self.end_sparse_batch()?;
+        self.append(batch, arrival)
     }
 
-    pub fn rewrite(&mut self, source: BatchView, record: Record, arrival: Option<ArrivalTime>) {
+    pub fn rewrite(
+        &mut self,
+        source: BatchView,
+        record: Record,
+        arrival: Option<ArrivalTime>,
+    ) -> Result<(), CleanError> {
         if let Some(finished) = self.sparse.push(source, record) {
-            self.append_sparse(&finished);
+            self.append_sparse(&finished)?;
         }
         self.sparse_arrival = self.sparse_arrival.max(arrival);
+        Ok(())
     }
 
     pub fn take_full(&mut self) -> Vec<CleanExtent> {
         mem::take(&mut self.full)
     }
 
-    /// `None` unless the last offset has kept a record or a marker. A sound batch always has one there.
-    pub fn finish(mut self, end: Offset) -> Option<Vec<CleanExtent>> {
-        self.end_sparse_batch();
-        if self.open.end != end {
-            return None;
-        }
+    /// Fails unless the last offset has kept a record or a marker. A sound batch always has one there.
+    pub fn finish(mut self, end: Offset) -> Result<Vec<CleanExtent>, CleanError> {
+        self.end_sparse_batch()?;
+        require(self.open.end == end, "its last offset has no record")?;
         self.full.extend(Some(self.open).filter(|it| !it.batches.is_empty()));
-        Some(self.full)
+        Ok(self.full)
     }
 
-    fn end_sparse_batch(&mut self) {
-        if let Some(finished) = self.sparse.take() {
-            self.append_sparse(&finished);
-        }
+    fn end_sparse_batch(&mut self) -> Result<(), CleanError> {
+        self.sparse.take().map_or(Ok(()), |finished| self.append_sparse(&finished))
     }
 
-    fn append_sparse(&mut self, batch: &[u8]) {
+    fn append_sparse(&mut self, batch: &[u8]) -> Result<(), CleanError> {
         let arrival = self.sparse_arrival.take();
-        self.append(batch, arrival);
+        self.append(batch, arrival)
     }
 
-    fn append(&mut self, bytes: &[u8], arrival: Option<ArrivalTime>) {
-        let (batch, open) = (BatchView::first_of(bytes).expect("it is whole"), &mut self.open);
-        assert!(batch.base_offset() >= open.end, "batches come in order");
+    fn append(&mut self, bytes: &[u8], arrival: Option<ArrivalTime>) -> Result<(), CleanError> {
+        let open = &mut self.open;
+        let batch = BatchView::first_of(bytes).ok_or(CleanError::Damaged(open.end))?;
+        require(batch.base_offset() >= open.end, "a batch is out of order")?;
         if !open.batches.is_empty() && open.batches.len() + bytes.len() > EXTENT_BYTES {
             self.full.push(mem::replace(open, CleanExtent::empty_at(open.end)));
         }
@@ -97,5 +103,6 @@ impl ExtentWriter {
         open.max_timestamp = open.max_timestamp.max(batch.max_timestamp());
         open.arrival = open.arrival.max(arrival);
         open.batches.extend_from_slice(bytes);
+        Ok(())
     }
 }

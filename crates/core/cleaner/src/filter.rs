@@ -1,6 +1,7 @@
 //! The second pass, which writes the records that stay.
 //!
-//! A batch that loses nothing, and is no transaction's, stays as its producer sent it.
+//! A batch that loses nothing, and is no transaction's, stays as its producer sent it. But a link's batch spans the
+//! gap before its records, and is written anew if the partition's start lies in that gap.
 //!
 //! The prefix's last offset always keeps its record or marker. Clients count nothing else toward their position,
 //! and those that restore a table wait until that is the partition's end.
@@ -10,7 +11,7 @@ use weir_types::{ArrivalTime, BatchView, Offset, Record};
 use crate::check::Contents;
 use crate::clean_extent::ExtentWriter;
 use crate::key_map::KeyMap;
-use crate::round::{checked_batches, for_each_record};
+use crate::round::{checked_batches, for_each_record, require};
 use crate::{Check, CleanError, CleanExtent, Outcome, Round};
 
 pub struct Filter {
@@ -73,24 +74,23 @@ impl Filter {
 
     /// The last extents, and the check that all must pass before they are used.
     pub fn finish(self) -> Result<(Vec<CleanExtent>, Check), CleanError> {
-        if self.seen < self.end() {
-            return Err(CleanError::NotCovered("the input ended early"));
-        }
-        let extents = self.writer.finish(self.outcome.end);
-        let extents = extents.ok_or(CleanError::NotCovered("its last offset has no record"))?;
+        require(self.seen >= self.end(), "the input ended early")?;
+        let extents = self.writer.finish(self.outcome.end)?;
         Ok((extents, Check::new(self.round.start, self.keys, self.kept, self.outcome)))
     }
 
-    /// An aborted batch's own marker comes after the prefix, where more of its transaction may lie.
+    /// An aborted batch's own marker comes after the prefix, where more of its transaction may lie. A link's
+    /// marker spans its gap, in which the partition may start.
     fn keep_a_marker_for(
         &mut self,
         last: BatchView,
         arrival: Option<ArrivalTime>,
     ) -> Result<(), CleanError> {
-        let bytes = if last.is_marker() { last.bytes().into() } else { last.marker_in_its_place() };
-        let marker = BatchView::first_of(&bytes).expect("it is whole");
+        let may_stay = last.is_marker() && last.base_offset() >= self.seen;
+        let bytes = if may_stay { last.bytes().into() } else { last.marker_in_its_place() };
+        let marker = BatchView::first_of(&bytes).ok_or(CleanError::Damaged(self.seen))?;
         self.outcome.records_kept += 1;
-        self.writer.copy(marker, arrival);
+        self.writer.copy(&bytes, arrival)?;
         for_each_record(marker, |record| self.kept.add(marker, record))
     }
 
@@ -119,16 +119,19 @@ impl Filter {
 
         if !self.verdicts.contains(&true) {
             Ok(())
-        } else if !self.verdicts.contains(&false) && !batch.is_transactional() {
-            self.writer.copy(batch, arrival);
-            Ok(())
+        } else if !self.verdicts.contains(&false)
+            && !batch.is_transactional()
+            && batch.base_offset() >= self.seen
+        {
+            self.writer.copy(batch.bytes(), arrival)
         } else {
-            let mut verdicts = self.verdicts.iter();
+            let (mut verdicts, mut result) = (self.verdicts.iter(), Ok(()));
             for_each_record(batch, |record| {
-                if *verdicts.next().expect("each record has its verdict") {
-                    self.writer.rewrite(batch, record, arrival);
+                if verdicts.next() == Some(&true) && result.is_ok() {
+                    result = self.writer.rewrite(batch, record, arrival);
                 }
-            })
+            })?;
+            result
         }
     }
 

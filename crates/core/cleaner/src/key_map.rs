@@ -35,10 +35,10 @@ impl KeyMap {
         KeyDigest(low, high)
     }
 
+    /// In the order of their offsets.
     pub fn insert(&mut self, key: KeyDigest, offset: Offset) {
         let table = self.table_of(key);
         let earlier = self.tables[table].insert(key, offset);
-        assert!(earlier < Some(offset), "keys are noted in the order of their offsets");
         self.len += usize::from(earlier.is_none());
     }
 

@@ -10,8 +10,11 @@
 //! Invariant: a committed record is left out only for a later committed one with its key that the new
 //! prefix itself holds, or because it is a tombstone that has had its time in earlier prefixes. The new
 //! prefix ends before the first undecided transaction, has no aborted record, and has a marker only at its last offset.
+//!
+//! Nothing here panics. A round passes from broker to broker, so one partition would end them all in turn.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+#![cfg_attr(not(test), deny(clippy::expect_used, clippy::unwrap_used, clippy::panic))]
 
 mod check;
 mod clean_extent;

@@ -85,7 +85,7 @@ impl Tombstones {
         if marks.len() > Self::MOST_MARKS {
             // A dropped mark's tombstones wait for the next. The first is never dropped, so each gets its turn.
             let span = |&at: &usize| marks[at + 1].1.abs_diff(marks[at - 1].1);
-            marks.remove((1..marks.len() - 1).min_by_key(span).expect("there are more than two"));
+            (1..marks.len() - 1).min_by_key(span).map(|at| marks.remove(at));
         }
     }
 }

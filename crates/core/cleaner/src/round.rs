@@ -57,3 +57,7 @@ pub(crate) fn for_each_record(
 ) -> Result<(), CleanError> {
     batch.for_each_record(visit).map_err(|_| CleanError::Damaged(batch.base_offset()))
 }
+
+pub(crate) fn require(holds: bool, otherwise: &'static str) -> Result<(), CleanError> {
+    holds.then_some(()).ok_or(CleanError::NotCovered(otherwise))
+}

@@ -51,7 +51,8 @@ enum Role {
 
 impl Survey {
     pub fn new(round: Round) -> Self {
-        assert!(round.expired_below <= round.dirty_from, "only a prefix's tombstones expire");
+        // Only a prefix's tombstones expire.
+        let round = Round { expired_below: round.expired_below.min(round.dirty_from), ..round };
         let end = round.dirty_from.max(round.start);
         Self {
             round,
@@ -97,7 +98,7 @@ impl Survey {
         if !self.is_closed {
             self.waiting_extents.extend(batches.last().map(|it| it.end_offset()));
         }
-        self.settle();
+        self.settle()?;
         let is_done = (self.is_closed || self.seen >= self.round.limit) && self.waiting.is_empty();
         Ok(if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
@@ -113,13 +114,13 @@ impl Survey {
     }
 
     /// Decides their batches so far without those markers, which may be lost. All but the `aborted` count.
-    pub fn decide(&mut self, aborted: &BTreeSet<ProducerId>) {
+    pub fn decide(&mut self, aborted: &BTreeSet<ProducerId>) -> Result<(), CleanError> {
         for producer in std::mem::take(&mut self.undecided).into_keys() {
             let decision =
                 if aborted.contains(&producer) { Decision::Abort } else { Decision::Commit };
             self.decisions.insert((producer, self.seen), decision);
         }
-        self.settle();
+        self.settle()
     }
 
     pub fn finish(self) -> Filter {
@@ -164,7 +165,7 @@ impl Survey {
     }
 
     /// Moves `end` up to the first extent that has an undecided transaction.
-    fn settle(&mut self) {
+    fn settle(&mut self) -> Result<(), CleanError> {
         let first_undecided = self.undecided.values().min();
         let is_decided = |end: &mut Offset| first_undecided.is_none_or(|it| *end < *it);
         while let Some(end) = self.waiting_extents.pop_front_if(is_decided) {
@@ -176,7 +177,7 @@ impl Survey {
                 Role::Plain => Decision::Commit,
                 Role::InTransaction(producer) => {
                     let later = (producer, end)..=(producer, Offset(u64::MAX));
-                    *self.decisions.range(later).next().expect("its marker was read").1
+                    *self.decisions.range(later).next().ok_or(CleanError::Damaged(end))?.1
                 }
                 Role::Marker(producer) => {
                     self.decisions.remove(&(producer, end));
@@ -189,5 +190,6 @@ impl Survey {
                 Decision::Abort => self.aborted.push(end),
             }
         }
+        Ok(())
     }
 }

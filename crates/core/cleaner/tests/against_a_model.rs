@@ -126,6 +126,18 @@ impl Partition {
             .extend(records);
     }
 
+    /// As a link copies a record, or a gap that has none after it.
+    fn link(&mut self) {
+        let (gap, key) = (self.rng.random_range(0..20), "k".repeat(self.rng.random_range(0..40)));
+        let record = BatchBuilder::default().gap(gap);
+        let batch = match self.rng.random_bool(0.7) {
+            true => record.keyed_record(self.now, Some(key.as_bytes()), Some(b"v"), &[]).build(),
+            false => Batch::linked_gap(gap + 1).unwrap(),
+        };
+        let records = self.seal(&batch);
+        self.committed.extend(records.into_iter().filter(|_| !batch.view().is_marker()));
+    }
+
     fn decide(&mut self, producer: ProducerId) {
         let decision = *[Decision::Abort, Decision::Commit].choose(&mut self.rng).unwrap();
         let tag = MarkerTag::new(TransactionNumber(0), decision);
@@ -145,6 +157,7 @@ impl Partition {
                 0 => self.end = self.end + (1 << 32),
                 1 => self.start = self.end.min(self.start + self.rng.random_range(0..60)),
                 2..25 => self.decide(producer),
+                50..60 => self.link(),
                 25..50 => self.produce(Some(producer)),
                 _ => self.produce(None),
             }
@@ -351,4 +364,19 @@ fn a_last_tombstone_stays_until_a_later_record_exists_and_has_its_time_only_then
     assert_eq!(keys_after(Some((b"b", Some(b""))), 1000), b"ab");
     assert_eq!(keys_after(None, 39), b"ab");
     assert_eq!(keys_after(None, 1), b"b");
+}
+
+#[test]
+fn a_linked_batch_or_gap_is_compacted_though_the_partition_starts_in_its_gap() {
+    let record = BatchBuilder::default().gap(50).record(Timestamp(1 << 40), b"v").build();
+    for batch in [record, Batch::linked_gap(51).unwrap()] {
+        for start in [0, 1, 50] {
+            let mut partition = Partition::new(4);
+            let records = partition.seal(&batch);
+            partition.committed.extend(records.into_iter().filter(|_| !batch.view().is_marker()));
+            partition.start = Offset(start);
+            partition.compact(Duration::ZERO, 1 << 20);
+            assert_eq!(partition.prefix_end, Offset(51));
+        }
+    }
 }

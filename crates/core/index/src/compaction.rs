@@ -21,21 +21,22 @@ impl PrefixName {
         draft
     }
 
-    /// The index object over one prefix's data objects, and the table that points into it.
-    pub fn index(self, objects: Vec<ObjectRef>, extents: Vec<Extent>) -> (Closed, Table) {
+    /// The index object over one prefix's data objects, and the table that points into it. `None` unless those
+    /// make a [`Table`].
+    pub fn index(self, objects: Vec<ObjectRef>, extents: Vec<Extent>) -> Option<(Closed, Table)> {
         let mut draft = self.draft(Kind::CompactedIndex);
         let pointers = Vec::from_iter(extents.chunks(EXTENTS_PER_PAGE).map(|page| {
             let stored = StoredPage { extents: page.to_vec(), is_apart: false };
             let place = draft.push([encode_versioned(draft.format, &stored)]);
             point_at(page, draft.key, place)
         }));
-        let below = Table::new(objects, extents).expect("each extent came with its object");
+        let below = Table::new(objects, extents)?;
         let child = |(object, extents): (_, Vec<_>)| Child { object, witness: extents[0] };
         let children = below.by_object().into_iter().map(child).collect();
         let pages = pointers.iter().map(|pointer| pointer.place).collect();
         let closed = draft.close(Parts::Index(IndexContents { children, pages }));
-        let table = Table::new(vec![closed.object], pointers).expect("they point into it");
-        (closed, table)
+        let table = Table::new(vec![closed.object], pointers)?;
+        Some((closed, table))
     }
 }
 

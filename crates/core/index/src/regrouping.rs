@@ -131,8 +131,8 @@ impl TopicObject {
         };
         let extents = self.sources.iter().map(copy).collect::<Result<_, _>>()?;
         let closed = draft.close(Parts::Data(extents));
-        assert_eq!(closed.object, self.object, "it is as it was planned");
-        Ok(closed)
+        let is_as_planned = closed.object == self.object;
+        is_as_planned.then_some(closed).ok_or(ReadFailure::malformed(self.object.key))
     }
 }
 

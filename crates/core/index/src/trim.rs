@@ -22,7 +22,6 @@ impl Extent {
         object: &Bytes,
         draft: &mut Draft,
     ) -> Result<Self, ReadFailure> {
-        assert!(self.straddles(start), "some records go, and some stay");
         let malformed = || ReadFailure::malformed(self.object);
         let mut kept = Vec::new();
         for batch in batches(&self.batches_in(object, 0)?).filter(|it| it.end_offset() > start) {
@@ -31,7 +30,9 @@ impl Extent {
                 count => kept.extend(batch.without_first(count as u32).ok_or_else(malformed)?),
             }
         }
-        let first = BatchView::first_of(&kept).filter(|it| it.base_offset() == start);
+        let follow = |end, it: BatchView| (it.base_offset() == end).then(|| it.end_offset());
+        let is_dense = batches(&kept).try_fold(start, follow) == Some(self.end);
+        let first = BatchView::first_of(&kept).filter(|_| is_dense);
         let first = first.ok_or_else(malformed)?;
         let (first_timestamp, bytes) = (first.first_timestamp(), kept.len() as u64);
         let times = batches(&kept).map(BatchView::max_timestamp);

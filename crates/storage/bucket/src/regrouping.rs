@@ -194,8 +194,7 @@ pub async fn make_objects(
         stream::iter(reads).buffer_unordered(GETS_AT_ONCE).try_collect().await?;
     let read = |key, place: Place| {
         let run = runs.range(..=(key, place.range().start)).next_back();
-        let (&(_, start), bytes) = run.expect("every part was read");
-        place.slice(bytes, start)
+        run.map_or_else(Bytes::new, |(&(_, start), bytes)| place.slice(bytes, start))
     };
     Ok((objects.iter().map(|it| it.make(read)).collect::<Result<_, _>>()?, runs.len()))
 }

@@ -101,7 +101,8 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
     (packed[0].len() + packed[1].len() < size).then_some(packed)
 }
 
-/// Like `pack`, for whole batches from `base` on that may have gaps between and within them.
+/// Like `pack`, for batches from `base` on that may have gaps between and within them. `None` too if they are
+/// not whole and in order.
 pub fn pack_sparse(plain: &[u8], base: Offset) -> Option<Vec<u8>> {
     if plain.len() > LARGEST {
         return None;
@@ -109,13 +110,18 @@ pub fn pack_sparse(plain: &[u8], base: Offset) -> Option<Vec<u8>> {
     let (mut table, mut records, mut end) =
         (TableWriter::default(), Vec::with_capacity(plain.len()), base);
     for batch in batches(plain) {
+        if batch.base_offset() < end {
+            return None;
+        }
         let stripped = batch.strip();
         table.push(&stripped.header, batch.leader_epoch());
         table.push_gaps(batch, end);
         records.extend_from_slice(stripped.records);
         end = batch.end_offset();
     }
-    assert_eq!(table.batch_bytes, plain.len(), "an extent holds whole batches");
+    if table.batch_bytes != plain.len() {
+        return None;
+    }
     let packed = table.finish(records, true).concat();
     debug_assert!(unpack(&packed, base, plain.len()).as_deref() == Ok(plain));
     (packed.len() < plain.len()).then_some(packed)

@@ -12,6 +12,8 @@ pub struct BatchBuilder {
     attributes: u16,
     times: Vec<Timestamp>,
     records: Vec<u8>,
+    /// The offsets so far that have no record.
+    gaps: u32,
 }
 
 impl BatchBuilder {
@@ -25,6 +27,11 @@ impl BatchBuilder {
 
     pub fn transactional(self) -> Self {
         Self { attributes: attribute::TRANSACTIONAL, ..self }
+    }
+
+    /// Leaves so many offsets empty before the next record, as only a link may.
+    pub fn gap(self, offsets: u32) -> Self {
+        Self { gaps: self.gaps + offsets, ..self }
     }
 
     /// Adds a record with no key and no headers.
@@ -44,7 +51,7 @@ impl BatchBuilder {
             record.extend(field.unwrap_or_default());
         };
         let time_delta = time.0 - self.times.first().unwrap_or(&time).0;
-        let (no_attributes, offset_delta) = (0, self.times.len() as i64);
+        let (no_attributes, offset_delta) = (0, self.times.len() as i64 + i64::from(self.gaps));
         let mut record = vec![no_attributes];
         put_signed(&mut record, time_delta);
         put_signed(&mut record, offset_delta);
@@ -74,7 +81,7 @@ impl BatchBuilder {
         let size = batch.len();
         put_framing(&mut batch, size);
         put(&mut batch, at::ATTRIBUTES, (self.compression as u16 | self.attributes).to_be_bytes());
-        put(&mut batch, at::LAST_OFFSET_DELTA, (count - 1).to_be_bytes());
+        put(&mut batch, at::LAST_OFFSET_DELTA, (count + self.gaps - 1).to_be_bytes());
         put(&mut batch, at::BASE_TIMESTAMP, self.times[0].0.to_be_bytes());
         put(&mut batch, at::MAX_TIMESTAMP, newest.0.to_be_bytes());
         put(&mut batch, at::PRODUCER_ID, producer.to_be_bytes());

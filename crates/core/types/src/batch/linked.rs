@@ -4,7 +4,7 @@
 //!
 //! Invariant: a linked batch has a record at its last offset, so a fetch at any offset within it gets one.
 
-use crate::batch::{at, put, renew_checksum};
+use crate::batch::{at, attribute, put, renew_checksum};
 use crate::{BadBatch, Batch, BatchRules, BatchView, Decision, Offset, Timestamp, varint};
 
 /// A link says this in place of a leader epoch, which no producer's batch has any use for.
@@ -72,6 +72,20 @@ impl Batch {
         renew_checksum(&mut bytes);
         Self::validate(bytes.into(), BatchRules::LINKED, Timestamp(1))
     }
+
+    /// Likewise, for so many offsets that have no record.
+    pub fn linked_gap(offsets: u32) -> Result<Self, BadBatch> {
+        let key = [0, 0, 0, Decision::Commit as u8];
+        let gap = crate::BatchBuilder::default().gap(offsets - 1);
+        let mut bytes = gap
+            .keyed_record(Timestamp::UNSET, Some(&key), Some(&[0; 6]), &[])
+            .build()
+            .bytes
+            .to_vec();
+        put(&mut bytes, at::ATTRIBUTES, attribute::CONTROL.to_be_bytes());
+        renew_checksum(&mut bytes);
+        Self::validate(bytes.into(), BatchRules::LINKED, Timestamp(1))
+    }
 }
 
 #[cfg(test)]
@@ -80,7 +94,6 @@ mod tests {
 
     use super::*;
     use crate::LeaderEpoch;
-    use crate::batch::attribute;
 
     fn offsets(batch: &[u8]) -> Vec<u64> {
         let mut found = Vec::new();

@@ -58,8 +58,8 @@ impl SparseBatch {
             time: (!has_own_time).then_some(time),
         };
         let belongs = self.head.as_ref().is_some_and(|head| {
-            assert!(record.offset > head.last, "records come in order");
-            head.shared == shared
+            record.offset > head.last
+                && head.shared == shared
                 && self.records.len() + record.body.len() <= LARGEST
                 && i32::try_from(record.offset.0 - head.base.0 + 1).is_ok()
                 && record.written_time.0.checked_sub(head.base_time.0).is_some()

@@ -13,6 +13,8 @@ use weir_index::ReadFailure;
 use weir_shard::Shard;
 use weir_types::{Offset, PartitionId};
 
+use super::context::Trouble;
+
 /// For a survey that has read up to `at`. Says whether it may go on.
 pub(super) async fn pass_any_hole(
     bucket: &dyn Bucket,
@@ -20,7 +22,7 @@ pub(super) async fn pass_any_hole(
     partition: PartitionId,
     at: Offset,
     survey: &mut Survey,
-) -> Result<bool, ReadFailure> {
+) -> Result<bool, Trouble> {
     if survey.undecided().next().is_none() || catalog.past_holes(partition, at) == at {
         return Ok(true);
     }
@@ -32,7 +34,7 @@ pub(super) async fn pass_any_hole(
     let all_are_aborted = survey.undecided().all(|it| aborted.contains(&it));
     let have_ended = all_are_aborted || is_stable(bucket, catalog, partition, at).await?;
     if have_ended {
-        survey.decide(&aborted);
+        survey.decide(&aborted)?;
     }
     Ok(have_ended)
 }

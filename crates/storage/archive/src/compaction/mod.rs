@@ -207,7 +207,7 @@ impl Compactor<'_> {
 
     fn take(&self, lane: Lane) -> Option<Job> {
         let queue = &mut *self.queue();
-        queue.waiting[lane as usize].pop().inspect(|&job| assert!(queue.running.insert(job)))
+        queue.waiting[lane as usize].pop().filter(|&job| queue.running.insert(job))
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {

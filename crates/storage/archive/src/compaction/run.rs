@@ -25,7 +25,7 @@ use super::context::{Context, Trouble};
 use super::holes::pass_any_hole;
 use super::job::Job;
 use super::reader::{Reader, check_follows};
-use super::writer::Writer;
+use super::writer::{MALFORMED, Writer};
 use crate::maintenance::find;
 
 /// The first extents of a survey are kept for the filter, in up to this share of the job's memory.
@@ -214,7 +214,7 @@ impl<'a> Run<'a> {
         let tombstones = self.context.stopwatches().tombstones(catalog, old.partition);
         let expired = policy.map(|it| tombstones.expired_below(&it));
         Round {
-            start: catalog.start(old.partition).expect("it is of the job").min(sealed_end),
+            start: catalog.start(old.partition).unwrap_or_default().min(sealed_end),
             dirty_from: old.end,
             limit: policy.map_or(old.end, |_| sealed_end),
             expired_below: expired.unwrap_or_default(),
@@ -312,7 +312,7 @@ impl<'a> Run<'a> {
                     shared.objects().to_vec(),
                     shared.extents_of(prefix.partition).collect(),
                 );
-                prefix.table = own.expect("it is part of a table");
+                prefix.table = own.ok_or(MALFORMED)?;
                 prefix.neighbours = shared.extents().count() as u32 - 1;
             }
         }
@@ -333,7 +333,7 @@ impl<'a> Run<'a> {
         prefix: Prefix,
         mut check: Check,
     ) -> Result<(Prefix, Outcome), Trouble> {
-        let offsets = self.catalog.start(prefix.partition).expect("it is of the job")..prefix.end;
+        let offsets = self.catalog.start(prefix.partition).unwrap_or_default()..prefix.end;
         let mut reader =
             Reader::new(self.context, (self.catalog, history), prefix.partition, offsets);
         while let Some((_, batches)) = reader.next().await? {

@@ -16,9 +16,10 @@ use weir_index::{
 };
 use weir_types::PartitionId;
 
-use super::context::Context;
+use super::context::{Context, Trouble};
 
 const PUTS_WHILE_CLEANING: usize = 2;
+pub(super) const MALFORMED: &str = "its new extents make no index, so they were discarded";
 
 /// The objects of one name.
 pub(super) struct Writer<'a> {
@@ -82,24 +83,26 @@ impl<'a> Writer<'a> {
     }
 
     /// For one partition's extents. It points into an index object if they are several.
-    pub async fn finish_one(mut self, uploaded: &mut Vec<ObjectKey>) -> Result<Table, BucketError> {
+    pub async fn finish_one(mut self, uploaded: &mut Vec<ObjectKey>) -> Result<Table, Trouble> {
         if self.extents.len() <= 1 {
             return self.finish(uploaded).await;
         }
         self.close_open();
         uploaded.extend(self.closed.iter().map(|it| it.key));
-        let (index, table) =
-            self.name.index(std::mem::take(&mut self.closed), std::mem::take(&mut self.extents));
+        let (objects, extents) =
+            (std::mem::take(&mut self.closed), std::mem::take(&mut self.extents));
+        let (index, table) = self.name.index(objects, extents).ok_or(MALFORMED)?;
         uploaded.push(index.object.key);
         self.puts.push(put(self.context, index).boxed());
-        self.wait_for_all_but(0).await.map(|()| table)
+        self.wait_for_all_but(0).await?;
+        Ok(table)
     }
 
-    pub async fn finish(mut self, uploaded: &mut Vec<ObjectKey>) -> Result<Table, BucketError> {
+    pub async fn finish(mut self, uploaded: &mut Vec<ObjectKey>) -> Result<Table, Trouble> {
         self.close_open();
         uploaded.extend(self.closed.iter().map(|it| it.key));
         self.wait_for_all_but(0).await?;
-        Ok(Table::new(self.closed, self.extents).expect("each extent is in one of its objects"))
+        Ok(Table::new(self.closed, self.extents).ok_or(MALFORMED)?)
     }
 
     fn close_open(&mut self) {

@@ -178,8 +178,15 @@ impl Maintenance<'_> {
         if batches.iter().all(Vec::is_empty) {
             return Ok(());
         }
-        let is_own = |key: &ObjectKey| key.range.cluster == archived.cluster();
-        assert!(batches.iter().flatten().all(is_own), "I8: a cluster deletes only its own objects");
+        // I8: a cluster deletes only its own objects.
+        if let Some(key) =
+            batches.iter().flatten().find(|it| it.range.cluster != archived.cluster())
+        {
+            return Err(format!(
+                "{key} is another cluster's, so nothing was deleted; run `weir verify`"
+            )
+            .into());
+        }
         self.check_standing().await?;
         let per_second = self.config.deletes_per_second.max(1);
         // A request holds no more than a second's worth.

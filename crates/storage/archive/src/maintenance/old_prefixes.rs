@@ -58,7 +58,7 @@ async fn search(
         let Some(horizon) = maintenance.horizon(&archived) else { break };
         let mut doomed = Vec::new();
         for key in listed.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
-            let name = key.prefix_name().expect("it is in their directory");
+            let Some(name) = key.prefix_name() else { continue };
             if archived.may_record_prefix(name) {
                 pending.insert(name, earlier.get(&name).copied().unwrap_or_else(Instant::now));
             } else if !archived.may_need_prefix(name) && !horizon.may_need_prefix(name) {
