@@ -153,6 +153,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
 - [Choosing and rewriting the records that compaction keeps](cleaning-records.md). The key map, transactions, and why the last record stays.
 - [What testing with stock clients found](stock-clients.md).
+- [One rule for requests that their client has given up](late-requests.md). A byte that is sent ahead shows that the client is still there.
 
 ## Running it
 

@@ -624,3 +624,4 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Bringing clients back from a silent machine](a-silent-machine.md).
 - [A link copied past a tombstone that had expired](a-tombstone-that-a-link-missed.md).
 - [Two brokers took one producer's batches](two-brokers-took-one-producers-batches.md).
+- [A request that its client had given up undid what came later](a-request-that-was-given-up.md).

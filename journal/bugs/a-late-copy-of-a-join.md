@@ -11,3 +11,5 @@ The member whose late copy it was is fenced at its next heartbeat, drops everyth
 **Test.** `a_late_copy_of_a_join_frees_nothing_that_its_member_still_reads`.
 
 **Cost.** After a real second join those partitions are free one heartbeat later, which is 100 ms. A late copy of a *leave* still puts its member out, like a session that ends, since it bears no epoch.
+
+**Later.** A copy that changes nothing [no longer fences its member](a-request-that-was-given-up.md), and a copy whose client has gone does nothing.

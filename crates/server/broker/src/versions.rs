@@ -99,7 +99,15 @@ impl Kernel for ClientSocket {
 
     fn has_read_all(&self) -> Option<bool> {
         let is_orderly = sockets::has_ended_in_order(self.socket)?;
-        Some(is_orderly && sockets::unacknowledged_bytes(self.socket) == 0)
+        Some(is_orderly && self.has_acknowledged_all())
+    }
+
+    fn has_acknowledged_all(&self) -> bool {
+        sockets::unacknowledged_bytes(self.socket) == 0
+    }
+
+    fn retransmissions(&self) -> u32 {
+        sockets::retransmissions(self.socket)
     }
 }
 

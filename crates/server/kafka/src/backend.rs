@@ -44,7 +44,19 @@ pub trait Kernel: Send {
     fn has_hung_up(&self) -> bool;
 
     /// Whether the client has closed it in order, and acknowledged all. `None` while it is open.
-    fn has_read_all(&self) -> Option<bool>;
+    fn has_read_all(&self) -> Option<bool> {
+        self.has_hung_up().then(|| self.has_acknowledged_all())
+    }
+
+    /// Whether the client's kernel has acknowledged every byte that was written.
+    fn has_acknowledged_all(&self) -> bool {
+        true
+    }
+
+    /// How many segments have had to be sent again.
+    fn retransmissions(&self) -> u32 {
+        0
+    }
 }
 
 /// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.

@@ -29,6 +29,12 @@ pub enum Closed {
     SearchUnfinished,
     #[error("its transactional producer has gone on to a newer connection")]
     Replaced,
+    #[error("the client has given up a request that would change something, or may have")]
+    GivenUp,
+    #[error(
+        "a transaction's ending may be from before its coordinator changed, so it must come again"
+    )]
+    EndingMayBeLate,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
     #[error("another broker has gone silent, and closing makes the client ask who leads now")]
@@ -96,7 +102,7 @@ impl Closed {
     /// For a metric's label.
     pub fn reason(&self) -> &'static str {
         match self {
-            Self::Io(_) => "socket",
+            Self::Io(_) | Self::GivenUp => "socket",
             Self::Tls(_) | Self::BadCertificate(_) => "tls",
             Self::WrongPassword { .. } => "wrong_password",
             Self::BadToken(_) => "bad_token",
@@ -117,6 +123,7 @@ impl Closed {
             | Self::OffsetsOverdue
             | Self::SearchUnfinished
             | Self::Replaced
+            | Self::EndingMayBeLate
             | Self::CutOff
             | Self::LeaderWentSilent
             | Self::Behind => "sent_elsewhere",

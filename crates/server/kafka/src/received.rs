@@ -3,7 +3,8 @@
 //! A client that gets no answer has its change made elsewhere, and may then undo it. So a request that
 //! has had to wait is judged by the catalog as it was when the request came, and not as it is now.
 //!
-//! These rules keep such a request from taking effect late:
+//! If its client has hung up, it does nothing (`connection/liveness`). A client or a proxy may stay connected, though.
+//! These rules keep its request from taking effect late:
 //!
 //! 1. It is dated with the version of the catalog that its broker had when it arrived (`dating`).
 //! 2. Its command carries that version, and the catalog rejects it if its *subject* has changed since. That is a
@@ -21,7 +22,7 @@ use tokio::time::Instant;
 use weir_types::CatalogVersion;
 
 /// No stock client gives up on a request so soon, unless it is told to.
-const PROMPT_WITHIN: Duration = Duration::from_secs(1);
+pub(crate) const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 /// A thread that runs finds a request sooner than this.
 const READ_WITHIN: Duration = Duration::from_millis(20);
 

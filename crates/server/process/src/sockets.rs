@@ -57,6 +57,17 @@ pub fn sending(_socket: RawFd) -> Option<Sending> {
     None
 }
 
+/// How many segments it has had to send again.
+#[cfg(target_os = "linux")]
+pub fn retransmissions(socket: RawFd) -> u32 {
+    tcp_info(socket).map_or(0, |it| it.tcpi_total_retrans)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn retransmissions(_socket: RawFd) -> u32 {
+    0
+}
+
 /// False if the other end has reset it, and `None` if that has not ended it.
 #[cfg(target_os = "linux")]
 pub fn has_ended_in_order(socket: RawFd) -> Option<bool> {

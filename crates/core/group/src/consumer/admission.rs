@@ -52,6 +52,10 @@ impl ConsumerGroup {
         // This may be a late copy of its first request, and the member may still read all that it had.
         if let Some(old) = self.members.get(join.member.as_str()).filter(|it| !it.saved.is_away) {
             consumer.revoking = old.saved.owned().minus(&consumer.assigned);
+            // If the copy changes nothing, the member carries on as if it had missed an answer.
+            if consumer.revoking.is_empty() && consumer.subscription == old.saved.subscription {
+                consumer.previous_epoch = old.saved.epoch;
+            }
         }
         let replaces = former.filter(|former| **former != *join.member);
         Ok(Step { replaces, is_new: true, tells_assignment: true, ..Step::to(consumer) })

@@ -51,6 +51,18 @@ fn a_partition_moves_only_once_the_log_says_that_its_owner_gave_it_up() {
 }
 
 #[test]
+fn a_late_copy_of_a_join_does_not_fence_its_member() {
+    let mut stage = with_scans(4);
+    let mut ann = Client::new("ann", &["scans"]);
+    converge(&mut stage, [&mut ann]);
+    Client::new("ann", &["scans"]).ask(&mut stage).unwrap();
+    for _ in 0..2 {
+        ann.ask(&mut stage).unwrap();
+        assert_eq!(ann.told.count(), 4);
+    }
+}
+
+#[test]
 fn a_late_copy_of_a_join_frees_nothing_that_its_member_still_reads() {
     // The copy may also be from before the member changed its subscription.
     for topic in ["scans", "vans"] {

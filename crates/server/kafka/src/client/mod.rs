@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::{Offset, PartitionId, ShardId, UserKey, Via, prefetch_whole};
+use weir_types::{Offset, PartitionId, ShardId, Term, UserKey, Via, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
 use crate::client::answered::Answered;
@@ -74,6 +74,8 @@ pub struct ProducerState {
     pub acknowledged: Acknowledged,
     pub behind_refusals: BehindRefusals,
     pub last_heard: LastHeard,
+    /// The term in which this broker last served it as a transaction's coordinator.
+    pub coordinated_in: Cell<Option<(ShardId, Term)>>,
 }
 
 #[derive(Default)]

@@ -14,6 +14,7 @@ use weir_access::Principal;
 
 use super::Connection;
 use super::inbox::Inbox;
+use super::liveness::Liveness;
 use crate::accounts::Direction;
 use crate::api::Api;
 use crate::client::Client;
@@ -27,6 +28,7 @@ pub struct Arrival<S> {
     pub stream: S,
     client: Box<Client>,
     inbox: Inbox,
+    liveness: Liveness,
     /// `None` until a request has shown it.
     role: Option<Role>,
     goes_apart: bool,
@@ -88,6 +90,26 @@ impl Api {
         )
     }
 
+    /// It must do nothing once its client has gone. A batch has its sequence instead, and a classic
+    /// heartbeat only renews a session.
+    pub(super) fn needs_a_live_client(self) -> bool {
+        use Api::*;
+        self.changes_something()
+            || matches!(
+                self,
+                OffsetCommit
+                    | JoinGroup
+                    | SyncGroup
+                    | LeaveGroup
+                    | ConsumerGroupHeartbeat
+                    | InitProducerId
+                    | AddPartitionsToTxn
+                    | AddOffsetsToTxn
+                    | TxnOffsetCommit
+                    | EndTxn
+            )
+    }
+
     /// A connection that sends this has come to consume.
     pub(crate) fn marks_a_consumer(self) -> bool {
         use Api::*;
@@ -116,8 +138,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         last_heard: LastHeard,
     ) -> Self {
         let mut client = Box::new(Client::new(connection, peer, listener, pass, profile));
+        let mut liveness = Liveness::default();
+        // Its login has been answered.
+        if client.pass.as_ref().is_some_and(|it| !it.is_anonymous()) {
+            liveness.note_written(last_heard.at().into_std());
+        }
         client.producer.last_heard = last_heard;
-        Self { stream, client, inbox: Inbox::default(), role: None, goes_apart: false }
+        Self { stream, client, inbox: Inbox::default(), liveness, role: None, goes_apart: false }
     }
 
     pub fn id(&self) -> ConnectionId {
@@ -159,14 +186,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         wire: Rc<Wire<B>>,
         belongs_here: &dyn Fn(ThreadWish) -> bool,
     ) -> Result<Option<Self>, Closed> {
-        let Self { stream, client, inbox, role, .. } = self;
-        let mut connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
+        let Self { stream, client, inbox, liveness, role, .. } = self;
+        let mut connection =
+            Connection::new(&wire, &client, stream, inbox, liveness, role, belongs_here);
         if !connection.run().await? {
             return Ok(None);
         }
-        let (stream, inbox, role) = connection.leave();
+        let (stream, inbox, liveness, role) = connection.leave();
         let goes_apart = goes_apart(&wire, &client, role);
-        Ok(Some(Self { stream, client, inbox, role, goes_apart }))
+        Ok(Some(Self { stream, client, inbox, liveness, role, goes_apart }))
     }
 }
 

@@ -14,6 +14,7 @@ mod backlog;
 mod flow;
 mod heavy_turns;
 mod inbox;
+mod liveness;
 mod machine;
 mod memory;
 mod old_rules;
@@ -53,6 +54,7 @@ use crate::transactions::newest_connections::Purpose;
 use crate::{Backend, Closed, Kernel, Wire};
 use backlog::Backlog;
 use inbox::Inbox;
+use liveness::Liveness;
 use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
 use response_queue::ResponseQueue;
@@ -89,6 +91,7 @@ struct Connection<'a, B: Backend, S> {
     /// It keeps each request with when that reached the socket.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
+    liveness: Liveness,
     belongs_here: &'a dyn Fn(ThreadWish) -> bool,
     stranded: Stranded,
     silent_leaders: SilentLeaders,
@@ -119,6 +122,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         client: &'a Client,
         stream: S,
         inbox: Inbox,
+        liveness: Liveness,
         role: Option<Role>,
         belongs_here: &'a dyn Fn(ThreadWish) -> bool,
     ) -> Self {
@@ -139,6 +143,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             wants_acks: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
             response_queue: ResponseQueue::default(),
+            liveness,
             belongs_here,
             stranded: Stranded::default(),
             silent_leaders: SilentLeaders::default(),
@@ -206,8 +211,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     /// What another thread needs.
-    fn leave(self) -> (S, Inbox, Option<Role>) {
-        (self.stream, self.inbox, self.machine.role())
+    fn leave(self) -> (S, Inbox, Liveness, Option<Role>) {
+        (self.stream, self.inbox, self.liveness, self.machine.role())
     }
 
     /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
@@ -279,7 +284,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 busy |= self.answer(cx, &turn_is_over)?;
             }
             self.response_queue.release(cx, &self.wire.backend);
-            busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
+            if self.response_queue.send(cx, Pin::new(&mut self.stream))? {
+                self.liveness.note_written(began);
+                busy = true;
+            }
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
                 Some(Ending::Close) => {
@@ -499,6 +507,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             .machine
             .next_to_answer(self.response_queue.is_held(), || self.share.account.has_room())
         {
+            if api.needs_a_live_client()
+                && let Some(kernel) = self.client.dating.kernel.as_deref()
+                && self.liveness.poll(cx, kernel, &mut self.response_queue)?.is_pending()
+            {
+                break;
+            }
             self.tables_may_have_changed |=
                 !matches!(request, Queued::Produce(it) if !it.is_remembered());
             let answered = match request {
@@ -532,6 +546,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                     self.machine.close_when_answered();
                 }
             }
+            self.liveness.note_answered();
             self.machine.answered(self.response_queue.bytes());
             let may_precede_a_change =
                 api.changes_something() || matches!(api, Api::ApiVersions | Api::Metadata);

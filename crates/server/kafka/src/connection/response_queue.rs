@@ -50,6 +50,16 @@ pub struct ResponseQueue {
     holds: VecDeque<Hold>,
     hold_bytes: usize,
     next_look: Option<Pin<Box<Sleep>>>,
+    ahead: Ahead,
+}
+
+/// The first byte of the next response to leave, which `liveness` may want sent before the rest is known.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Ahead {
+    #[default]
+    No,
+    Wanted,
+    Sent,
 }
 
 /// Nothing leaves from this `position` on, until the bucket has what the response there confirms.
@@ -80,11 +90,6 @@ impl ResponseQueue {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.piece_bytes + self.open.len() + self.hold_bytes
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.bytes() == 0
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -160,6 +165,31 @@ impl ResponseQueue {
         self.holds.front().map_or(self.bytes(), |it| (it.position - self.position) as usize)
     }
 
+    /// Whether the kernel has all that is free to leave.
+    pub fn has_sent_all_that_may_leave(&self) -> bool {
+        self.bytes_free_to_leave() == 0 && self.ahead != Ahead::Wanted && !self.unflushed
+    }
+
+    /// False if that byte has gone already.
+    pub fn send_a_byte_ahead(&mut self) -> bool {
+        assert!(self.has_sent_all_that_may_leave(), "the stream is between two responses");
+        let is_new = self.ahead == Ahead::No;
+        if is_new {
+            self.ahead = Ahead::Wanted;
+        }
+        is_new
+    }
+
+    fn skip_the_byte_ahead(&mut self) -> io::Result<()> {
+        self.close_open();
+        if self.pieces[0][0] != 0 {
+            return Err(io::Error::other("a response of over 16 MiB cannot follow a probe"));
+        }
+        self.forget(1);
+        self.ahead = Ahead::No;
+        Ok(())
+    }
+
     /// Writes once. True if the stream took anything.
     pub fn send(
         &mut self,
@@ -167,17 +197,23 @@ impl ResponseQueue {
         mut stream: Pin<&mut impl AsyncWrite>,
     ) -> io::Result<bool> {
         let mut sent = false;
-        if self.bytes_free_to_leave() > 0
+        if self.ahead == Ahead::Sent && self.bytes_free_to_leave() > 0 {
+            self.skip_the_byte_ahead()?;
+        }
+        if (self.ahead == Ahead::Wanted || self.bytes_free_to_leave() > 0)
             && let Poll::Ready(count) = self.write(cx, stream.as_mut())?
         {
             if count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
-            self.forget(count);
+            match self.ahead {
+                Ahead::Wanted => self.ahead = Ahead::Sent,
+                _ => self.forget(count),
+            }
             sent = true;
             self.unflushed = true;
         }
-        if self.unflushed && self.is_empty() {
+        if self.unflushed && self.bytes_free_to_leave() == 0 {
             self.unflushed = stream.poll_flush(cx)?.is_pending();
         }
         if self.pieces.is_empty() {
@@ -205,7 +241,9 @@ impl ResponseQueue {
         cx: &mut Context,
         stream: Pin<&mut impl AsyncWrite>,
     ) -> Poll<io::Result<usize>> {
-        if self.pieces.is_empty() {
+        if self.ahead == Ahead::Wanted {
+            return stream.poll_write(cx, &[0]);
+        } else if self.pieces.is_empty() {
             return stream.poll_write(cx, &self.open);
         }
         self.close_open();

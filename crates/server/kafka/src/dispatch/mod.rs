@@ -62,16 +62,17 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
 
         Api::AddPartitionsToTxn => {
             run_for_a_transactor(call, transactions::producer::add_partitions, |it| {
-                (it.v3_and_below_producer_id.0, it.v3_and_below_producer_epoch)
+                let id = &it.v3_and_below_transactional_id;
+                (id, it.v3_and_below_producer_id.0, it.v3_and_below_producer_epoch)
             })
         }
         Api::AddOffsetsToTxn => {
             run_for_a_transactor(call, transactions::producer::add_offsets, |it| {
-                (it.producer_id.0, it.producer_epoch)
+                (&it.transactional_id, it.producer_id.0, it.producer_epoch)
             })
         }
         Api::EndTxn => run_for_a_transactor(call, transactions::producer::end, |it| {
-            (it.producer_id.0, it.producer_epoch)
+            (&it.transactional_id, it.producer_id.0, it.producer_epoch)
         }),
         Api::TxnOffsetCommit => transactions::offsets::commit(call).boxed_local(),
         Api::DescribeProducers => run(call, transactions::describe::producers),
@@ -137,16 +138,17 @@ fn run_and_archive<'a, B: Backend, Asked: Decodable, Answered: Confirmation + 'a
     .boxed_local()
 }
 
-/// For a request to a transaction's coordinator. `sender` finds its producer id and epoch.
+/// For a request to a transaction's coordinator. `sender` finds its transactional id, producer id and epoch.
 fn run_for_a_transactor<'a, B: Backend, Asked: Decodable + 'a, Answered: Encodable>(
     call: &'a Call<'a, B>,
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
-    sender: fn(&Asked) -> (i64, i16),
+    sender: fn(&Asked) -> (&str, i64, i16),
 ) -> Running<'a> {
     async move {
         let request = call.decode().await?;
-        let (producer, epoch) = sender(&request);
+        let (id, producer, epoch) = sender(&request);
         newest_connections::admit(call, Purpose::Coordinator, producer, epoch)?;
+        newest_connections::admit_across_terms(call, id)?;
         call.encode(&answer(call, request).await, call.version())
     }
     .boxed_local()

@@ -58,6 +58,11 @@ impl ClientProfile {
         }
     }
 
+    /// KafkaJS fails its transaction if the connection ends. So it leaves no copy of an ending behind either.
+    pub fn repeats_an_ending(self, version: i16) -> bool {
+        self.0 != Library::Unnamed || version > 1
+    }
+
     /// Its producer id and its batches must show that too: see `pipelining`.
     pub fn may_reuse_sequences(self) -> bool {
         self.0 == Library::Unnamed

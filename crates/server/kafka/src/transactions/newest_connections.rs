@@ -5,6 +5,10 @@
 //!
 //! Invariant: once a producer has used a connection for some purpose, no older one is served for that purpose.
 //! The older one is closed, so a client that does still wait there asks again.
+//!
+//! The newer connection may have been to another broker, while that was the coordinator. So a connection that has
+//! served an earlier term is closed likewise if it brings an ending. That matters behind a proxy, which can hide
+//! that the client has gone (`connection/liveness`).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -12,8 +16,9 @@ use std::sync::{Arc, Mutex};
 use weir_types::{ProducerEpoch, TransactionProtocol};
 
 use super::{instance, protocol};
+use crate::api::Api;
 use crate::call::Call;
-use crate::{Closed, ConnectionId};
+use crate::{Backend, Closed, ConnectionId};
 
 /// A producer is remembered until at least so many others have been noted (I5).
 const MOST_RECENT: usize = 1 << 16;
@@ -67,4 +72,19 @@ pub(crate) fn admit<B>(
         return Ok(());
     };
     call.wire.config.newest_connections.admit(of, purpose, call.client.connection)
+}
+
+/// For a request to the coordinator of this transactional id.
+pub(crate) fn admit_across_terms<B: Backend>(call: &Call<B>, id: &str) -> Result<(), Closed> {
+    let view = call.view();
+    let Some(shard) = view.catalog.shard_of_group(id) else { return Ok(()) };
+    let Some(leader) = view.leader(shard).filter(|it| it.broker == call.wire.config.me) else {
+        return Ok(());
+    };
+    let last = call.client.producer.coordinated_in.replace(Some((shard, leader.term)));
+    let may_be_late = last.is_some_and(|(of, term)| of == shard && term < leader.term)
+        && call.frame.api == Api::EndTxn
+        && protocol(Api::EndTxn, call.version()) == TransactionProtocol::Classic
+        && call.client.profile.get().repeats_an_ending(call.version());
+    if may_be_late { Err(Closed::EndingMayBeLate) } else { Ok(()) }
 }

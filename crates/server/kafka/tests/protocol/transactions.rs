@@ -484,6 +484,31 @@ async fn a_classic_producers_request_on_a_connection_that_it_has_replaced_reache
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_classic_ending_on_a_connection_of_an_earlier_term_must_come_again_on_a_new_one() {
+    // KafkaJS has version 1, and KIP-890's epochs begin at 5.
+    for (version, has_led_again, is_served) in
+        [(4, false, true), (4, true, false), (1, true, true), (5, true, true)]
+    {
+        let (fake, me) = (Fake::by_hand(), Some(WireConfig::default().me));
+        fake.move_leaders(me, Term(5));
+        let mut old = client(&fake);
+        old.send(&add_partitions(&[0]), 3).await;
+        fake.answer(Reply::Transaction(Ok(TransactionReply::Done))).await;
+        old.read_frame().await.unwrap();
+        fake.move_leaders(me, Term(if has_led_again { 7 } else { 5 }));
+        old.send(&end(3), version).await;
+        settle().await;
+        assert_eq!(fake.asked.borrow().len(), usize::from(is_served), "version {version}");
+        if !is_served {
+            assert!(old.read_frame().await.is_err());
+            let mut new = client(&fake);
+            new.send(&end(3), version).await;
+            fake.next().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_write_may_have_been_sent_at_any_time_since_its_login_began() {
     let fake = Fake::by_hand();
     let security = Some(Arc::new(Security::new(gate(), Handle::current())));
