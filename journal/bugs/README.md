@@ -625,3 +625,9 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A link copied past a tombstone that had expired](a-tombstone-that-a-link-missed.md).
 - [Two brokers took one producer's batches](two-brokers-took-one-producers-batches.md).
 - [A request that its client had given up undid what came later](a-request-that-was-given-up.md).
+- [Revoked certificates went on working](revoked-certificates-that-went-on-working.md).
+- [A user with Alter made itself a super user](a-user-who-made-itself-a-super-user.md).
+- [Requests that were sent ahead outlived their token](requests-that-outlived-their-token.md).
+- [Guesses were unlimited where their user had logged in](guesses-at-a-known-address.md).
+- [Secured brokers sent the names of groups in the clear](brokers-that-talked-in-the-clear.md).
+- [The bucket's key and the records could be read by other local users](secrets-that-local-users-could-read.md).

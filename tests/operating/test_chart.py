@@ -76,7 +76,14 @@ def test_the_alert_rules_are_installed_where_the_prometheus_operator_is():
 
 
 @pytest.mark.parametrize(
-    ("value", "cause"), [("image=", "image"), ("settings.bucket.name=", "bucket/name"), ("brokers=2", "three and more"), ("replicas=3", "replicas")]
+    ("value", "cause"),
+    [
+        ("image=", "image"),
+        ("settings.bucket.name=", "bucket/name"),
+        ("brokers=2", "three and more"),
+        ("replicas=3", "replicas"),
+        ("settings.bucket.secret_key=hidden", "would be readable in a ConfigMap"),
+    ],
 )
 def test_a_wrong_value_is_refused_by_its_name(value, cause):
     assert cause in output_of("helm", "template", "weir", CHART, *REQUIRED, f"--set={value}", succeeds=False)

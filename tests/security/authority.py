@@ -29,6 +29,12 @@ emailAddress = optional
 extendedKeyUsage = clientAuth
 [server]
 extendedKeyUsage = serverAuth
+[signer]
+basicConstraints = critical,CA:TRUE
+keyUsage = keyCertSign,cRLSign
+[no_signer]
+basicConstraints = critical,CA:TRUE
+keyUsage = digitalSignature,cRLSign
 """
 P256 = "ec -pkeyopt ec_paramgen_curve:P-256"
 
@@ -55,6 +61,17 @@ class Authority:
         file = self.folder / f"{uuid.uuid4().hex}.both"
         self.openssl(f"req -newkey {key} -nodes -utf8 -keyout {file.name} -out request -subj", subject)
         file.write_text(file.read_text() + self.openssl(f"ca -config ca.cnf -batch -notext -in request {flags}"))
+        return str(file)
+
+    def intermediate(self, name: str, extensions: str = "signer") -> "Authority":
+        below = Authority(self.folder.with_name(name), name)
+        self.openssl(f"req -new -key {below.folder}/ca.key -subj /CN={name} -out request")
+        self.openssl(f"ca -config ca.cnf -batch -notext -in request -extensions {extensions} -out {below.certificate}")
+        return below
+
+    def issue_with_chain(self, subject: str) -> str:
+        file = Path(self.issue(subject))
+        file.write_text(file.read_text() + self.certificate.read_text())
         return str(file)
 
     def own(self) -> str:

@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import shutil
 import signal
 import ssl
+import time
+import types
 import uuid
 
 import pytest
@@ -184,26 +187,115 @@ def test_a_subject_of_over_255_bytes_has_its_acls(cluster, authority):
     assert client.delete_topics([topic])[topic].exception() is None
 
 
-def test_revoking_a_super_users_certificate_closes_its_open_connection_and_no_other(tmp_path):
-    def answers(link):
-        with contextlib.suppress(OSError), link.makefile("rb") as stream:
-            link.sendall(kafka.frame(METADATA, 1, bytes(4)))
-            return kafka.receive(stream)
+def answers(link):
+    with contextlib.suppress(OSError), link.makefile("rb") as stream:
+        link.sendall(kafka.frame(METADATA, 1, bytes(4)))
+        return kafka.receive(stream)
 
-    def logged_in(certificate):
+
+def open_connection(cluster, certificate):
+    def logged_in():
         context = ssl.create_default_context(cafile=cluster.certificate)
         context.load_cert_chain(certificate)
         link = context.wrap_socket(connect(cluster.brokers[0].kafka), server_hostname="127.0.0.1")
         return answers(link) and link
 
+    return wait_until(logged_in, "a login")
+
+
+def test_revoking_a_super_users_certificate_closes_its_open_connection_and_no_other(tmp_path):
     authority = Authority(tmp_path / "ca")
     with taking_certificates(tmp_path, authority, 1) as cluster:
         cluster.start()
         certificates = [authority.issue("/O=Quillmark/CN=chief") for _ in range(2)]
-        stolen, kept = (wait_until(lambda: logged_in(it), "a login") for it in certificates)
+        stolen, kept = (open_connection(cluster, it) for it in certificates)
         authority.revoke(certificates[0])
         wait_until(lambda: not answers(stolen), "the connection to end")
         assert answers(kept)
+
+
+@pytest.mark.parametrize("spoilt", ["key.pem", "ca.pem"])
+def test_a_revocation_holds_though_another_file_cannot_be_used(tmp_path, spoilt):
+    authority = Authority(tmp_path / "ca")
+    with taking_certificates(tmp_path, authority, 1) as cluster:
+        link = open_connection(cluster.start(), van := authority.issue("/OU=Vans/CN=a"))
+        published = authority.crl.read_text()
+        authority.revoke(van)
+        revoking = authority.crl.read_text()
+        authority.crl.write_text(published)
+        (authority.certificate if spoilt == "ca.pem" else cluster.secrets / spoilt).write_text("half written")
+        cluster.wait_for_trouble("still serving the old one")
+        authority.crl.write_text(revoking)
+        wait_until(lambda: not answers(link) and not is_answered(cluster, van), "the revocation", 30)
+
+
+def test_a_renewed_certificate_is_served_though_the_revocation_list_cannot_be_used(tmp_path):
+    def is_renewed():
+        host, port = cluster.brokers[0].kafka.split(":")
+        return ssl.get_server_certificate((host, int(port))) == cluster.certificate.read_text()
+
+    authority = Authority(tmp_path / "ca")
+    with taking_certificates(tmp_path, authority, 1) as cluster:
+        cluster.start()
+        authority.crl.write_text("")
+        make_secrets(tmp_path / "next")
+        for name in "certificate.pem", "key.pem":
+            shutil.copy(tmp_path / "next" / name, cluster.secrets / name)
+        wait_until(is_renewed, "the new certificate", 30)
+
+
+def test_revoking_an_intermediate_stops_all_below_it_though_the_whole_chain_is_listed(tmp_path):
+    root = Authority(tmp_path / "root", "Root")
+    region, other = root.intermediate("Region"), root.intermediate("Other")
+    depot = region.intermediate("Depot")
+    listed = tmp_path / "listed.pem"
+    listed.write_text("".join(it.certificate.read_text() for it in (depot, region, other, root)))
+    with taking_certificates(tmp_path, types.SimpleNamespace(certificate=listed, crl=root.crl), 1) as cluster:
+        cluster.start()
+        stolen = [region.issue_with_chain("/OU=Vans/CN=a"), region.issue("/OU=Vans/CN=a"), depot.issue("/OU=Vans/CN=a")]
+        links, kept = [open_connection(cluster, it) for it in stolen], open_connection(cluster, other.issue("/OU=Vans/CN=a"))
+        root.revoke(str(region.certificate))
+        wait_until(lambda: not any(map(answers, links)), "the connections to end", 30)
+        assert answers(kept) and not any(is_answered(cluster, it) for it in stolen)
+
+
+def test_removing_an_authority_closes_its_clients_connections_and_a_list_without_an_authority_is_reported(tmp_path):
+    old, new = Authority(tmp_path / "old", "Old"), Authority(tmp_path / "new", "New")
+    certificates = [it.issue("/OU=Vans/CN=a") for it in (old, new)]
+    old.certificate.write_text(old.certificate.read_text() + new.certificate.read_text())
+    with taking_certificates(tmp_path, old, 1) as cluster:
+        cluster.start()
+        leaked, kept = (open_connection(cluster, it) for it in certificates)
+        old.certificate.write_text(new.certificate.read_text())
+        wait_until(lambda: not answers(leaked), "the connection to end", 30)
+        cluster.wait_for_trouble('has a list by "CN=Old", who is not in client_certificates.ca')
+        assert answers(kept)
+
+
+def test_a_list_with_a_bad_signature_closes_no_connection(tmp_path):
+    authority, namesake = Authority(tmp_path / "ca"), Authority(tmp_path / "namesake")
+    with taking_certificates(tmp_path, authority, 1) as cluster:
+        link = open_connection(cluster.start(), van := authority.issue("/OU=Vans/CN=a"))
+        shutil.copy(namesake.crl, authority.crl)
+        wait_until(lambda: not is_answered(cluster, van), "the list to be read")
+        time.sleep(4)
+        assert answers(link)
+
+
+def test_a_listed_certificate_can_be_revoked_though_its_authority_is_not_listed(tmp_path):
+    authority, listed = Authority(tmp_path / "ca"), tmp_path / "listed.pem"
+    partner = authority.issue("/OU=Vans/CN=a")
+    listed.write_text(authority.openssl("x509 -in", partner))
+    with taking_certificates(tmp_path, types.SimpleNamespace(certificate=listed, crl=authority.crl), 1) as cluster:
+        link = open_connection(cluster.start(), partner)
+        authority.revoke(partner)
+        wait_until(lambda: not answers(link) and not is_answered(cluster, partner), "the revocation", 30)
+
+
+def test_an_intermediate_vouches_only_if_its_key_may_sign_certificates(cluster, authority):
+    good, bad = (authority.intermediate(it, it).issue_with_chain("/OU=Vans/CN=a") for it in ("signer", "no_signer"))
+    wait_until(lambda: is_answered(cluster, good), "an answer")
+    assert not is_answered(cluster, bad)
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition, admin
 
 import raw_kafka
-from cluster import ROOT, wait_until, weir
+from cluster import ROOT, SMALL_LOG, wait_until, weir
 from logins import RECORDS, each_client, outcomes, wait_for_complaint, writes_and_reads
 from secured import Secured, make_secrets
 from stock import SMALL_JVM
@@ -86,6 +86,24 @@ def test_a_user_with_no_acl_is_told_so_by_every_admin_call(cluster):
         [(what, future)] = call().items()
         with pytest.raises(KafkaException, match="AUTHORIZATION_FAILED"):
             print(what, future.result())
+
+
+def test_only_a_super_user_sets_or_deletes_a_super_users_password(tmp_path):
+    def outcome(client, alteration):
+        error = client.alter_user_scram_credentials([alteration])[alteration.user].exception()
+        return error and error.args[0].name()
+
+    def setting(user):
+        return admin.UserScramCredentialUpsertion(user, admin.ScramCredentialInfo(sha256, 4096), b"a-new-password")
+
+    sha256 = admin.ScramMechanism.SCRAM_SHA_256
+    with Secured(tmp_path, 1, **{"auth.super_users": "ops"}, **SMALL_LOG) as cluster:
+        ci = cluster.client(cluster.start().add_user(("ALTER", "BROKER", "kafka-cluster")))
+        assert outcome(ci, setting("van")) is None
+        assert outcome(ci, setting("ops")) == "CLUSTER_AUTHORIZATION_FAILED"
+        assert outcome(cluster.client(), setting("ops")) is None
+        for alteration in setting("ops"), admin.UserScramCredentialDeletion("ops", sha256):
+            assert outcome(ci, alteration) == "CLUSTER_AUTHORIZATION_FAILED"
 
 
 def test_a_filter_that_names_no_user_deletes_everybodys_acls_and_no_others(cluster):

@@ -26,6 +26,7 @@ import raw_groups
 import raw_kafka as kafka
 from cluster import SMALL_LOG, WEIR, basic_login, claim_ports, http, wait_until
 from raw_kafka import frame, receive, sized, string
+from relay import Relay, until_closed
 from secured import SASL_AUTHENTICATE, Secured, connect, make_secrets, read_to_end, weir
 from traffic import MB, Topic
 
@@ -551,3 +552,43 @@ def test_pages_that_nobody_reads_take_bounded_memory(start_cluster):
         assert broker.peak_memory() - before < 200 * MB
         assert broker.status()["shards"] and "weir_" in http(f"{broker.admin}/metrics")
         wait_until(lambda: broker.open_files() <= files_before + 5, "them to time out")
+
+
+class Tap(Relay):
+    """It keeps all that passes, in both directions."""
+
+    def __init__(self, target):
+        self.heard = []
+        super().__init__(target)
+
+    def serve(self, near):
+        def copy(source, sink):
+            while data := source.recv(1 << 16):
+                self.heard.append(data)
+                sink.sendall(data)
+
+        with near, socket.create_connection(self.target) as far, ThreadPoolExecutor(1) as back:
+            back.submit(until_closed, copy, far, near)
+            until_closed(copy, near, far)
+
+
+def test_what_brokers_ask_each_other_on_the_admin_port_cannot_be_overheard(tmp_path):
+    with Secured(tmp_path, **SMALL_LOG) as cluster:
+        asking, tapped, _ = cluster.start().brokers
+        tap = Tap(tapped.admin)
+        tapped.kill(signal.SIGTERM)
+        tapped.command.append(f"--set=admin.advertise={tap.address}")
+        tapped.restart()
+        cluster.wait_in_sync()
+
+        def has_heard_from_all():
+            overview = json.loads(http(f"{asking.admin}/page/overview", headers=basic_login("admin", cluster.admin_password)))
+            return tap.heard and len(overview["totals"]) == 3
+
+        wait_until(has_heard_from_all, "the page to have every broker's reading")
+        assert b"HTTP/1.1" not in b"".join(tap.heard)
+
+
+def test_no_other_local_user_can_read_a_brokers_records(cluster):
+    modes = {it.stat().st_mode & 0o777 for it in cluster.brokers[0].data_dir.glob("segment-*")}
+    assert modes == {0o600}

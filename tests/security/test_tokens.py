@@ -1,5 +1,6 @@
 """OAUTHBEARER: only the provider's tokens log a client in, and only for as long as they last."""
 
+import contextlib
 import hmac
 import json
 import re
@@ -18,7 +19,7 @@ from logins import RECORDS, each_client, outcomes, wait_for_complaint, writes_an
 from provider import ALGORITHMS, Key, Provider, encode, openssl
 from secured import SASL_AUTHENTICATE, SASL_HANDSHAKE, Secured, make_secrets, refusal_to_start
 
-METADATA, REQUEST_TIMED_OUT = 3, 7
+FETCH, METADATA, REQUEST_TIMED_OUT = 1, 3, 7
 ACCEPTED, HUNG_UP, UNSIGNED = "accepted", "hung up", "none of the provider's keys has signed it"
 
 
@@ -190,6 +191,32 @@ def test_a_connection_ends_with_its_token_unless_it_has_renewed_it(cluster, prov
     wait_until(lambda: idle.topics() is None, "the expired connection to end")
     assert renewed.topics()
     wait_until(lambda: total(cluster, 'weir_connections_cut_off_total{reason="token_expired"}'), "it to be counted")
+
+
+@pytest.fixture
+def single_broker(tmp_path, provider):
+    with taking_tokens(tmp_path, provider, 1) as cluster:
+        yield cluster.start()
+
+
+def test_requests_that_were_sent_ahead_end_with_their_token(single_broker, provider):
+    def send_ahead():
+        bearer, expiry = Bearer(single_broker), time.time() + 3
+        if bearer.present(provider.token("chief", exp=expiry)) == ACCEPTED:
+            bearer.stream.write(kafka.frame(FETCH, 4, fetch) * 3)
+            bearer.stream.flush()
+            return time.time() < expiry - 1 and bearer
+
+    topic = single_broker.create_topic(1)
+    client, partition = single_broker.client(), TopicPartition(topic, 0)
+    client.list_offsets({partition: admin.OffsetSpec.latest()})[partition].result()
+    # Each waits 5 s for a record.
+    fetch = struct.pack(">iiiibi", -1, 5000, 1, 1 << 20, 0, 1) + kafka.string(topic) + struct.pack(">iiqi", 1, 0, 0, 1 << 20)
+    bearer, answers = wait_until(send_ahead, "a login"), 0
+    with contextlib.suppress(OSError):
+        while answers < 3 and kafka.receive(bearer.stream):
+            answers += 1
+    assert answers <= 1, "a fetch began after its token had expired"
 
 
 def test_a_batch_that_is_stored_as_its_token_expires_is_acknowledged(tmp_path, provider):

@@ -13,6 +13,8 @@ securityContext:
 {{- define "weir.settingLines" }}
 {{- range $key, $value := .settings }}
 {{- if kindIs "map" $value }}{{ include "weir.settingLines" (dict "prefix" (print $.prefix $key ".") "settings" $value) }}
+{{- else if eq (print $.prefix $key) "bucket.secret_key" }}
+{{- fail "settings.bucket.secret_key would be readable in a ConfigMap; put it in a Secret as WEIR_BUCKET_SECRET_KEY, and name that in envFrom" }}
 {{- else }}{{ $.prefix }}{{ $key }} = {{ toJson $value }}{{ "\n" }}
 {{- end }}
 {{- end }}

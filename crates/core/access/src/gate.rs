@@ -93,8 +93,13 @@ impl Gate {
         self.principal(access, ANONYMOUS)
     }
 
+    /// Whether whoever has this user's password is a super user.
+    pub fn is_super(&self, user: &str) -> bool {
+        user == ADMIN || self.super_users.contains(user)
+    }
+
     fn principal(&self, access: &Access, user: &str) -> Principal {
-        let is_super = user == ADMIN || self.super_users.contains(user);
+        let is_super = self.is_super(user);
         let since = access.user(user).map(|user| user.since);
         Principal { user: user.to_owned(), is_super, since, is_external: false }
     }

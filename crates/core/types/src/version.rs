@@ -206,6 +206,11 @@ impl ClusterVersion {
         self >= Self::EIGHTH
     }
 
+    /// Whether a broker that knows this version takes the other brokers' TLS on its admin port.
+    pub fn has_brokers_tls_on_the_admin_port(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

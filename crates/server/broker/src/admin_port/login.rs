@@ -1,8 +1,9 @@
 //! Who may use the admin port of a secured cluster, beyond its health and the metrics that name nobody.
 //!
-//! The port takes plain HTTP, so the secret must not cross it. Commands and brokers are refused with a
+//! The port takes plain HTTP, so the secret must not cross it. Commands are refused with a
 //! challenge, and call again with the challenge and their call signed. A browser cannot do that, so it
 //! may give a user's password instead, which is good only for looking, and from another machine needs TLS.
+//! Brokers look over the TLS of their peer port, which proves the secret and hides the answer.
 //!
 //! Invariant: a signature admits one change, once, or one page for two minutes at most.
 
@@ -26,6 +27,7 @@ use weir_node::AccessRules;
 use super::{HEALTH, LARGEST_BODY, Visitor};
 use crate::connections::counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
+use crate::peers::Encryption;
 
 const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
 const TO_CHANGE: &str =
@@ -93,7 +95,9 @@ pub(super) async fn check(
     // A scrape that a broker cannot judge must not fail, since it shows why that is.
     let is_open_scrape = path == "/metrics"
         && !(request.headers().contains_key(AUTHORIZATION) && logins.knows_the_users());
-    if only_looks && (HEALTH.contains(&path) || is_open_scrape) {
+    if only_looks && from.is_broker {
+        return next.run(request).await;
+    } else if only_looks && (HEALTH.contains(&path) || is_open_scrape) {
         request.extensions_mut().insert(Stranger);
         return next.run(request).await;
     }
@@ -153,6 +157,10 @@ impl Logins {
     ) -> Self {
         let (to_change, to_look) = (new_challenge().into(), new_challenge());
         Self { secret, passwords, node, counts, to_change, to_look, started: Instant::now() }
+    }
+
+    pub(super) fn encryption(&self) -> Encryption {
+        Encryption::new(&self.secret)
     }
 
     fn admit_a_change(&self, call: &Call, given: &[u8]) -> Result<(), String> {

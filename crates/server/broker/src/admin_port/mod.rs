@@ -9,6 +9,7 @@ mod login;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::Router;
 use axum::extract::{ConnectInfo, DefaultBodyLimit};
 use axum::middleware::{from_fn, from_fn_with_state};
@@ -16,13 +17,16 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustls::server::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
+use tokio_rustls::LazyConfigAcceptor;
 
 pub(crate) use self::hosts::Hosts;
 pub use self::login::send_signed;
 pub(crate) use self::login::{Logins, Stranger};
 use crate::connections::descriptors;
+use crate::peers::Encryption;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
 
@@ -47,12 +51,21 @@ struct Visitor {
     address: SocketAddr,
     /// It crosses the network in the clear.
     is_exposed: bool,
+    /// TLS has shown that it holds the cluster's secret.
+    is_broker: bool,
+}
+
+/// The two kinds of TLS that the port may speak.
+#[derive(Clone)]
+struct Tls {
+    browsers: Option<ClientTls>,
+    brokers: Option<Encryption>,
 }
 
 impl Visitor {
     fn new(address: SocketAddr, own: IpAddr, has_tls: bool) -> Self {
         let is_local = address.ip().to_canonical().is_loopback() || address.ip() == own;
-        Self { address, is_exposed: !has_tls && !is_local }
+        Self { address, is_exposed: !has_tls && !is_local, is_broker: false }
     }
 }
 
@@ -66,8 +79,8 @@ pub(crate) async fn serve(
 ) {
     let mut routes =
         routes.layer(DefaultBodyLimit::max(LARGEST_BODY)).layer(from_fn(audited::record));
-    let tls = tls.map(ClientTls::for_browsers);
-    if tls.is_some() {
+    let tls = Tls { browsers: tls, brokers: logins.as_ref().map(Logins::encryption) };
+    if tls.browsers.is_some() {
         routes = routes.layer(axum::Extension(HasHttps));
     }
     if let Some(logins) = logins {
@@ -79,15 +92,19 @@ pub(crate) async fn serve(
     descriptors::accept_unauthenticated(listener, start).await;
 }
 
-/// Probes, commands and brokers send no password, and go on using plain HTTP on the same port.
-async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> anyhow::Result<()> {
+/// Probes and commands send no password, and go on using plain HTTP on the same port.
+async fn answer(stream: TcpStream, routes: Router, tls: Tls) -> anyhow::Result<()> {
     let (address, mut first_byte) = (stream.peer_addr()?, [0]);
     timeout(HEAD_WITHIN, stream.peek(&mut first_byte)).await??;
-    let tls = tls.filter(|_| first_byte == [TLS_HANDSHAKE]);
-    let from = Visitor::new(address, stream.local_addr()?.ip(), tls.is_some());
-    let stream = match tls {
-        Some(tls) => tls.accept(Tcp::new(stream)).await?.0,
-        None => Socket::Plain(Tcp::new(stream)),
+    let has_tls = first_byte == [TLS_HANDSHAKE];
+    let mut from = Visitor::new(address, stream.local_addr()?.ip(), has_tls);
+    let stream = match has_tls {
+        true => {
+            let (socket, is_broker) = timeout(HEAD_WITHIN, tls.accept(Tcp::new(stream))).await??;
+            from.is_broker = is_broker;
+            socket
+        }
+        false => Socket::Plain(Tcp::new(stream)),
     };
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: hyper::Request<_>| {
@@ -98,6 +115,18 @@ async fn answer(stream: TcpStream, routes: Router, tls: Option<ClientTls>) -> an
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_WITHIN);
     http.max_buf_size(LARGEST_HEAD).keep_alive(false);
     Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+}
+
+impl Tls {
+    /// With whether the other end is one of this cluster's brokers.
+    async fn accept(self, tcp: Tcp) -> anyhow::Result<(Socket, bool)> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), tcp).await?;
+        let brokers = self.brokers.filter(|it| it.is_for_brokers(&start.client_hello()));
+        let is_broker = brokers.is_some();
+        let config = brokers.map(|it| it.server).or_else(|| Some(self.browsers?.for_browsers()));
+        let tls = start.into_stream(config.context("the port has no certificate")?).await?;
+        Ok((Socket::Encrypted(Box::new(tls.into())), is_broker))
+    }
 }
 
 #[cfg(test)]

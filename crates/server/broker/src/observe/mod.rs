@@ -55,6 +55,7 @@ pub use self::survey::{Top, TopicUse};
 use crate::admin_port::Stranger;
 use crate::connections::counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
+use crate::peers::Encryption;
 use crate::security::Expiries;
 use crate::send_signed;
 
@@ -121,7 +122,12 @@ struct Named {
 type Shared = State<Arc<Observer>>;
 
 pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
-    let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+    let mut client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1));
+    if let Some(secret) = &parts.secret {
+        let tls = Arc::unwrap_or_clone(Encryption::new(secret).client);
+        client = client.tls_backend_preconfigured(tls);
+    }
+    let client = client.build()?;
     pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
     let slowdowns = Slowdowns::default();
     pool.spawn(slowdowns.clone().watch(
@@ -254,8 +260,10 @@ impl Observer {
         path: &str,
         query: &[(&str, &str)],
     ) -> Option<T> {
-        let address = self.parts.node.view().catalog.brokers().get(&broker)?.admin.to_string();
-        let mut url = reqwest::Url::parse(&format!("http://{address}{path}")).ok()?;
+        let info = self.parts.node.view().catalog.brokers().get(&broker)?.clone();
+        let has_tls = self.parts.secret.is_some() && info.knows.has_brokers_tls_on_the_admin_port();
+        let scheme = if has_tls { "https" } else { "http" };
+        let mut url = reqwest::Url::parse(&format!("{scheme}://{}{path}", info.admin)).ok()?;
         for (name, value) in query {
             url.query_pairs_mut().append_pair(name, value);
         }

@@ -38,9 +38,10 @@ const PKCS8_ED25519: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 /// Left alone, rustls would make a system call for every record or so.
 const BUFFER_BYTES: usize = 256 << 10;
 
-pub(super) struct Encryption {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+#[derive(Clone)]
+pub(crate) struct Encryption {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
 impl Encryption {
@@ -59,17 +60,25 @@ impl Encryption {
             .with_client_cert_verifier(keys.clone())
             .with_cert_resolver(keys);
         server.send_tls13_tickets = 0;
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+        Self { client: client.into(), server: server.into() }
     }
 
-    pub async fn start(&self, stream: TcpStream, side: Side) -> io::Result<Socket> {
+    /// Whether the other side claims to be a broker of this cluster. The handshake will tell.
+    pub fn is_for_brokers(&self, hello: &ClientHello) -> bool {
+        let ours = &self.client.alpn_protocols;
+        hello.alpn().into_iter().flatten().any(|name| ours.iter().any(|it| it == name))
+    }
+
+    pub(super) async fn start(&self, stream: TcpStream, side: Side) -> io::Result<Socket> {
         let name = ServerName::from(stream.peer_addr()?.ip());
         // Only the side that answered is sent messages.
         let buffer = if side == Side::Answering { BUFFER_BYTES } else { 4 << 10 };
         let stream = BufReader::with_capacity(buffer, Tcp::new(stream));
         let mut tls: TlsStream<_> = match side {
-            Side::Dialling => self.connector.connect(name, stream).await?.into(),
-            Side::Answering => self.acceptor.accept(stream).await?.into(),
+            Side::Dialling => {
+                TlsConnector::from(self.client.clone()).connect(name, stream).await?.into()
+            }
+            Side::Answering => TlsAcceptor::from(self.server.clone()).accept(stream).await?.into(),
         };
         if let TlsStream::Client(tls) = &mut tls {
             tls.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));

@@ -20,6 +20,8 @@ mod link;
 mod receipts;
 mod trust;
 
+pub(crate) use encryption::Encryption;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;

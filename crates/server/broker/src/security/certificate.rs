@@ -1,6 +1,6 @@
 //! TLS for Kafka clients, with a certificate that follows its files.
 //!
-//! Invariant: files that are unreadable, or half replaced, leave the last good certificate in use.
+//! Invariant: a file that is unreadable, or half replaced, leaves its last good version in use, and holds up no other.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -28,7 +28,7 @@ use super::client_certificates::{CertifiedUsers, refusal};
 use super::cryptography;
 use super::login_time::LoginTime;
 use super::revocation::Certified;
-use super::trust::verifier;
+use super::trust::Trust;
 use crate::node_handle::NodeHandle;
 use crate::settings::{ClientCertificates, Tls};
 use crate::socket::{Socket, Tcp};
@@ -56,7 +56,7 @@ enum ClientAuth {
 /// Without `client_certificates.ca`, which no listener then needs, it has only [`ClientAuth::None`].
 pub(super) struct Configs {
     by_client_auth: BTreeMap<ClientAuth, Arc<ServerConfig>>,
-    pub verifier: Arc<dyn ClientCertVerifier>,
+    pub trust: Option<Arc<Trust>>,
 }
 
 /// By the section of the settings: when the first certificate of its chain expires, in seconds since 1970.
@@ -70,12 +70,24 @@ struct Files {
 }
 
 /// What the files hold.
-#[derive(PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Pem {
     certificate: Vec<u8>,
     key: Vec<u8>,
     client_ca: Option<Vec<u8>>,
     client_crl: Option<Vec<u8>>,
+}
+
+/// The files that are replaced together.
+#[derive(Clone, Copy)]
+enum Part {
+    Pair,
+    Authorities,
+    Revocations,
+}
+
+impl Part {
+    const ALL: [Self; 3] = [Self::Pair, Self::Authorities, Self::Revocations];
 }
 
 impl ClientTls {
@@ -92,7 +104,7 @@ impl ClientTls {
             return Ok(None);
         };
         let files = Files { section: section.into(), certificate, key, clients: clients.clone() };
-        let pem = Pem::read(&files)?;
+        let pem = Part::ALL.iter().try_fold(Pem::default(), |pem, &it| pem.with(it, &files))?;
         let time = Arc::new(LoginTime(node.clone()));
         let (sender, configs) = watch::channel(pem.configs(section, &time)?);
         let users = Arc::new(CertifiedUsers::new(clients)?);
@@ -110,8 +122,8 @@ impl ClientTls {
     }
 
     /// It asks for no client's certificate, whatever the listener does.
-    pub fn for_browsers(self) -> Self {
-        Self { client_auth: ClientAuth::None, ..self }
+    pub fn for_browsers(&self) -> Arc<ServerConfig> {
+        self.configs.borrow().by_client_auth[&ClientAuth::None].clone()
     }
 
     /// Also returns whom the client's certificate names, if it has presented one.
@@ -139,8 +151,8 @@ async fn follow(
     expiries: Expiries,
 ) {
     let time = Arc::new(LoginTime(node.clone()));
-    let reload = |in_use: &mut Pem| {
-        let pem = Pem::read(&files)?;
+    let reload = |in_use: &mut Pem, part| {
+        let pem = in_use.clone().with(part, &files)?;
         if pem != *in_use {
             configs.send_replace(pem.configs(&files.section, &time)?);
             if pem.certificate != in_use.certificate {
@@ -158,14 +170,16 @@ async fn follow(
         if section == "tls" { "certificate" } else { format!("certificate of {section}").leak() };
     let advice = format!("replace {section}.certificate and {section}.key, which needs no restart");
     loop {
-        let stuck =
-            reload(&mut in_use).err().map(|why| format!("still serving the old one: {why:#}"));
+        let stuck = Part::ALL.map(|part| {
+            reload(&mut in_use, part).err().map(|why| format!("still serving the old one: {why:#}"))
+        });
+        let doubt = configs.borrow().trust.as_ref().and_then(|it| it.doubt());
         let first_end = in_use.validities().map(|it| it.not_after.to_unix_duration()).min();
         expiries
             .send_modify(|all| all.extend(first_end.map(|end| (section.clone(), end.as_secs()))));
         let expiry = in_use.expiry(SystemTime::now()).map(|state| format!("it {state}; {advice}"));
-        let trouble =
-            expiry.into_iter().chain(stuck).reduce(|one, other| format!("{one}; {other}"));
+        let troubles = [expiry].into_iter().chain(stuck).chain([doubt]).flatten();
+        let trouble = troubles.reduce(|one, other| format!("{one}; {other}"));
         if trouble != raised {
             raised = trouble.clone();
             node.tell(Event::Alarm(alarm, trouble));
@@ -175,17 +189,21 @@ async fn follow(
 }
 
 impl Pem {
-    fn read(files: &Files) -> Result<Self> {
+    /// With that part as its files have it now.
+    fn with(mut self, part: Part, files: &Files) -> Result<Self> {
         let read = |file: &Path| {
             weir_input::text::read_bytes(file)
                 .with_context(|| format!("cannot read {}", file.display()))
         };
-        Ok(Self {
-            certificate: read(&files.certificate)?,
-            key: read(&files.key)?,
-            client_ca: files.clients.ca.as_deref().map(read).transpose()?,
-            client_crl: files.clients.crl.as_deref().map(read).transpose()?,
-        })
+        let ClientCertificates { ca, crl, .. } = &files.clients;
+        match part {
+            Part::Pair => {
+                (self.certificate, self.key) = (read(&files.certificate)?, read(&files.key)?);
+            }
+            Part::Authorities => self.client_ca = ca.as_deref().map(read).transpose()?,
+            Part::Revocations => self.client_crl = crl.as_deref().map(read).transpose()?,
+        }
+        Ok(self)
     }
 
     fn validities(&self) -> impl Iterator<Item = Validity> {
@@ -213,14 +231,14 @@ impl Pem {
 
     fn configs(&self, section: &str, time: &Arc<LoginTime>) -> Result<Configs> {
         let usual = self.config(section, WebPkiClientVerifier::no_client_auth())?;
-        let mut configs = Configs {
-            by_client_auth: [(ClientAuth::None, Arc::new(usual))].into(),
-            verifier: WebPkiClientVerifier::no_client_auth(),
-        };
+        let mut configs =
+            Configs { by_client_auth: [(ClientAuth::None, Arc::new(usual))].into(), trust: None };
         let Some(ca) = &self.client_ca else { return Ok(configs) };
-        for auth in [ClientAuth::Requested, ClientAuth::Required] {
-            let clients = verifier(ca, self.client_crl.as_deref(), auth == ClientAuth::Requested)?;
-            configs.verifier = clients.clone();
+        let required = Arc::new(Trust::new(ca, self.client_crl.as_deref())?);
+        let optional = Arc::new(required.optional());
+        configs.trust = Some(required.clone());
+        for (auth, clients) in [(ClientAuth::Requested, optional), (ClientAuth::Required, required)]
+        {
             let mut config = self.config(section, clients)?;
             config.time_provider = time.clone();
             // A resumed session is not verified again, so it would outlive its certificate.

@@ -9,8 +9,6 @@ use weir_kafka::Closed;
 
 use crate::settings::ClientCertificates;
 
-pub(super) const REVOKED: &str = "client_certificates.crl revokes it";
-
 pub(super) struct CertifiedUsers {
     rules: MappingRules,
     users: ExternalUsers,
@@ -38,13 +36,19 @@ impl CertifiedUsers {
 
 /// Why a handshake failed.
 pub(super) fn refusal(error: std::io::Error) -> Closed {
-    let why = match error.get_ref().and_then(|it| it.downcast_ref()) {
-        Some(Error::NoCertificatesPresented) => "it presented none".into(),
-        Some(Error::InvalidCertificate(why)) => match why {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref()).and_then(cause);
+    cause.map_or_else(|| Closed::of_tls(error), Closed::BadCertificate)
+}
+
+/// `None` if the error does not concern the client's certificate.
+pub(super) fn cause(error: &Error) -> Option<String> {
+    Some(match error {
+        Error::NoCertificatesPresented => "it presented none".into(),
+        Error::InvalidCertificate(why) => match why {
             CertificateError::UnknownIssuer => {
                 "no authority in client_certificates.ca has signed it".into()
             }
-            CertificateError::Revoked => REVOKED.into(),
+            CertificateError::Revoked => "client_certificates.crl revokes it".into(),
             CertificateError::BadSignature => "its signature, or that of its revocation list, \
                 is not by the authority of that name in client_certificates.ca"
                 .into(),
@@ -63,7 +67,6 @@ pub(super) fn refusal(error: std::io::Error) -> Closed {
             }
             other => other.to_string(),
         },
-        _ => return Closed::of_tls(error),
-    };
-    Closed::BadCertificate(why)
+        _ => return None,
+    })
 }

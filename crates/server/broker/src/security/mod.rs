@@ -9,6 +9,7 @@ mod provider;
 mod recent_rules;
 mod relocking;
 mod revocation;
+mod revocation_lists;
 mod trust;
 
 use std::path::Path;

@@ -1,18 +1,15 @@
-//! Finds the open connections whose certificates have been revoked since they logged in.
+//! Finds the open connections whose certificates have been revoked, or have lost their authority, since they logged in.
 //!
-//! Invariant: only a revocation ends one. Expiry does not, as in Kafka, and nor does a slip in the files.
+//! Invariant: expiry ends none, as in Kafka, and nor does a file that cannot be used.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::{CertificateError, Error};
 use tokio::sync::watch;
 use weir_kafka::Closed;
 
 use super::certificate::Configs;
-use super::client_certificates::REVOKED;
+use super::client_certificates::cause;
 
 /// What a connection presented.
 pub(crate) struct Certified {
@@ -20,7 +17,7 @@ pub(crate) struct Certified {
     valid_at: UnixTime,
     /// It has seen the files by which the chain was last verified.
     configs: Mutex<watch::Receiver<Configs>>,
-    is_revoked: AtomicBool,
+    objection: OnceLock<String>,
 }
 
 impl Certified {
@@ -29,7 +26,7 @@ impl Certified {
         valid_at: UnixTime,
         configs: watch::Receiver<Configs>,
     ) -> Self {
-        Self { chain: chain.into(), valid_at, configs: configs.into(), is_revoked: false.into() }
+        Self { chain: chain.into(), valid_at, configs: configs.into(), objection: OnceLock::new() }
     }
 
     pub fn needs_a_check(&self) -> bool {
@@ -38,16 +35,15 @@ impl Certified {
 
     /// It takes about as long as a handshake.
     pub fn check(&self) {
-        let verifier = self.configs().borrow_and_update().verifier.clone();
-        let verdict = verifier.verify_client_cert(&self.chain[0], &self.chain[1..], self.valid_at);
-        if let Err(Error::InvalidCertificate(CertificateError::Revoked)) = verdict {
-            self.is_revoked.store(true, Relaxed);
+        let trust = self.configs().borrow_and_update().trust.clone();
+        if let Some(error) = trust.and_then(|it| it.objection(&self.chain, self.valid_at)) {
+            self.objection.get_or_init(|| cause(&error).unwrap_or_else(|| error.to_string()));
         }
     }
 
     /// Why its connection must be closed, if a check has found that it must.
     pub fn ending(&self) -> Option<Closed> {
-        self.is_revoked.load(Relaxed).then(|| Closed::BadCertificate(REVOKED.into()))
+        self.objection.get().cloned().map(Closed::BadCertificate)
     }
 
     fn configs(&self) -> MutexGuard<'_, watch::Receiver<Configs>> {

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a certificate in `client_certificates.ca` vouches for others only if it says that it is
 //! an authority. Any other vouches only for itself, as a partner's self-signed one does on Kafka.
+//! One that is revoked vouches for nothing, and nor does one that only a revoked authority can have issued.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,35 +11,41 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
-use x509_cert::Certificate;
-use x509_cert::crl::CertificateList;
-use x509_cert::der::oid::db::rfc5280::ID_CE_CRL_NUMBER;
+use x509_cert::certificate::Raw;
 use x509_cert::der::{Decode, Encode};
 use x509_cert::ext::pkix::{BasicConstraints, KeyUsage};
 use x509_cert::time::Validity;
 
 use super::curves::ALGORITHMS;
+use super::revocation_lists::{Certificate, RevocationLists};
 use super::{cryptography, pem};
 
 const BAD_CA: &str = "give client_certificates.ca a PEM file of authorities' certificates";
 const BAD_CRL: &str = "give client_certificates.crl a PEM file of revocation lists, of version 2";
 
-#[derive(Debug)]
-struct Trust {
+#[derive(Clone, Debug)]
+pub(super) struct Trust {
     /// `None` if no listed certificate is an authority's.
-    authorities: Option<Arc<dyn ClientCertVerifier>>,
+    authorities: Option<Authorities>,
     /// All that are listed, by their bytes.
-    listed: BTreeMap<Vec<u8>, Validity>,
+    listed: BTreeMap<Vec<u8>, Validity<Raw>>,
+    lists: Arc<RevocationLists>,
     /// Java offers only a certificate that one of these has issued.
     issuers: Vec<DistinguishedName>,
     is_optional: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Authorities {
+    with_lists: Arc<dyn ClientCertVerifier>,
+    without_lists: Arc<dyn ClientCertVerifier>,
 }
 
 /// `ca` and `crl` are what those settings' files hold.
@@ -48,58 +54,81 @@ pub fn verifier(
     crl: Option<&[u8]>,
     is_optional: bool,
 ) -> Result<Arc<dyn ClientCertVerifier>> {
-    let mut roots = RootCertStore::empty();
-    let mut trust =
-        Trust { authorities: None, listed: BTreeMap::new(), issuers: Vec::new(), is_optional };
-    for der in pem::read_whole::<CertificateDer>(ca).context(BAD_CA)? {
-        let certificate = Certificate::from_der(&der).context(BAD_CA)?;
-        let fields = certificate.tbs_certificate();
-        trust.listed.insert(der.to_vec(), *fields.validity());
-        let is_authority = is_authority(&certificate).context(BAD_CA)?;
-        let issuer = if is_authority { fields.subject() } else { fields.issuer() };
-        trust.issuers.push(issuer.to_der().context(BAD_CA)?.into());
-        if is_authority {
+    Ok(Arc::new(Trust { is_optional, ..Trust::new(ca, crl)? }))
+}
+
+impl Trust {
+    pub fn new(ca: &[u8], crl: Option<&[u8]>) -> Result<Self> {
+        let (mut listed, mut issuers, mut authorities) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for der in pem::read_whole::<CertificateDer>(ca).context(BAD_CA)? {
+            let certificate = Certificate::from_der(&der).context(BAD_CA)?;
+            let fields = certificate.tbs_certificate();
+            listed.insert(der.to_vec(), *fields.validity());
+            let is_authority = is_authority(&certificate).context(BAD_CA)?;
+            let issuer = if is_authority { fields.subject() } else { fields.issuer() };
+            issuers.push(issuer.to_der().context(BAD_CA)?.into());
+            if is_authority {
+                authorities.push((der, certificate));
+            }
+        }
+        let lists = crl.map(RevocationLists::read).transpose().context(BAD_CRL)?;
+        let lists = Arc::new(lists.unwrap_or_default());
+        let mut roots = RootCertStore::empty();
+        for (der, _) in unrevoked(authorities, &lists) {
             roots.add(der).context(BAD_CA)?;
         }
+        let authorities = (!roots.is_empty()).then(|| Authorities::new(roots, &lists));
+        Ok(Self {
+            authorities: authorities.transpose()?,
+            listed,
+            lists,
+            issuers,
+            is_optional: false,
+        })
     }
-    let lists = crl.map(pem::read_whole::<CertificateRevocationListDer>).transpose();
-    let mut lists = lists.context(BAD_CRL)?.unwrap_or_default();
-    // The verifier consults only the first list that covers a certificate.
-    lists.sort_by_cached_key(|list| Reverse(edition(list)));
-    if !roots.is_empty() {
-        let usual = Arc::unwrap_or_clone(cryptography());
-        let provider = CryptoProvider { signature_verification_algorithms: *ALGORITHMS, ..usual };
-        let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.into());
-        // An authority that has no list here has revoked nothing.
-        let builder = builder.with_crls(lists).allow_unknown_revocation_status();
-        trust.authorities = Some(builder.build().context(BAD_CRL)?);
+
+    /// The same, for clients that need not present a certificate.
+    pub fn optional(&self) -> Self {
+        Self { is_optional: true, ..self.clone() }
     }
-    Ok(Arc::new(trust))
-}
 
-/// RFC 5280 §4.2.1.9 and §4.2.1.3.
-fn is_authority(certificate: &Certificate) -> Result<bool> {
-    let fields = certificate.tbs_certificate();
-    Ok(fields.get_extension::<BasicConstraints>()?.is_some_and(|(_, it)| it.ca)
-        && fields.get_extension::<KeyUsage>()?.is_none_or(|(_, it)| it.key_cert_sign()))
-}
+    /// For the operator. A list whose issuer's name is damaged or mistaken revokes nothing.
+    pub fn doubt(&self) -> Option<String> {
+        let is_listed = |name: Vec<u8>| self.issuers.iter().any(|it| it.as_ref() == name);
+        let issuer = self.lists.issuers().find(|it| !it.to_der().is_ok_and(is_listed))?;
+        Some(format!(
+            "client_certificates.crl has a list by {:?}, who is not in client_certificates.ca, so \
+             it may be the wrong one; add that authority, or remove its list",
+            issuer.to_string()
+        ))
+    }
 
-/// When the list was issued, and its number in DER, which sorts as the number does.
-fn edition(list: &[u8]) -> Option<(Duration, Option<Vec<u8>>)> {
-    let list = <CertificateList>::from_der(list).ok()?.tbs_cert_list;
-    let number = list.crl_extensions.iter().flatten().find(|it| it.extn_id == ID_CE_CRL_NUMBER);
-    Some((list.this_update.to_unix_duration(), number.map(|it| it.extn_value.as_bytes().into())))
-}
+    /// Why a chain that was let in `at` that time would not be now, unless that is only a list's bad signature.
+    pub fn objection(&self, chain: &[CertificateDer<'_>], at: UnixTime) -> Option<Error> {
+        let (own, intermediates) = chain.split_first()?;
+        match self.verify_client_cert(own, intermediates, at).err()? {
+            revoked @ Error::InvalidCertificate(CertificateError::Revoked) => Some(revoked),
+            _ => self.verify(own, intermediates, at, |it| &it.without_lists).err(),
+        }
+    }
 
-impl ClientCertVerifier for Trust {
-    fn verify_client_cert(
+    fn verify(
         &self,
         own: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
+        by: fn(&Authorities) -> &Arc<dyn ClientCertVerifier>,
     ) -> Result<ClientCertVerified, Error> {
+        let parse = |der: &CertificateDer| Certificate::from_der(der).ok();
+        if parse(own).is_some_and(|it| self.lists.revoke(&it)) {
+            return Err(CertificateError::Revoked.into());
+        }
+        // The library does not look at key usage.
+        let may_sign = |it: Certificate| is_authority(&it).unwrap_or_default();
+        let signers = intermediates.iter().filter(|it| parse(it).is_some_and(may_sign));
+        let signers = Vec::from_iter(signers.cloned());
         let verdict = match &self.authorities {
-            Some(authorities) => authorities.verify_client_cert(own, intermediates, now),
+            Some(authorities) => by(authorities).verify_client_cert(own, &signers, now),
             None => Err(CertificateError::UnknownIssuer.into()),
         };
         let Some(validity) = self.listed.get(own.as_ref()) else { return verdict };
@@ -114,6 +143,53 @@ impl ClientCertVerifier for Trust {
             }
             _ => Ok(ClientCertVerified::assertion()),
         }
+    }
+}
+
+impl Authorities {
+    fn new(roots: RootCertStore, lists: &RevocationLists) -> Result<Self> {
+        let usual = Arc::unwrap_or_clone(cryptography());
+        let provider = CryptoProvider { signature_verification_algorithms: *ALGORITHMS, ..usual };
+        let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.into());
+        // An authority that has no list here has revoked nothing.
+        let with_lists =
+            builder.clone().with_crls(lists.newest_first.clone()).allow_unknown_revocation_status();
+        Ok(Self {
+            with_lists: with_lists.build().context(BAD_CRL)?,
+            without_lists: builder.build().context(BAD_CA)?,
+        })
+    }
+}
+
+fn unrevoked<T>(all: Vec<(T, Certificate)>, lists: &RevocationLists) -> Vec<(T, Certificate)> {
+    let (mut revoked, mut rest): (Vec<_>, Vec<_>) =
+        all.into_iter().partition(|(_, it)| lists.revoke(it));
+    let may_have_issued = |any: &[(T, Certificate)], it: &Certificate| {
+        any.iter().any(|(_, by)| by.tbs_certificate().subject() == it.tbs_certificate().issuer())
+    };
+    while let Some(at) =
+        rest.iter().position(|(_, it)| may_have_issued(&revoked, it) && !may_have_issued(&rest, it))
+    {
+        revoked.push(rest.remove(at));
+    }
+    rest
+}
+
+/// RFC 5280 §4.2.1.9 and §4.2.1.3.
+fn is_authority(certificate: &Certificate) -> Result<bool> {
+    let fields = certificate.tbs_certificate();
+    Ok(fields.get_extension::<BasicConstraints>()?.is_some_and(|(_, it)| it.ca)
+        && fields.get_extension::<KeyUsage>()?.is_none_or(|(_, it)| it.key_cert_sign()))
+}
+
+impl ClientCertVerifier for Trust {
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.verify(own, intermediates, now, |it| &it.with_lists)
     }
 
     fn client_auth_mandatory(&self) -> bool {

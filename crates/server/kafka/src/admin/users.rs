@@ -56,6 +56,10 @@ fn change<B: Backend>(
     alterations: &[Alteration],
 ) -> Result<Command, Failure> {
     let gate = &secured(call, Operation::Alter)?.gate;
+    if gate.is_super(user) && !call.client.pass.as_ref().is_some_and(|it| it.identity().is_super) {
+        let advice = "only a super user may set or delete a super user's password";
+        return Err(Failure::new(Code::ClusterAuthorizationFailed, advice));
+    }
     let mut credentials = BTreeMap::new();
     for (number, new) in alterations {
         let unknown = || Failure::new(Code::UnsupportedSaslMechanism, "use SCRAM-SHA-256 or -512");

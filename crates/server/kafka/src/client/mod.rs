@@ -20,6 +20,7 @@ use weir_node::View;
 use weir_types::{Offset, PartitionId, ShardId, Term, UserKey, Via, prefetch_whole};
 
 use crate::accounts::{Account, Accounts, Name, PlaceInLine};
+use crate::api::Api;
 use crate::client::answered::Answered;
 use crate::client::awaited::Wait;
 use crate::client::behind_refusals::BehindRefusals;
@@ -38,7 +39,7 @@ use crate::quirks::unheard_coordinators::VainLookups;
 use crate::version_6::forgotten_ids::Readmission;
 use crate::version_6::kept_positions::KeptPositions;
 use crate::zones::Whereabouts;
-use crate::{Backend, ConnectionId, Listener, Wire};
+use crate::{Backend, Closed, ConnectionId, Listener, Wire};
 
 /// A connection that changes its client id more often than this stays with its last account.
 const MOST_ACCOUNTS: u8 = 4;
@@ -271,6 +272,13 @@ impl Client {
     #[inline]
     pub fn charge_time(&self, began: std::time::Instant) {
         self.account.borrow().iter().for_each(|account| account.charge_time(began));
+    }
+
+    /// Why its connection must end in place of such a request, if its token is no longer good.
+    #[inline]
+    pub fn ending_for(&self, api: Api) -> Option<Closed> {
+        let renews = matches!(api, Api::SaslHandshake | Api::SaslAuthenticate);
+        self.pass.as_ref().filter(|_| !renews)?.ending()
     }
 
     /// The user who has logged in. Empty where nobody does.

@@ -387,8 +387,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         if let Some(pass) = &self.client.pass {
             pass.check_user(&view.catalog)?;
-            let renews = matches!(frame.api, Api::SaslHandshake | Api::SaslAuthenticate);
-            if pass.ending().is_some() && !renews {
+            if self.client.ending_for(frame.api).is_some() {
                 self.machine.close_when_answered();
                 return Ok(());
             }
@@ -521,6 +520,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                     produce.poll(cx, self.wire, self.client, took, self.response_queue.open())?
                 }
                 Queued::Other(..) if busy && turn_is_over() => break,
+                // The responses before it are sent first.
+                Queued::Other(..) if busy && self.client.ending_for(api).is_some() => break,
                 Queued::Other(running) => running.poll_unpin(cx)?.map(|response| {
                     self.client.member.awaited_coordinators.note_answered(api);
                     self.unsent_offsets.note_answered(api, self.client.profile.get());

@@ -26,6 +26,10 @@ use crate::{
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
 pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
+    // It may have waited in its connection's queue since before its token expired.
+    if let Some(why) = call.client.ending_for(call.frame.api) {
+        return async { Err(why) }.boxed_local();
+    }
     match call.frame.api {
         api if api.has_old_format(call.version()) => {
             async { unsupported::old_format(&call.frame) }.boxed_local()

@@ -1,6 +1,6 @@
 //! Logging in by a token, and the session that lasts as long as the token does (KIP-368).
 //!
-//! As in Kafka, a session's end closes its connection only at the next request, once the earlier ones
+//! As in Kafka, a session's end closes its connection only at the next request that is to begin, once the earlier ones
 //! are answered. A client without idempotence would otherwise store a batch twice.
 //!
 //! Invariant: a signature is refused only by keys that were fetched after its token came, so a provider

@@ -2,8 +2,10 @@
 //!
 //! They wait in one line. While that is full, a right password fares like a wrong one, or the difference would tell.
 //!
-//! Invariant: nobody's failures hold up another user, another address, or a user at an address from which
-//! it has logged in before. So the limit locks no fleet out for the sake of one van's old password.
+//! A user that has logged in from an address may be a fleet, in which some vans have an old password. So its right
+//! password passes that line, although a guesser learns from that too, up to a pace ten times as high.
+//!
+//! Invariant: nobody's failures hold up another user, or another address.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv6Addr};
@@ -16,6 +18,9 @@ const BETWEEN_GUESSES: Duration = Duration::from_millis(100);
 const BURST: u32 = 50;
 /// The last of them waits for 5 s, which is well within the time that clients allow for a login.
 const PLACES_IN_LINE: u32 = 50;
+/// For a user at an address from which it has logged in.
+const BETWEEN_KNOWN_GUESSES: Duration = Duration::from_millis(10);
+const KNOWN_BURST: u32 = 1000;
 /// To keep them all at their limit would take over 600,000 logins a second.
 const SLOTS: usize = 1 << 16;
 /// A slot remembers so many of those that have logged in.
@@ -31,13 +36,15 @@ pub(crate) struct Guesses {
 struct Slot {
     /// When the failures so far will have been made up for.
     paid_at: Instant,
+    /// Likewise for the failures of those that are known, at their own pace.
+    known_paid_at: Instant,
     /// Digests, the latest first.
     known: [u32; KNOWN_IN_A_SLOT],
 }
 
 impl Guesses {
     pub fn new(now: Instant) -> Self {
-        let slot = Slot { paid_at: now, known: Default::default() };
+        let slot = Slot { paid_at: now, known_paid_at: now, known: Default::default() };
         Self { hasher: RandomState::new(), slots: vec![slot; SLOTS] }
     }
 
@@ -54,16 +61,24 @@ impl Guesses {
         let owed = slot.paid_at.saturating_duration_since(now) + BETWEEN_GUESSES;
         if let Some(place) = slot.known.iter().position(|&it| it == digest) {
             slot.known[..=place].rotate_right(1);
-        } else if owed > BETWEEN_GUESSES * (BURST + PLACES_IN_LINE) {
-            return None;
+            let owed = slot.known_paid_at.saturating_duration_since(now) + BETWEEN_KNOWN_GUESSES;
+            if owed > BETWEEN_KNOWN_GUESSES * KNOWN_BURST {
+                return None;
+            } else if is_right {
+                return Some(Duration::ZERO);
+            }
+            slot.known_paid_at = now + owed;
+        }
+        if owed > BETWEEN_GUESSES * (BURST + PLACES_IN_LINE) {
+            None
         } else if is_right {
             slot.known.rotate_right(1);
             slot.known[0] = digest;
+            Some(Duration::ZERO)
         } else {
             slot.paid_at = now + owed;
-            return Some(owed.saturating_sub(BETWEEN_GUESSES * BURST));
+            Some(owed.saturating_sub(BETWEEN_GUESSES * BURST))
         }
-        Some(Duration::ZERO)
     }
 }
 
@@ -93,7 +108,6 @@ mod tests {
         let later = now + Duration::from_secs(1);
         assert_eq!(waits(now, "ops"), Vec::from_iter([0; 50].into_iter().chain(1..=50)));
         assert_eq!(waits(later, "ops"), Vec::from_iter(41..=50));
-        assert_eq!(waits(later, "van"), [0; 1000]);
         let mut is_let_in = |from, user| guesses.attempt(later, from, user, true) == AT_ONCE;
         assert!(is_let_in(here, "van"));
         // Any one of them may share the guesser's slot.
@@ -107,6 +121,25 @@ mod tests {
         let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
         let mut guesses = Guesses::new(now);
         assert!((0..99).all(|_| guesses.attempt(now, here, "van", false).is_some()));
-        assert!((0..3000).all(|van| guesses.attempt(now, here, "van", van % 10 < 9) == AT_ONCE));
+        for van in 0..3000 {
+            let is_right = van % 10 < 9;
+            assert_eq!(guesses.attempt(now, here, "van", is_right) == AT_ONCE, is_right);
+        }
+    }
+
+    #[test]
+    fn guesses_are_limited_at_an_address_from_which_their_user_has_logged_in() {
+        let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
+        let mut guesses = Guesses::new(now);
+        assert_eq!(guesses.attempt(now, here, "van", true), AT_ONCE);
+        for (seconds, judged, told) in [(0, 1000, 100), (1, 100, 10), (2, 100, 10)] {
+            let at = now + Duration::from_secs(seconds);
+            let mut verdicts = Vec::new();
+            // A guess is judged if the right password would have got in just then.
+            while guesses.attempt(at, here, "van", true).is_some() && verdicts.len() < 5000 {
+                verdicts.push(guesses.attempt(at, here, "van", false));
+            }
+            assert_eq!((verdicts.len(), verdicts.iter().flatten().count()), (judged, told));
+        }
     }
 }

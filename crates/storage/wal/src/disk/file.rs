@@ -191,6 +191,8 @@ impl DataDir {
     fn open_file(&self, name: &str, create: bool) -> io::Result<File> {
         let open = |flags: OFlags| {
             let mut options = OpenOptions::new();
+            // Other local users have no right to the records.
+            options.mode(0o600);
             options.read(true).write(true).create(create).custom_flags(flags.bits() as i32);
             options.open(self.path.join(name))
         };
