@@ -1,17 +1,22 @@
 """MirrorMaker 2, Kafka Connect, Kafka Streams and Spring, from Maven Central and on their defaults."""
 
 import contextlib
+import json
+import shutil
 import time
 from collections import Counter
 from pathlib import Path
 
+import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
-from cluster import ROOT, SMALL_LOG, WEIR, Cluster, claim_ports, http, wait_until
+from cluster import ROOT, SMALL_LOG, WEIR, Cluster, claim_ports, http, pause_all, wait_until
+from cluster import weir as run_weir
 from estate import PARTITIONS, PATIENCE_S, Broker, apache_kafka, java, properties
 from kits.older_clusters import finish, roll
 from kits.previous_release import PREVIOUS, needs_previous
+from kits.restores import lose_every_disk_and_restore
 
 
 def documented_recipe():
@@ -240,6 +245,51 @@ def test_streams_counts_exactly_once_while_it_and_the_brokers_are_killed(start_c
     with streams(2):
         feed()
         wait_for_counts()
+
+
+@pytest.mark.parametrize("state", ["deleted", "kept"])
+def test_streams_counts_each_record_once_after_a_restore_has_lost_its_last_output(start_cluster, tmp_path, state):
+    """By the steps of docs/transactions.md, and also if the operator leaves out that of the state folder."""
+    cluster = start_cluster(brokers=1, shards=1, settings=WITH_TRANSACTIONS | {"seal.interval": "1s"})
+    weir, now, folder = Broker(cluster.bootstrap), int(time.time() * 1000), tmp_path / "state"
+    weir.create("scans")
+    weir.create("counts")
+
+    def counts():
+        return [int(count) for records in weir.read("counts").values() for _, count, _ in records]
+
+    def count_a_scan_at(hub):
+        before = len(counts())
+        weir.write("scans", [("parcel", hub)], timestamp=now)
+        wait_until(lambda: len(counts()) > before, "its count", PATIENCE_S)
+
+    def streams():
+        settings = ["processing.guarantee=exactly_once_v2", "statestore.cache.max.bytes=0", "session.timeout.ms=6000"]
+        return java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, folder, *settings)
+
+    with streams():
+        count_a_scan_at("hub")
+        # Until the transaction has settled, a restore would take its group back too.
+        wait_until(lambda: not restore_would_tear_any(cluster), "the first count to settle", PATIENCE_S)
+        cluster.bucket.set_faults(odd_answer_rate=1, odd_answer="bare_not_found", odd_answers_to="PUT ")
+        count_a_scan_at("hub")
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    assert "state.dir" in run_weir("resume", f"--dir={cluster.dir}")
+    if state == "deleted":
+        shutil.rmtree(folder)
+    run_weir("resume", "--exactly-once-apps-stopped", f"--dir={cluster.dir}")
+    weir = Broker(cluster.bootstrap)
+    assert counts() == [1], "the restore was to lose the second scan"
+    with streams():
+        count_a_scan_at("hub")
+    assert counts() == [1, 2]
+
+
+def restore_would_tear_any(cluster):
+    cluster.wait_sealed()
+    report = json.loads(run_weir("restore", "--dry-run", "--json", f"--config={cluster.dir}/broker-0.toml"))
+    return report["transactions_in_doubt"]["ids"]
 
 
 def test_streams_at_latest_makes_a_clusters_first_commit_while_the_bucket_is_down(start_cluster, tmp_path):

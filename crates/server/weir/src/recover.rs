@@ -50,7 +50,10 @@ pub async fn resume(args: ResumeArgs) -> Result<()> {
     {
         admin.post("resume-transactions", &ResumeTransactions { held_since }).await?;
         wait_until(&admin, |status| status.holds.transactions_held_since.is_none()).await?;
-        println!("Transactions and trims work again. Start the exactly-once applications.");
+        println!(
+            "Transactions and trims work again. Start the exactly-once applications, without \
+             the local state that they had."
+        );
     }
     print_holds(holds, &admin.flags()?);
     Ok(())

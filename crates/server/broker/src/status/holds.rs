@@ -26,7 +26,8 @@ impl Holds {
         self.transactions_held_since?;
         Some(format!(
             "transactional offset commits and trims to an offset are refused after a restore or a \
-             revival; stop every exactly-once application, run `{}`, and start them again",
+             revival; stop every exactly-once application, delete its local state, such as \
+             Kafka Streams' state.dir, run `{}`, and start them again",
             command("weir resume --exactly-once-apps-stopped", flags)
         ))
     }

@@ -10,6 +10,7 @@ use crate::call::Call;
 use crate::codes::Code;
 use crate::fetcher::{Part, Position};
 use crate::names::{locate_at, unless_in_doubt};
+use crate::quirks::state_stores;
 
 /// Passes over those that are settled.
 pub(super) fn locate<B: Backend>(call: &Call<B>, view: &View, positions: &mut [Position]) {
@@ -23,6 +24,9 @@ pub(super) fn locate<B: Backend>(call: &Call<B>, view: &View, positions: &mut [P
         let found = known.and_then(|known| {
             let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
             let offset = Offset(wanted.offset.try_into().map_err(|_| Code::OffsetOutOfRange)?);
+            if state_stores::has_lost_updates(&call.frame, &view.catalog, partition, offset) {
+                return Err(Code::OffsetOutOfRange);
+            }
             *is_settled = view.catalog.holes(partition).all(|hole| hole.end <= offset);
             Ok((
                 partition,

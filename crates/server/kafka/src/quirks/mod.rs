@@ -12,6 +12,7 @@
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
 //! | `silent_leaders` | librdkafka, franz-go, kafka-python, aiokafka | wait out its timeout at a leader that is frozen or off |
 //! | `stale_metadata` | franz-go | wait up to 5 s for a partition whose leader has stopped |
+//! | `state_stores` | Kafka Streams | count input twice, if it trusted a store whose changelog has lost its end |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
@@ -29,6 +30,7 @@ pub mod profile;
 pub mod reconnecting;
 pub mod silent_leaders;
 pub mod stale_metadata;
+pub mod state_stores;
 pub mod stranded;
 pub mod unheard_coordinators;
 pub mod unsent_offsets;
