@@ -5,6 +5,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 The key decisions that came from bugs are [dating by the clock](date-by-the-clock-and-expire-late.md), [a restore that guesses nothing](a-restore-guesses-nothing.md), [erasure by revisions](erasure-by-revisions.md) and [a quota that only delays](a-quota-that-only-delays.md).
 [The journal's index](../README.md) has the others.
 
+- [An offset that Weir had chosen was out of range](an-offset-that-weir-chose-was-out-of-range.md).
+- [Kafka Streams trusted a store that had outlived its changelog](a-state-store-that-outlived-its-changelog.md).
 - [librdkafka's batch consume never returned](a-batch-consume-that-never-returned.md).
 - [A look-up reached a leader that lacked the topic](a-look-up-at-a-leader-that-lacked-the-topic.md).
 - [A low replication factor sent reads across zones](a-low-factor-crossed-zones.md).

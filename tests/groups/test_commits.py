@@ -335,6 +335,42 @@ def test_a_committed_offset_does_not_fall_when_the_start_passes_it(overtaken):
     assert wire.committed(address, name, name, 0) >= 10, "nobody deleted the offset, and groups.retention is not set"
 
 
+@pytest.mark.parametrize(("group", "move"), [("billing", "rewind"), ("newcomer", "advance")])
+def test_a_group_that_the_operator_has_moved_reads_from_the_start_once_that_passes_it(start_cluster, group, move):
+    cluster = start_cluster(brokers=1, settings=QUICK_CHORES)
+    at, address = f"--dir={cluster.dir}", cluster.brokers[0].kafka
+    weir("topic", "create", "scans", "--partitions=1", at)
+    weir("produce", "scans", at, input="scan\n" * 100)
+    assert wire.commit(address, "billing", "scans", 0, 60) == 0
+    weir("topic", "trim", "scans", "--before=20", at)
+    moved = json.loads(weir("group", move, group, "--topic=scans", "--to=0", "--json", at))
+    assert [it["to"] for it in moved["partitions"]] == [20]
+    weir("topic", "trim", "scans", "--before=30", at)
+    assert wire.committed(address, group, "scans", 0) == 30
+
+    assert wire.commit(address, group, "scans", 0, 35) == 0
+    weir("topic", "trim", "scans", "--before=40", at)
+    assert wire.committed(address, group, "scans", 0) == 35, "a client's own commit is left to auto.offset.reset"
+
+
+def test_a_group_that_a_restore_takes_back_behind_a_trim_skips_nothing(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "1h"})
+    at, broker = f"--dir={cluster.dir}", cluster.brokers[0]
+    weir("topic", "create", "scans", "--partitions=1", at)
+    assert wire.commit(broker.kafka, "billing", "scans", 0, 0) == 0
+    weir("produce", "scans", at, input="done\ndone\nunread")
+    # A new leader seals what its log has.
+    broker.kill()
+    broker.restart()
+    cluster.wait_sealed()
+    assert wire.commit(broker.kafka, "billing", "scans", 0, 2) == 0
+    weir("topic", "trim", "scans", "--before=2", at)
+    pause_all(cluster.brokers)
+    restores.lose_every_disk_and_restore(cluster)
+    weir("resume", at)
+    assert read_as_the_group(cluster, 1) == ["unread"]
+
+
 def repeat_a_commit_whose_answer_is_late(cluster):
     request = groups.commit("billing", "scans", [(0, 3, "")])
 

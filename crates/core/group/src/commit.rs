@@ -132,5 +132,5 @@ fn resolve(reset: Reset, end: Option<&End>) -> Result<Committed, GroupRefusal> {
         Reset::Earliest => start,
         Reset::Latest => end,
     };
-    Ok(Committed { offset, ..Committed::default() })
+    Ok(Committed::log_start_from(offset))
 }

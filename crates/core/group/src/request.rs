@@ -382,6 +382,8 @@ pub struct Committed {
     /// The client's own note of the last record's leader epoch, handed back as it came.
     pub leader_epoch: Option<i32>,
     pub metadata: String,
+    /// A rewind or a disaster has put the group here. Since cluster version 8. See [`Self::follows_start`].
+    pub was_taken_back: bool,
 }
 
 impl Committed {
@@ -399,6 +401,19 @@ impl Committed {
 
     pub fn is_log_start(&self) -> bool {
         self.metadata == Self::LOG_START
+    }
+
+    /// No consumer chose it, so it must never be out of range: `auto.offset.reset` could skip the backlog.
+    pub fn follows_start(&self) -> bool {
+        self.was_taken_back || self.is_log_start()
+    }
+
+    /// What a client is told of it, while its partition has this `start`.
+    pub fn as_read(self, start: Offset) -> Self {
+        if self.is_log_start() || self.was_taken_back && self.offset < start {
+            return Self { offset: self.offset.max(start), ..Self::default() };
+        }
+        self
     }
 
     /// At least the bytes that it takes in a checkpoint.

@@ -37,6 +37,8 @@ pub trait Partitions {
     fn is_assigned(&self) -> bool;
 
     fn is_at_version_7(&self) -> bool;
+
+    fn is_at_version_8(&self) -> bool;
 }
 
 impl Transactions {
@@ -71,8 +73,14 @@ impl Transactions {
                     }
                     self.doubt_what_is_pending(groups);
                     let torn = self.fallbacks.take_unless(|it| !it.are_lost(ends));
+                    let set_back = torn.offsets().into_keys().map(|(group, _)| group);
+                    let set_back = set_back.chain(self.parts.groups()).map(String::from);
+                    let set_back = BTreeSet::from_iter(set_back);
                     self.fall_back(&torn, groups);
                     self.keep_places(groups, partitions);
+                    if partitions.is_at_version_8() {
+                        set_back.iter().for_each(|name| groups.note_taken_back(name));
+                    }
                 }
             }
             Change::Locate(outputs) => self.fallbacks.locate(outputs, limit),

@@ -96,6 +96,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether an offset says that a rewind has put its group there.
+    pub fn notes_offsets_taken_back(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether a move that would form a chain with another waits for that one, with no pause.
     pub fn queues_chained_moves(self) -> bool {
         self >= Self::SEVENTH

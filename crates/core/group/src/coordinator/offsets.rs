@@ -69,13 +69,16 @@ impl Coordinator {
             self.start_the_rest(now, groups, topics, (&commit.group, &commit.user), &fenced)?;
             self.outbox.lapsed.iter_mut().for_each(|it| it.note_refusal(now, &commit, topics));
         }
-        let Screened { results, offsets, has_recreated_topics } =
+        let Screened { results, mut offsets, has_recreated_topics } =
             commit.screen(topics, is_a_members, is_fenced, &given_up);
         let Commit { group, user, caller, transactor, rewinds_from, .. } = commit;
         if let Some(as_of) = rewinds_from {
             results.iter().cloned().collect::<Result<(), _>>()?;
             if caller.is_some() || instance.is_some() || !self.version.can_rewind() {
                 return Err(GroupRefusal::Backward);
+            }
+            for (_, it) in &mut offsets {
+                it.was_taken_back = self.version.notes_offsets_taken_back();
             }
             let awaited = Awaited::Lowering { ticket, screened: results };
             self.outbox.propose(GroupChange::Rewind { group, as_of, offsets }, awaited);

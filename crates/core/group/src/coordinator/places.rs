@@ -79,7 +79,7 @@ impl Coordinator {
         Ok(())
     }
 
-    /// A stored log start is read as the present one, so a commit must be compared with that too.
+    /// An offset that follows the log start is read as the present one, so a commit must be compared with that too.
     pub(super) fn bring_starts_up_to_date(
         &mut self,
         groups: &Groups,
@@ -89,7 +89,7 @@ impl Coordinator {
     ) {
         let outdated = offsets.iter().filter(|(id, new)| {
             groups.committed(group, *id).is_some_and(|old| {
-                old.is_log_start() && old.offset.max(new.offset) < topics.log_start(*id)
+                old.follows_start() && old.offset.max(new.offset) < topics.log_start(*id)
             })
         });
         self.store_starts(topics, (group, user), &Vec::from_iter(outdated.map(|(id, _)| *id)));

@@ -16,7 +16,7 @@ pub fn to_proto<'a>(
 ) -> proto::Offsets {
     let mut table = proto::Offsets { offset: Vec::with_capacity(rows), ..Default::default() };
     let (mut runs, mut next_in_run) = (proto::PartitionRuns::default(), None);
-    for (row, (partition, Committed { offset, leader_epoch, metadata })) in
+    for (row, (partition, Committed { offset, leader_epoch, metadata, was_taken_back })) in
         offsets.into_iter().enumerate()
     {
         match runs.count.last_mut() {
@@ -38,17 +38,26 @@ pub fn to_proto<'a>(
             table.metadata.resize(rows, String::new());
             table.metadata[row].clone_from(metadata);
         }
+        if *was_taken_back {
+            table.was_taken_back.resize(rows, false);
+            table.was_taken_back[row] = true;
+        }
     }
     proto::Offsets { partitions: Some(runs), ..table }
 }
 
 pub fn from_proto(table: Option<proto::Offsets>) -> Decoded<Vec<(PartitionId, Committed)>> {
-    let proto::Offsets { partitions, offset, leader_epoch, metadata } = table.ok_or(Malformed)?;
+    let proto::Offsets { partitions, offset, leader_epoch, metadata, was_taken_back } =
+        table.ok_or(Malformed)?;
     let proto::PartitionRuns { topic, first_index, count } = partitions.ok_or(Malformed)?;
     let rows = offset.len();
     require(topic.len() == count.len() && first_index.len() == count.len())?;
     require(count.iter().copied().map(u64::from).sum::<u64>() == rows as u64)?;
-    require([leader_epoch.len(), metadata.len()].iter().all(|it| [0, rows].contains(it)))?;
+    require(
+        [leader_epoch.len(), metadata.len(), was_taken_back.len()]
+            .iter()
+            .all(|it| [0, rows].contains(it)),
+    )?;
 
     let (mut epochs, mut metadata) = (leader_epoch.into_iter(), metadata.into_iter());
     let mut offsets = Vec::with_capacity(rows);
@@ -59,6 +68,7 @@ pub fn from_proto(table: Option<proto::Offsets>) -> Decoded<Vec<(PartitionId, Co
                 offset: Offset(offset[offsets.len()]),
                 leader_epoch: epochs.next().filter(|it| *it != NO_EPOCH),
                 metadata: metadata.next().unwrap_or_default(),
+                was_taken_back: was_taken_back.get(offsets.len()) == Some(&true),
             };
             offsets.push((PartitionId::new(TopicId(topic), index), committed));
         }

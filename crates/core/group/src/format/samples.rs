@@ -19,6 +19,7 @@ fn changes() -> Vec<(&'static str, GroupChange)> {
         offset: Offset(offset),
         leader_epoch,
         metadata: metadata.into(),
+        was_taken_back: false,
     };
     let offsets = vec![
         (partition(7, 1), at(70, None, "")),
@@ -165,6 +166,14 @@ fn changes_and_checkpoints_are_read_as_they_were_written() {
     let groups = groups();
     assert_eq!((groups.offsets("billing").count(), groups.split.kept.len()), (4, 1));
     check_sample("group/groups", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
+fn offsets_that_were_taken_back_are_read_as_they_were_written() {
+    let mut groups = groups();
+    groups.note_all_taken_back();
+    check_sample("group/groups-taken-back", &groups);
     assert_eq!(decode(&encode(&groups)), Ok(groups));
 }
 

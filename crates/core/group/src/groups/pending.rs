@@ -2,7 +2,7 @@
 //!
 //! Invariant: whatever was let in as pending can be published, or the transaction would be torn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_types::{Offset, PartitionId};
@@ -86,6 +86,30 @@ impl Groups {
         if let Some(group) = self.groups.get_mut_cow(name) {
             let group = Arc::make_mut(group);
             group.past_lost_output = group.member_ids().map(Arc::from).collect();
+        }
+    }
+
+    /// After a disaster that may have lost the group's later commits. Its partitions may have been trimmed up to those.
+    pub fn note_taken_back(&mut self, name: &str) {
+        let noted = |(id, it): (&PartitionId, &Committed)| {
+            (*id, Committed { was_taken_back: true, ..it.clone() })
+        };
+        if let Some(group) = self.groups.get_mut_cow(name) {
+            let group = Arc::make_mut(group);
+            group.offsets = group.offsets.into_iter().map(noted).collect();
+        }
+        for deleted in Vec::from_iter(self.deleted.all_of_group(name).cloned()) {
+            let offsets = deleted.offsets.iter().map(|(id, it)| noted((id, it))).collect();
+            self.deleted.remove(deleted.topic, deleted.id);
+            self.deleted.insert(DeletedOffsets { offsets, ..(*deleted).clone() });
+        }
+    }
+
+    /// Likewise for every group.
+    pub fn note_all_taken_back(&mut self) {
+        let all = self.names().chain(self.deleted.all().map(|it| &*it.group));
+        for name in BTreeSet::from_iter(all.map(String::from)) {
+            self.note_taken_back(&name);
         }
     }
 

@@ -28,7 +28,8 @@ impl Groups {
             |_, _| 0,
             |group, most| {
                 for (partition, to) in offsets {
-                    let to = Committed { offset: to.offset, ..Committed::default() };
+                    let Committed { offset, was_taken_back, .. } = *to;
+                    let to = Committed { offset, was_taken_back, ..Committed::default() };
                     let lowered = group.commit(*partition, &to, LowerCommits::Taken, most);
                     lowered.expect("without metadata it takes no more room");
                 }

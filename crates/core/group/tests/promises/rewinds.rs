@@ -2,7 +2,7 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_types::{ClusterVersion, PartitionId};
+use weir_types::{ClusterVersion, Offset, PartitionId};
 
 use crate::stage::*;
 
@@ -35,6 +35,40 @@ fn a_rewind_is_made_once_even_if_its_copy_finds_the_group_where_it_was() {
     stage.ask(commit(None, &[(SCANS, 70), (ROUTES, 5)]));
     assert_eq!(stage.ask(rewind), refused(Changed));
     assert_eq!(both(&stage), [Some(70), Some(5)]);
+}
+
+#[test]
+fn a_rewound_offset_follows_the_log_start_until_a_client_commits() {
+    for (version, read) in [(ClusterVersion::SEVENTH, 10), (ClusterVersion::EIGHTH, 20)] {
+        let mut stage = stage(version);
+        let rewind = rewind(&mut stage, &[(SCANS, 10)]);
+        stage.ask(rewind);
+        stage.fail_over();
+        assert_eq!(read_at_start(&stage, 20), read);
+        assert_eq!(read_at_start(&stage, 5), 10);
+        stage.ask(commit(None, &[(SCANS, 15)]));
+        assert_eq!(read_at_start(&stage, 20), 15);
+    }
+}
+
+#[test]
+fn a_reset_follows_the_log_start() {
+    for (reset, offset) in [(Reset::Earliest, 10), (Reset::Latest, 15)] {
+        let mut stage = Stage::new();
+        let end = End::Confirmed { start: Offset(10), end: Offset(15), is_read_only: false };
+        let (resets, ends) = (vec![(SCANS, reset)], [(SCANS, end)].into());
+        stage.ask(GroupRequest::Commit(Commit {
+            group: GROUP.into(),
+            resets,
+            ends,
+            ..Commit::default()
+        }));
+        assert_eq!([10, 20].map(|it| read_at_start(&stage, it)), [offset, 20]);
+    }
+}
+
+fn read_at_start(stage: &Stage, start: u64) -> u64 {
+    stage.groups.committed(GROUP, SCANS).unwrap().clone().as_read(Offset(start)).offset.0
 }
 
 #[test]

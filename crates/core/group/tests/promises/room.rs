@@ -10,7 +10,8 @@ use crate::stage::*;
 /// With the longest encoding that an offset can have.
 fn commits(stage: &mut Stage, user: &str, group: &str, partitions: u32, metadata: usize) -> bool {
     let (offset, leader_epoch) = (Offset(u64::MAX), Some(i32::MAX));
-    let committed = Committed { offset, leader_epoch, metadata: "x".repeat(metadata) };
+    let committed =
+        Committed { offset, leader_epoch, metadata: "x".repeat(metadata), was_taken_back: true };
     let partition = |index| PartitionId::new(TopicId(u32::MAX), u32::MAX - 2 * index);
     let offsets = (0..partitions).map(|index| (partition(index), committed.clone())).collect();
     let commit = Commit { group: group.into(), user: user.into(), offsets, ..Commit::default() };

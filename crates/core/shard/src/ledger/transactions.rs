@@ -115,6 +115,9 @@ impl Ledger {
                 groups.hold_all_trims();
             }
             transactions.keep_places(&mut groups, self);
+            if self.is_at_version_8 {
+                groups.note_all_taken_back();
+            }
         }
         (self.transactions, self.groups) = (transactions, groups);
     }
@@ -153,6 +156,10 @@ impl Partitions for Ledger {
 
     fn is_at_version_7(&self) -> bool {
         self.is_at_version_7
+    }
+
+    fn is_at_version_8(&self) -> bool {
+        self.is_at_version_8
     }
 
     fn is_assigned(&self) -> bool {

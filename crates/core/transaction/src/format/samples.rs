@@ -16,6 +16,10 @@ const SCANS: PartitionId = PartitionId::new(TopicId(7), 2);
 struct Everywhere;
 
 impl Partitions for Everywhere {
+    fn is_at_version_8(&self) -> bool {
+        false
+    }
+
     fn is_at_version_7(&self) -> bool {
         false
     }

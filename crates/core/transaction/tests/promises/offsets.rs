@@ -27,6 +27,10 @@ impl Partitions for Shard {
         topic == DELETED.topic
     }
 
+    fn is_at_version_8(&self) -> bool {
+        false
+    }
+
     fn is_at_version_7(&self) -> bool {
         false
     }

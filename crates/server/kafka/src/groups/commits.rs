@@ -316,6 +316,7 @@ impl Part {
                 offset: Offset(offset),
                 leader_epoch: Some(asked.committed_leader_epoch).filter(|&epoch| epoch >= 0),
                 metadata: asked.committed_metadata.as_deref().unwrap_or_default().to_owned(),
+                was_taken_back: false,
             };
             self.metadata_bytes += committed.metadata.len();
             self.offsets.push((place, (partition, committed)));

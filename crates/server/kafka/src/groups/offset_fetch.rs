@@ -280,11 +280,8 @@ async fn read<B: Backend>(
                     committed.extend(more.into_iter().filter_map(|(id, it)| Some((id, it?))));
                 }
             }
-            for (id, it) in committed.iter_mut().filter(|(_, it)| it.is_log_start()) {
-                *it = Committed {
-                    offset: view.catalog.start(*id).unwrap_or_default().max(it.offset),
-                    ..Committed::default()
-                };
+            for (id, it) in committed.iter_mut().filter(|(_, it)| it.follows_start()) {
+                *it = std::mem::take(it).as_read(view.catalog.log_start(*id));
             }
             size.add(bytes_of(committed.values()))?;
             return Ok((committed, view));

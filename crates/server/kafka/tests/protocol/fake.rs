@@ -222,8 +222,12 @@ impl Fake {
 
 fn agree_on_group(request: GroupRequest) -> GroupReply {
     let instance = Some("static".to_owned());
-    let committed =
-        Committed { offset: Offset(42), leader_epoch: Some(3), metadata: "note".into() };
+    let committed = Committed {
+        offset: Offset(42),
+        leader_epoch: Some(3),
+        metadata: "note".into(),
+        was_taken_back: false,
+    };
     match request {
         GroupRequest::Join(_) => {
             let members = vec![JoinedMember { instance, ..Default::default() }];

@@ -98,7 +98,7 @@ impl Args {
             // Such a place moves on, so the next run would skip what had come to a quiet partition.
             starts.retain(|partition, _| !committed.contains_key(partition));
             if !starts.is_empty() && !matches!(self.from, Position::Start | Position::Offset(_)) {
-                client.commit(name, std::slice::from_ref(topic), &starts).await?;
+                client.place(name, std::slice::from_ref(topic), &starts).await?;
             }
             starts.extend(committed);
         }

@@ -330,7 +330,10 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
     let topics = client.topics().await?;
     let before = client.committed(name).await?;
     let partitions = args.partitions(client, direction, &topics, &before).await?;
-    let wanted = client.offsets_within_ends(&partitions, to).await?;
+    let mut wanted = client.offsets_within_ends(&partitions, to).await?;
+    for (partition, start) in client.offsets(&partitions, Position::Start).await? {
+        wanted.entry(partition).and_modify(|offset| *offset = start.max(*offset));
+    }
     let moves = |(it, to): &(Partition, i64)| match direction {
         Direction::Forward => before.get(it).is_none_or(|from| from < to),
         Direction::Back => before.get(it).is_some_and(|from| from > to),
@@ -362,7 +365,7 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
             client.check_is_same(topic).await?;
         }
         match direction {
-            Direction::Forward => client.commit(name, &topics, &after).await?,
+            Direction::Forward => client.place(name, &topics, &after).await?,
             Direction::Back => client.rewind(name, &topics, &before, &after).await?,
         }
     }

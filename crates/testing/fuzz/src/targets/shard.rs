@@ -47,7 +47,12 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let produce = |firsts: Range<i32>| {
         pack(firsts.step_by(2).map(|first| batch(Compression::None, first)).collect())
     };
-    let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
+    let committed = Committed {
+        offset: Offset(1),
+        leader_epoch: Some(1),
+        metadata: "m".into(),
+        was_taken_back: false,
+    };
     let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
     let change = |change| ShardCommand::Group(change).encode().to_vec();
     let mut entries = vec![

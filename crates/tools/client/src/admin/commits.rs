@@ -23,6 +23,8 @@ use crate::{Client, Offsets, Partition, Topic};
 
 /// From this version a commit names its topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;
+/// The metadata by which Weir knows an offset that follows its partition's start.
+const LOG_START: &str = "weir:log-start";
 
 impl Client {
     pub async fn committed(&self, group: &str) -> Result<Offsets> {
@@ -47,7 +49,12 @@ impl Client {
 
     /// The offsets are of `topics`, and do not count for later topics of the same names.
     pub async fn commit(&self, group: &str, topics: &[Topic], offsets: &Offsets) -> Result<()> {
-        self.persist(async |_| self.commit_once(group, topics, offsets, BTreeMap::new()).await)
+        self.persist(async |_| self.commit_once(group, topics, offsets, "", [].into()).await).await
+    }
+
+    /// Likewise for offsets that no consumer has reached. If a log start passes one, Weir reads it as that start.
+    pub async fn place(&self, group: &str, topics: &[Topic], offsets: &Offsets) -> Result<()> {
+        self.persist(async |_| self.commit_once(group, topics, offsets, LOG_START, [].into()).await)
             .await
     }
 
@@ -56,12 +63,14 @@ impl Client {
         group: &str,
         topics: &[Topic],
         offsets: &Offsets,
+        metadata: &'static str,
         tagged_fields: BTreeMap<i32, Bytes>,
     ) -> Result<()> {
         let entry = |index, &offset| {
             OffsetCommitRequestPartition::default()
                 .with_partition_index(index)
                 .with_committed_offset(offset)
+                .with_committed_metadata(Some(metadata.into()))
         };
         let named = |name: &str| topics.iter().find(|topic| topic.name == name);
         let entries = by_topic(offsets, entry).map(|(name, partitions)| {

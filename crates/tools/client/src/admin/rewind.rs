@@ -89,7 +89,7 @@ impl Client {
                 is_at(from),
                 Final(format!("{group} has moved meanwhile; stop all its consumers"))
             );
-            let sent = self.commit_once(group, topics, to, [(REWIND_TAG, field)].into()).await;
+            let sent = self.commit_once(group, topics, to, "", [(REWIND_TAG, field)].into()).await;
             let has_timed_out = |it: &anyhow::Error| {
                 it.downcast_ref()
                     .is_some_and(|it: &Refusal| it.code == ResponseError::RequestTimedOut)

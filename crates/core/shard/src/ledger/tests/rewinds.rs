@@ -3,7 +3,7 @@
 use weir_group::LowerCommits::{self, Refused, RefusedAndCounted, Taken};
 use weir_group::{ChangeCount, Charge, GroupOutcome};
 use weir_transaction::{Change, Changes, Marker, Participant, TransactionKey};
-use weir_types::{Decision, ProducerEpoch};
+use weir_types::{CatalogVersion, Decision, Incarnation, LogEnd, ProducerEpoch, ShardId};
 
 use super::*;
 
@@ -142,4 +142,32 @@ fn a_transaction_that_took_its_group_back_and_may_be_torn_leaves_it_at_the_start
     assert_eq!(offset(ledger), 15);
     restore(ledger);
     assert_eq!(ledger.groups.committed(GROUP, SCANS), Some(&Committed::log_start()));
+}
+
+#[test]
+fn no_disaster_leaves_a_group_below_the_log_start_from_version_8_on() {
+    let (shard, incarnation) = (ShardId(1), Incarnation(0));
+    let ends = || vec![LogEnd { shard, incarnation, kept: LogIndex(0), at: CatalogVersion(1) }];
+    let loses_its_commit = |it: &mut Ledger| {
+        it.start_transactions_again(&crate::Disaster { is_a_restore: true, ends: ends() })
+    };
+    let loses_its_pending_offset = |it: &mut Ledger| {
+        send(it, 1, 60);
+        log(it, Change::Lose(ends()));
+    };
+    let loses_its_output = |it: &mut Ledger| {
+        send(it, 1, 60);
+        end(it, 1);
+        log(it, Change::Lose(ends()));
+    };
+    let disasters: [&dyn Fn(&mut Ledger); 3] =
+        [&loses_its_commit, &loses_its_pending_offset, &loses_its_output];
+    for disaster in disasters {
+        for (is_at_version_8, read) in [(false, 50), (true, 55)] {
+            let ledger = &mut Ledger { is_at_version_8, ..with_the_group_at(50) };
+            disaster(ledger);
+            let stored = read_back(ledger).groups.committed(GROUP, SCANS).unwrap().clone();
+            assert_eq!(stored.as_read(Offset(55)).offset, Offset(read));
+        }
+    }
 }
