@@ -34,7 +34,7 @@ fn seen_in(batch: BatchView) -> Vec<Seen> {
             key: it.key.map(Vec::from),
             is_tombstone: it.key.is_some() && it.value.is_none(),
             body: it.body.into(),
-            times: [it.written_time, batch.time_of_record(it.written_time)],
+            times: [it.written_time, batch.append_time().unwrap_or(it.written_time)],
             attributes: batch.strip().header.attributes & 0b1111,
             epoch: batch.leader_epoch(),
         });
@@ -253,7 +253,8 @@ fn assert_tiling(extents: &[CleanExtent], mut next: Offset, end: Offset) {
             let records = seen_in(batch);
             assert_eq!(records.last().expect("no batch is empty").offset + 1, batch.end_offset());
             assert!(!batch.is_marker() || batch.end_offset() == end);
-            assert!(records.iter().all(|it| it.times[1] <= batch.max_timestamp()));
+            let newest = records.iter().map(|it| it.times[1]).max();
+            assert!([Some(batch.max_timestamp()), Some(Timestamp(-1))].contains(&newest));
             assert!(records.iter().all(|it| it.times[0].0 > 5
                 || extent.arrival.is_some()
                 || batch.append_time().is_some()));
