@@ -21,11 +21,14 @@ pub struct Check {
 }
 
 /// What a round has done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     pub end: Offset,
     pub records_read: u64,
     pub records_kept: u64,
+    /// The size of the batches that it has replaced: those of the old prefix, and those after it.
+    pub clean_bytes_read: u64,
+    pub dirty_bytes_read: u64,
     /// For [`Tombstones::advance`](crate::Tombstones::advance). `None` if the prefix has gained none.
     pub new_tombstones_below: Option<Offset>,
 }
@@ -39,7 +42,7 @@ impl Contents {
         let place = [
             record.offset.0,
             record.written_time.0.cast_unsigned(),
-            batch.time_of_record(record.written_time).0.cast_unsigned(),
+            batch.append_time().unwrap_or(record.written_time).0.cast_unsigned(),
             batch.leader_epoch().0,
         ];
         let placed = XxHash64::oneshot(self.0, place.map(u64::to_le_bytes).as_flattened());

@@ -3,9 +3,10 @@
 //! Invariant: each extent begins where the last ended, and its last batch reaches its end. So a
 //! fetch at any offset gets a batch that moves its consumer on.
 
+use std::collections::VecDeque;
 use std::mem;
 
-use weir_types::{ArrivalTime, BatchView, Offset, Record, SparseBatch, Timestamp};
+use weir_types::{ArrivalTime, BatchView, Offset, SparseBatch, Timestamp};
 
 use crate::CleanError;
 use crate::round::require;
@@ -32,21 +33,15 @@ impl CleanExtent {
 }
 
 pub(crate) struct ExtentWriter {
-    full: Vec<CleanExtent>,
+    full: VecDeque<CleanExtent>,
     open: CleanExtent,
-    sparse: SparseBatch,
-    /// The latest among the records in `sparse`.
-    sparse_arrival: Option<ArrivalTime>,
+    /// The last batch, while more may be joined to it, and the latest arrival among its records.
+    sparse: Option<(SparseBatch, Option<ArrivalTime>)>,
 }
 
 impl ExtentWriter {
     pub fn new(start: Offset) -> Self {
-        Self {
-            full: Vec::new(),
-            open: CleanExtent::empty_at(start),
-            sparse: SparseBatch::default(),
-            sparse_arrival: None,
-        }
+        Self { full: VecDeque::new(), open: CleanExtent::empty_at(start), sparse: None }
     }
 
     pub fn copy(&mut self, batch: &[u8], arrival: Option<ArrivalTime>) -> Result<(), CleanError> {
@@ -56,19 +51,22 @@ impl ExtentWriter {
 
     pub fn rewrite(
         &mut self,
-        source: BatchView,
-        record: Record,
+        left: SparseBatch,
         arrival: Option<ArrivalTime>,
     ) -> Result<(), CleanError> {
-        if let Some(finished) = self.sparse.push(source, record) {
-            self.append_sparse(&finished)?;
+        if let Some((last, latest)) = &mut self.sparse
+            && last.join(&left)
+        {
+            *latest = arrival.max(*latest);
+        } else {
+            self.end_sparse_batch()?;
+            self.sparse = Some((left, arrival));
         }
-        self.sparse_arrival = self.sparse_arrival.max(arrival);
         Ok(())
     }
 
-    pub fn take_full(&mut self) -> Vec<CleanExtent> {
-        mem::take(&mut self.full)
+    pub fn next_full(&mut self) -> Option<CleanExtent> {
+        self.full.pop_front()
     }
 
     /// Fails unless the last offset has kept a record or a marker. A sound batch always has one there.
@@ -76,16 +74,12 @@ impl ExtentWriter {
         self.end_sparse_batch()?;
         require(self.open.end == end, "its last offset has no record")?;
         self.full.extend(Some(self.open).filter(|it| !it.batches.is_empty()));
-        Ok(self.full)
+        Ok(self.full.into())
     }
 
     fn end_sparse_batch(&mut self) -> Result<(), CleanError> {
-        self.sparse.take().map_or(Ok(()), |finished| self.append_sparse(&finished))
-    }
-
-    fn append_sparse(&mut self, batch: &[u8]) -> Result<(), CleanError> {
-        let arrival = self.sparse_arrival.take();
-        self.append(batch, arrival)
+        let Some((sparse, arrival)) = self.sparse.take() else { return Ok(()) };
+        self.append(&sparse.finish().ok_or(CleanError::Damaged(self.open.end))?, arrival)
     }
 
     fn append(&mut self, bytes: &[u8], arrival: Option<ArrivalTime>) -> Result<(), CleanError> {
@@ -93,7 +87,7 @@ impl ExtentWriter {
         let batch = BatchView::first_of(bytes).ok_or(CleanError::Damaged(open.end))?;
         require(batch.base_offset() >= open.end, "a batch is out of order")?;
         if !open.batches.is_empty() && open.batches.len() + bytes.len() > EXTENT_BYTES {
-            self.full.push(mem::replace(open, CleanExtent::empty_at(open.end)));
+            self.full.push_back(mem::replace(open, CleanExtent::empty_at(open.end)));
         }
         if open.batches.is_empty() {
             (open.first_timestamp, open.max_timestamp) =

@@ -1,12 +1,12 @@
 //! The second pass, which writes the records that stay.
 //!
-//! A batch that loses nothing, and is no transaction's, stays as its producer sent it. But a link's batch spans the
-//! gap before its records, and is written anew if the partition's start lies in that gap.
+//! A batch that loses nothing stays as its producer sent it, and a transaction's only gets a new header. But a link's
+//! batch spans the gap before its records, and is written anew if the partition's start lies in that gap.
 //!
 //! The prefix's last offset always keeps its record or marker. Clients count nothing else toward their position,
 //! and those that restore a table wait until that is the partition's end.
 
-use weir_types::{ArrivalTime, BatchView, Offset, Record};
+use weir_types::{ArrivalTime, BatchView, Offset, Record, SparseBatch};
 
 use crate::check::Contents;
 use crate::clean_extent::ExtentWriter;
@@ -24,8 +24,6 @@ pub struct Filter {
     writer: ExtentWriter,
     kept: Contents,
     outcome: Outcome,
-    /// Whether each record of the current batch stays.
-    verdicts: Vec<bool>,
 }
 
 impl Filter {
@@ -37,8 +35,7 @@ impl Filter {
             seen: round.start,
             writer: ExtentWriter::new(round.start),
             kept: Contents::default(),
-            outcome: Outcome { end, records_read: 0, records_kept: 0, new_tombstones_below: None },
-            verdicts: Vec::new(),
+            outcome: Outcome { end, ..Outcome::default() },
         }
     }
 
@@ -47,29 +44,24 @@ impl Filter {
         self.outcome.end
     }
 
-    /// Reads the next extent, of the old prefix or after it. Returns the new extents that are now full.
+    /// Reads the next extent, of the old prefix or after it, and gives each new extent as soon as it is full. Only
+    /// one batch is inflated at a time, and nothing is read until the result is.
     pub fn clean(
         &mut self,
         batches: &[u8],
         arrival: Option<ArrivalTime>,
-    ) -> Result<Vec<CleanExtent>, CleanError> {
-        for batch in checked_batches(batches, self.seen)? {
-            let end = batch.end_offset();
-            if end <= self.seen {
-                continue;
+    ) -> Result<impl Iterator<Item = Result<CleanExtent, CleanError>>, CleanError> {
+        let mut batches = checked_batches(batches, self.seen)?.into_iter();
+        Ok(std::iter::from_fn(move || {
+            loop {
+                if let Some(full) = self.writer.next_full() {
+                    return Some(Ok(full));
+                }
+                if let Err(error) = self.read(batches.next()?, arrival) {
+                    return Some(Err(error));
+                }
             }
-            if end > self.end() {
-                break;
-            }
-            self.outcome.records_read += u64::from(batch.record_count());
-            if !batch.is_marker() && self.aborted.binary_search(&end).is_err() {
-                self.clean_batch(batch, arrival)?;
-            } else if end == self.end() {
-                self.keep_a_marker_for(batch, arrival)?;
-            }
-            self.seen = end;
-        }
-        Ok(self.writer.take_full())
+        }))
     }
 
     /// The last extents, and the check that all must pass before they are used.
@@ -77,6 +69,25 @@ impl Filter {
         require(self.seen >= self.end(), "the input ended early")?;
         let extents = self.writer.finish(self.outcome.end)?;
         Ok((extents, Check::new(self.round.start, self.keys, self.kept, self.outcome)))
+    }
+
+    fn read(&mut self, batch: BatchView, arrival: Option<ArrivalTime>) -> Result<(), CleanError> {
+        let end = batch.end_offset();
+        if end <= self.seen || end > self.end() {
+            return Ok(());
+        }
+        self.outcome.records_read += u64::from(batch.record_count());
+        match end <= self.round.dirty_from {
+            true => self.outcome.clean_bytes_read += batch.bytes().len() as u64,
+            false => self.outcome.dirty_bytes_read += batch.bytes().len() as u64,
+        }
+        if !batch.is_marker() && self.aborted.binary_search(&end).is_err() {
+            self.clean_batch(batch, arrival)?;
+        } else if end == self.end() {
+            self.keep_a_marker_for(batch, arrival)?;
+        }
+        self.seen = end;
+        Ok(())
     }
 
     /// An aborted batch's own marker comes after the prefix, where more of its transaction may lie. A link's
@@ -99,12 +110,10 @@ impl Filter {
         batch: BatchView,
         arrival: Option<ArrivalTime>,
     ) -> Result<(), CleanError> {
-        let mut ages_from_arrival = false;
-        self.verdicts.clear();
+        let (mut left, mut ages_from_arrival) = (SparseBatch::of(batch), false);
         for_each_record(batch, |record| {
-            let stays = self.stays(record);
-            self.verdicts.push(stays);
-            if stays {
+            if self.stays(record) {
+                left.push(record);
                 self.kept.add(batch, record);
                 self.outcome.records_kept += 1;
                 ages_from_arrival |= record.written_time < ArrivalTime::COUNTS_BEFORE;
@@ -117,21 +126,14 @@ impl Filter {
         })?;
         let arrival = arrival.filter(|_| ages_from_arrival);
 
-        if !self.verdicts.contains(&true) {
+        if left.record_count() == 0 {
             Ok(())
-        } else if !self.verdicts.contains(&false)
-            && !batch.is_transactional()
-            && batch.base_offset() >= self.seen
-        {
-            self.writer.copy(batch.bytes(), arrival)
+        } else if left.record_count() < batch.record_count() || batch.base_offset() < self.seen {
+            self.writer.rewrite(left, arrival)
+        } else if batch.is_transactional() {
+            self.writer.copy(&batch.outside_its_transaction(), arrival)
         } else {
-            let (mut verdicts, mut result) = (self.verdicts.iter(), Ok(()));
-            for_each_record(batch, |record| {
-                if verdicts.next() == Some(&true) && result.is_ok() {
-                    result = self.writer.rewrite(batch, record, arrival);
-                }
-            })?;
-            result
+            self.writer.copy(batch.bytes(), arrival)
         }
     }
 

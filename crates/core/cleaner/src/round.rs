@@ -16,7 +16,7 @@ pub struct Round {
     pub expired_below: Offset,
     pub policy: Policy,
     pub now: Timestamp,
-    /// For the keys, at 30 bytes each. A round takes at least one extent, however many that has.
+    /// For the keys, at 30 bytes each. A round takes at least one extent, which may have 4 million.
     pub memory_bytes: usize,
     /// Random, and never shown to a client, so that nobody can make two keys collide.
     pub secret: [u8; 16],
@@ -29,6 +29,11 @@ pub enum CleanError {
     Damaged(Offset),
     #[error("the compacted records do not cover their input, so they were discarded: {0}")]
     NotCovered(&'static str),
+    #[error(
+        "the batches at offset {0} have more records than compaction has memory for; raise `memory`, \
+         or trim them with `weir topic trim`"
+    )]
+    TooManyRecords(Offset),
 }
 
 /// The batches of one extent, each checked, so that no new checksum can hide damage.

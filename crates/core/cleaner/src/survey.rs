@@ -15,6 +15,10 @@ use crate::key_map::{BYTES_PER_KEY, KeyDigest, KeyMap};
 use crate::round::{checked_batches, for_each_record};
 use crate::{CleanError, Filter, Round};
 
+/// A round takes its first extent even if the keys overflow its memory, but only up to so many. Compressed,
+/// one extent could have enough to end the broker.
+const MOST_RECORDS_AT_ONCE: usize = 1 << 22;
+
 pub struct Survey {
     round: Round,
     keys: KeyMap,
@@ -77,7 +81,12 @@ impl Survey {
     ) -> Result<ControlFlow<()>, CleanError> {
         let mut batches = checked_batches(batches, self.seen)?;
         batches.retain(|it| it.end_offset() > self.seen);
-        self.is_closed |= !self.may_take(&batches, arrival);
+        let records = batches.iter().map(|it| it.record_count() as usize).sum();
+        self.is_closed |= !(self.may_take(&batches, arrival) && self.has_room_for(records));
+        let most = MOST_RECORDS_AT_ONCE.max(self.round.memory_bytes / BYTES_PER_KEY);
+        if !self.is_closed && records > most {
+            return Err(CleanError::TooManyRecords(self.seen));
+        }
         for &batch in &batches {
             let role = match batch.sequence() {
                 Some(it) if batch.is_marker() => Role::Marker(it.producer),
@@ -134,7 +143,6 @@ impl Survey {
             it.end_offset() <= limit && policy.is_old_enough(it.max_timestamp().max(arrival), now)
         };
         extent.iter().all(is_cleanable)
-            && self.has_room_for(extent.iter().map(|it| it.record_count() as usize).sum())
     }
 
     fn has_room_for(&self, records: usize) -> bool {

@@ -201,7 +201,9 @@ impl Partition {
         }
         let (mut filter, mut extents) = (survey.finish(), Vec::new());
         for extent in self.prefix.iter().chain(dirty) {
-            extents.extend(filter.clean(&extent.batches, extent.arrival)?);
+            for full in filter.clean(&extent.batches, extent.arrival)? {
+                extents.push(full?);
+            }
         }
         let (last, check) = filter.finish()?;
         Ok(([extents, last].concat(), check))
@@ -380,4 +382,48 @@ fn a_linked_batch_or_gap_is_compacted_though_the_partition_starts_in_its_gap() {
             assert_eq!(partition.prefix_end, Offset(51));
         }
     }
+}
+
+#[test]
+fn records_that_were_compressed_together_take_no_more_room_after_compaction() {
+    let label = sample::noise(1, 8000);
+    for codec in Compression::ALL {
+        for (is_transactional, repeats_a_key) in [(true, false), (true, true), (false, true)] {
+            let (mut partition, producer) = (Partition::new(5), ProducerId(0));
+            let mut builder = BatchBuilder::default().compression(codec);
+            if is_transactional {
+                builder =
+                    builder.sequence(Sequence { producer, epoch: 0, first: 0 }).transactional();
+            }
+            for at in 0..100u8 {
+                let (key, time) = ([at.max(repeats_a_key.into())], [partition.now, Timestamp(-1)]);
+                builder =
+                    builder.keyed_record(time[usize::from(at % 2)], Some(&key), Some(&label), &[]);
+            }
+            partition.seal(&builder.build());
+            let tag = MarkerTag::new(TransactionNumber(0), Decision::Commit);
+            partition.seal(&Batch::marker(
+                ProducerEpoch { producer, epoch: 0 },
+                tag,
+                partition.now,
+            ));
+            let round = partition.round(Duration::ZERO, 1 << 20);
+            let (extents, _) = partition.rewrite(round, &partition.sealed).unwrap();
+            let size = |all: &[CleanExtent]| all.iter().map(|it| it.batches.len()).sum::<usize>();
+            assert_eq!(records_of(&extents).len(), 100 - usize::from(repeats_a_key));
+            let (before, after) = (size(&partition.sealed), size(&extents));
+            assert!(after <= before + before / 100, "{codec:?} went from {before} to {after}");
+        }
+    }
+}
+
+#[test]
+fn an_extent_with_more_keys_than_a_broker_has_memory_for_is_an_error() {
+    let mut partition = Partition::new(6);
+    let add = |it: BatchBuilder, _| it.keyed_record(partition.now, Some(b""), None, &[]);
+    let batch = (0..=1 << 22).fold(BatchBuilder::default(), add).build();
+    let read =
+        Survey::new(Round { limit: Offset(1 << 30), ..partition.round(Duration::ZERO, 1 << 20) })
+            .read(batch.bytes(), None);
+    assert_eq!(read, Err(CleanError::TooManyRecords(Offset(0))));
 }

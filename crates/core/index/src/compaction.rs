@@ -59,8 +59,18 @@ impl History {
     /// The partition's next revision, in which nothing has changed yet.
     pub fn next_prefix(&self, partition: PartitionId) -> Prefix {
         let mut next = self.prefix(partition).cloned().unwrap_or_else(|| {
-            let (revision, end, table, neighbours, written_at, tombstones) = Default::default();
-            Prefix { partition, revision, end, table, neighbours, written_at, tombstones }
+            let (revision, end, table, neighbours, written_at, tombstones, grown_bytes) =
+                Default::default();
+            Prefix {
+                partition,
+                revision,
+                end,
+                table,
+                neighbours,
+                written_at,
+                tombstones,
+                grown_bytes,
+            }
         });
         next.revision += 1;
         next

@@ -4,6 +4,7 @@
 //! - A prefix ends where a sealed extent ends. So each sealed extent is replaced wholly or not at all.
 //! - Its extents follow one another with no gap up to that end, though most of their offsets may have no record.
 //! - Its last offset has a record or a marker, so a reader gets to its end.
+//! - From cluster version 8, `retention.bytes` counts it as no larger than the batches that it has replaced.
 //! - Each revision is recorded once, and only on top of the one before.
 
 use std::ops::Range;
@@ -34,6 +35,9 @@ pub struct Prefix {
     /// Readers have had the tombstones below each offset, without what they delete, for at least that
     /// long before this revision was recorded.
     pub tombstones: Vec<(Offset, Duration)>,
+    /// By how much it is larger than all that it has replaced, which happens if a producer compresses better than
+    /// Weir does. `retention.bytes` leaves these out. Since cluster version 8.
+    pub grown_bytes: u64,
 }
 
 impl Prefix {
@@ -45,6 +49,24 @@ impl Prefix {
     /// The size of its batches, as a fetch returns them.
     pub fn bytes(&self) -> u64 {
         self.table.extents().map(|extent| extent.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// What `retention.bytes` counts for so many bytes of its batches.
+    pub fn counted(&self, bytes: u64) -> u64 {
+        let (all, counted) = self.sizes();
+        (u128::from(bytes) * counted / all) as u64
+    }
+
+    /// How many bytes of its batches it takes to make up a size that `retention.bytes` counts.
+    pub fn bytes_that_count_as(&self, size: u64) -> u64 {
+        let (all, counted) = self.sizes();
+        (u128::from(size) * all).div_ceil(counted).try_into().unwrap_or(u64::MAX)
+    }
+
+    /// Its size, and what that counts as. Neither is zero.
+    fn sizes(&self) -> (u128, u128) {
+        let all = self.bytes();
+        (all.max(1).into(), all.saturating_sub(self.grown_bytes).max(1).into())
     }
 
     /// All its objects have this name.

@@ -171,6 +171,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a compacted prefix says by how much it has grown, so that retention by size leaves that out.
+    pub fn notes_growth_of_prefixes(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether an ACL may name a user of over 255 bytes, as a certificate's subject can have.
     pub fn has_long_user_names(self) -> bool {
         self >= Self::SEVENTH

@@ -121,22 +121,27 @@ pub async fn find_aborts(
     Ok(found)
 }
 
-/// The latest start of an extent that leaves at least `keep_bytes` of sealed records.
+/// The latest start of an extent that leaves at least `keep_bytes` of sealed records. What compaction has added to
+/// their size does not count.
 pub async fn start_for_size(
     history: &History,
     index: &dyn IndexSource,
     partition: PartitionId,
     start: Offset,
-    keep_bytes: u64,
+    mut keep_bytes: u64,
 ) -> Result<SizedStart, ReadFailure> {
     let start = start.max(floor(history, partition));
     let mut frontier: Vec<Extent> = top_extents(history, partition).collect();
     frontier.sort_by_key(|extent| extent.end);
     let (mut kept_from, mut kept) = (history.sealed_end(partition), 0);
+    let mut prefix = history.prefix(partition);
     while kept < keep_bytes {
         let Some(last) = frontier.pop().filter(|last| last.end > start) else {
             return Ok(SizedStart { start, surplus: 0 });
         };
+        if let Some(prefix) = prefix.take_if(|_| last.is_compacted()) {
+            keep_bytes = kept.saturating_add(prefix.bytes_that_count_as(keep_bytes - kept));
+        }
         // A pointer spans the offsets that the partition spent on other shards in between.
         let is_interleaved = frontier.last().is_some_and(|before| before.end > last.base);
         if last.is_pointer() && (last.bytes > keep_bytes - kept || is_interleaved) {

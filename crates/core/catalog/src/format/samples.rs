@@ -673,7 +673,9 @@ fn a_compaction_keeps_its_encoding() {
         neighbours: 0,
         written_at: Timestamp(1_800_000_030_000),
         tombstones: Vec::new(),
+        grown_bytes: 0,
     };
+    check_sample("tier/grown-prefix", &weir_index::Prefix { grown_bytes: 700, ..prefix.clone() });
     let (generation, settings, prefixes) = (Generation(2), settings.unwrap(), vec![prefix]);
     let command = Command::Compact(Box::new(crate::Compaction { generation, settings, prefixes }));
     check_sample("catalog/commands/compact", &command);

@@ -177,13 +177,23 @@ impl Format for Prefix {
     type Proto = proto::Prefix;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { partition, revision, end, table, neighbours, written_at, tombstones } = self;
+        let Self {
+            partition,
+            revision,
+            end,
+            table,
+            neighbours,
+            written_at,
+            tombstones,
+            grown_bytes,
+        } = self;
         proto::Prefix {
             partition: Some(partition.to_proto()),
             revision: *revision,
             end_offset: end.to_proto(),
             table: Some(table.to_proto()),
             neighbours: *neighbours,
+            grown_bytes: *grown_bytes,
             written_at: written_at.to_proto(),
             tombstones_below: tombstones.iter().map(|(below, _)| below.to_proto()).collect(),
             tombstones_age_micros: tombstones.iter().map(|(_, age)| age.to_proto()).collect(),
@@ -199,6 +209,7 @@ impl Format for Prefix {
             end: live(proto.end_offset)?,
             table: required(proto.table)?,
             neighbours: proto.neighbours,
+            grown_bytes: proto.grown_bytes,
             written_at: live(proto.written_at)?,
             tombstones: marks
                 .map(|at| (Offset(below[at]), Duration::from_micros(ages[at])))

@@ -169,6 +169,7 @@ fn a_compacted_prefix_keeps_its_encoding_and_its_keys() {
             end: extent.end,
             table: Table::new(vec![ObjectRef { key, contents: PLACE }], vec![extent]).unwrap(),
             neighbours: 3,
+            grown_bytes: 0,
             written_at: Timestamp(1_800_000_030_000),
             tombstones: vec![
                 (Offset(8_100), Duration::from_secs(20)),

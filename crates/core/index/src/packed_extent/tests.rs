@@ -113,16 +113,21 @@ fn a_packed_extent_keeps_its_encoding() {
 
 /// Every other record of these, and a marker far behind them.
 fn thinned(chunks: &[Bytes]) -> Vec<u8> {
-    let (dense, mut sparse, mut out) = (chunks.concat(), SparseBatch::default(), Vec::new());
+    let (dense, mut joined) = (chunks.concat(), Vec::<SparseBatch>::new());
     for batch in batches(&dense) {
+        let mut left = SparseBatch::of(batch);
         let walked = batch.for_each_record(|record| {
             if record.offset.0 % 2 == 1 {
-                out.extend(sparse.push(batch, record).unwrap_or_default());
+                left.push(record);
             }
         });
         walked.unwrap();
+        if left.record_count() > 0 && !joined.last_mut().is_some_and(|it| it.join(&left)) {
+            joined.push(left);
+        }
     }
-    [out, sparse.take().unwrap(), marker_before(BASE + (1 << 33)).into()].concat()
+    let sparse = Vec::from_iter(joined.into_iter().flat_map(|it| it.finish().unwrap()));
+    [sparse, marker_before(BASE + (1 << 33)).into()].concat()
 }
 
 #[test]

@@ -98,7 +98,13 @@ impl Compression {
                 encoder.write_all(plain)?;
                 Ok(encoder.finish()?)
             }
-            Self::Zstd => zstd::encode_all(plain, 0),
+            // Such a frame states its size, without which kafka-python 2.0 reads at most 1 MiB of it.
+            Self::Zstd => {
+                let mut encoder = zstd::bulk::Compressor::new(0)?;
+                // A producer's window may have spanned the whole batch, and the usual one is 2 MiB.
+                encoder.long_distance_matching(true)?;
+                encoder.compress(plain)
+            }
         }
     }
 }

@@ -264,6 +264,17 @@ mod tests {
     use crate::{BatchBuilder, ProducerId, Sequence};
 
     #[test]
+    fn a_trimmed_zstd_batch_states_its_size_and_keeps_what_distant_records_have_in_common() {
+        let value = crate::sample::noise(1, 3 << 20);
+        let add = |it: BatchBuilder, _| it.record(Timestamp(5), &value);
+        let batch =
+            (0..4).fold(BatchBuilder::default().compression(Compression::Zstd), add).build();
+        let trimmed = batch.view().without_first(1).unwrap();
+        let stated = zstd::zstd_safe::get_frame_content_size(&trimmed[at::RECORDS..]).unwrap();
+        assert!(stated > Some(9 << 20) && trimmed.len() < 4 << 20, "{stated:?}, {}", trimmed.len());
+    }
+
+    #[test]
     fn a_trimmed_batch_is_the_one_that_its_last_records_would_have_made() {
         for compression in Compression::ALL {
             let batch = |first, times: &[i64]| {

@@ -3,115 +3,144 @@
 //! A new batch begins and ends with a record, so a fetch at any offset within it gets one. It names no
 //! producer and no transaction, since its records are committed and their sequence numbers have gaps.
 //!
-//! Invariant: a record keeps its offset, time, key, value, headers, codec and leader epoch.
+//! Invariants:
+//! - A record keeps its offset, time, key, value, headers, codec and leader epoch.
+//! - Records that were sent in one batch stay in one. A codec gains by what they have in common, so apart they
+//!   could take many times the room.
 
-use std::mem;
-
-use crate::batch::{attribute, renew_checksum};
+use crate::batch::{at, attribute, put, renew_checksum};
 use crate::varint::put_signed;
 use crate::{BatchView, Compression, Header, LeaderEpoch, Offset, Record, Timestamp};
 
-/// Of a batch's records before compression, unless it has only one.
-const LARGEST: usize = 64 << 10;
+/// Batches are joined while their records take no more than this before compression.
+const LARGEST_JOINED: usize = 64 << 10;
 /// Retention takes a batch as a whole, so only those that would expire together are joined.
 const MOST_MILLIS_APART: u64 = 10_000;
 
-/// The batch that is being filled.
-#[derive(Default)]
+/// What is left of one batch, or of several that have been joined.
 pub struct SparseBatch {
-    head: Option<Head>,
-    records: Vec<u8>,
-    /// What precedes the key in the latest record. It is kept only for its memory.
-    deltas: Vec<u8>,
-}
-
-struct Head {
-    shared: Shared,
-    base: Offset,
-    base_time: Timestamp,
-    /// The highest timestamp of the batch that the first record came from.
-    source_time: Timestamp,
-    last: Offset,
-    max_timestamp: Timestamp,
-    count: u32,
-}
-
-/// What a header says of all its records alike.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Shared {
     attributes: u16,
     epoch: LeaderEpoch,
-    /// The time of records that go by their batch's.
-    time: Option<Timestamp>,
+    /// The highest timestamp of the batch that the first record came from.
+    source_time: Timestamp,
+    /// The highest of the records' own times.
+    newest: Timestamp,
+    has_undated: bool,
+    /// Each record's offset, its own time and the size of its body.
+    records: Vec<(Offset, Timestamp, usize)>,
+    bodies: Vec<u8>,
 }
 
 impl SparseBatch {
-    /// Adds a record of `source`. If it does not belong with those before it, returns their batch.
-    #[must_use]
-    pub fn push(&mut self, source: BatchView, record: Record) -> Option<Vec<u8>> {
-        let time = source.time_of_record(record.written_time);
-        let has_own_time =
-            source.append_time().is_none() && record.written_time != Timestamp::UNSET;
-        let shared = Shared {
+    /// As yet it has none of the records of `source`.
+    pub fn of(source: BatchView) -> Self {
+        Self {
             attributes: source.attributes() & (attribute::COMPRESSION | attribute::LOG_APPEND_TIME),
             epoch: source.leader_epoch(),
-            time: (!has_own_time).then_some(time),
-        };
-        let belongs = self.head.as_ref().is_some_and(|head| {
-            record.offset > head.last
-                && head.shared == shared
-                && self.records.len() + record.body.len() <= LARGEST
-                && i32::try_from(record.offset.0 - head.base.0 + 1).is_ok()
-                && record.written_time.0.checked_sub(head.base_time.0).is_some()
-                && head.source_time.0.abs_diff(source.max_timestamp().0) <= MOST_MILLIS_APART
-        });
-        let finished = if belongs { None } else { self.take() };
-
-        let head = self.head.get_or_insert(Head {
-            shared,
-            base: record.offset,
-            base_time: record.written_time,
             source_time: source.max_timestamp(),
-            last: record.offset,
-            max_timestamp: time,
-            count: 0,
-        });
-        (head.last, head.max_timestamp) = (record.offset, head.max_timestamp.max(time));
-        head.count += 1;
-
-        let no_attributes = 0;
-        self.deltas.clear();
-        self.deltas.push(no_attributes);
-        put_signed(&mut self.deltas, record.written_time.0 - head.base_time.0);
-        put_signed(&mut self.deltas, (record.offset.0 - head.base.0).cast_signed());
-        put_signed(&mut self.records, (self.deltas.len() + record.body.len()) as i64);
-        self.records.extend_from_slice(&self.deltas);
-        self.records.extend_from_slice(record.body);
-        finished
+            newest: Timestamp::MIN,
+            has_undated: false,
+            records: Vec::new(),
+            bodies: Vec::new(),
+        }
     }
 
-    /// Ends the batch. `None` if it has no record.
+    /// Adds the next of its source's records that stays.
+    pub fn push(&mut self, record: Record) {
+        self.newest = self.newest.max(record.written_time);
+        self.has_undated |= record.written_time == Timestamp::UNSET;
+        self.records.push((record.offset, record.written_time, record.body.len()));
+        self.bodies.extend_from_slice(record.body);
+    }
+
+    pub fn record_count(&self) -> u32 {
+        self.records.len() as u32
+    }
+
+    /// Takes on all of the records of `next`, if they belong with its own, and says whether it has.
     #[must_use]
-    pub fn take(&mut self) -> Option<Vec<u8>> {
-        let head = self.head.take()?;
-        let codec = Compression::ALL[usize::from(head.shared.attributes & attribute::COMPRESSION)];
-        let records = codec.deflate(&mem::take(&mut self.records)).expect("writing to memory");
+    pub fn join(&mut self, next: &Self) -> bool {
+        let Some(&(base, base_time, _)) = self.records.first() else { return false };
+        let can_be_written = |&(offset, time, _): &(Offset, Timestamp, usize)| {
+            offset.0.checked_sub(base.0).is_some_and(|delta| delta < i32::MAX as u64)
+                && time.0.checked_sub(base_time.0).is_some()
+        };
+        let belongs = (self.attributes, self.epoch) == (next.attributes, next.epoch)
+            && self.shared_time() == next.shared_time()
+            && self.bodies.len() + next.bodies.len() <= LARGEST_JOINED
+            && self.source_time.0.abs_diff(next.source_time.0) <= MOST_MILLIS_APART
+            && next.records.iter().all(can_be_written);
+        if belongs {
+            self.newest = self.newest.max(next.newest);
+            self.records.extend_from_slice(&next.records);
+            self.bodies.extend_from_slice(&next.bodies);
+        }
+        belongs
+    }
+
+    /// The batch. `None` if it has no record, or cannot be compressed.
+    pub fn finish(self) -> Option<Vec<u8>> {
+        let (&(base, base_time, _), &(last, ..)) = (self.records.first()?, self.records.last()?);
+        let (max_timestamp, record_count) = (self.max_timestamp(), self.record_count());
+        let codec = Compression::ALL.get(usize::from(self.attributes & attribute::COMPRESSION))?;
+        let (mut plain, mut deltas, mut bodies) = (Vec::new(), Vec::new(), &self.bodies[..]);
+        for (offset, time, size) in self.records {
+            let no_attributes = 0;
+            deltas.clear();
+            deltas.push(no_attributes);
+            put_signed(&mut deltas, time.0.wrapping_sub(base_time.0));
+            put_signed(&mut deltas, offset.0.checked_sub(base.0)?.cast_signed());
+            put_signed(&mut plain, (deltas.len() + size) as i64);
+            plain.extend_from_slice(&deltas);
+            plain.extend_from_slice(bodies.split_off(..size)?);
+        }
+        drop(self.bodies);
+        let records = codec.deflate(&plain).ok()?;
         let header = Header {
             records_bytes: records.len() as u32,
             checksum: [0; _],
-            attributes: head.shared.attributes,
-            record_count: head.count,
-            gaps: (head.last.0 - head.base.0 + 1) as u32 - head.count,
-            max_timestamp: head.max_timestamp,
-            time_spread: head.max_timestamp.0.wrapping_sub(head.base_time.0),
+            attributes: self.attributes,
+            record_count,
+            gaps: ((last.0 - base.0 + 1) as u32).checked_sub(record_count)?,
+            max_timestamp,
+            time_spread: max_timestamp.0.wrapping_sub(base_time.0),
             producer: -1,
             producer_epoch: -1,
             base_sequence: -1,
             arrival: None,
             is_first_attempt: false,
         };
-        let mut batch = [&header.stamped(head.base, head.shared.epoch), &records[..]].concat();
+        let mut batch = [&header.stamped(base, self.epoch), &records[..]].concat();
         renew_checksum(&mut batch);
         Some(batch)
+    }
+
+    fn has_append_time(&self) -> bool {
+        self.attributes & attribute::LOG_APPEND_TIME != 0
+    }
+
+    /// As in a trimmed batch, it is some record's own if any has one, since a search counts on finding that record.
+    fn max_timestamp(&self) -> Timestamp {
+        let is_dated = !self.has_append_time() && self.newest != Timestamp::UNSET;
+        if is_dated { self.newest } else { self.source_time }
+    }
+
+    /// The time of those records that go by their batch's, if there are any.
+    fn shared_time(&self) -> Option<Timestamp> {
+        (self.has_append_time() || self.has_undated).then(|| self.max_timestamp())
+    }
+}
+
+impl BatchView<'_> {
+    /// The very same records, under a header that names no producer and no transaction.
+    pub fn outside_its_transaction(self) -> Vec<u8> {
+        let mut batch = self.bytes().to_vec();
+        let attributes = self.attributes() & !attribute::TRANSACTIONAL;
+        put(&mut batch, at::ATTRIBUTES, attributes.to_be_bytes());
+        put(&mut batch, at::PRODUCER_ID, (-1i64).to_be_bytes());
+        put(&mut batch, at::PRODUCER_EPOCH, (-1i16).to_be_bytes());
+        put(&mut batch, at::BASE_SEQUENCE, (-1i32).to_be_bytes());
+        renew_checksum(&mut batch);
+        batch
     }
 }

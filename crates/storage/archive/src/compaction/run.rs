@@ -150,6 +150,12 @@ impl<'a> Run<'a> {
             let mut tombstones = context.stopwatches().tombstones(catalog, prefix.partition);
             tombstones.advance(self.expired_below[&prefix.partition], outcome.new_tombstones_below);
             prefix.tombstones = tombstones.0;
+            if catalog.cluster_version().notes_growth_of_prefixes() {
+                let old = catalog.history().prefix(prefix.partition);
+                let clean = old.map_or(0, |it| it.counted(outcome.clean_bytes_read));
+                prefix.grown_bytes =
+                    prefix.bytes().saturating_sub(clean + outcome.dirty_bytes_read);
+            }
         }
         if record(context, catalog, prefixes).await {
             ending.made_progress = true;
@@ -286,7 +292,7 @@ impl<'a> Run<'a> {
                 Some(&extent),
             )?;
             for full in filter.clean(&batches, extent.arrival)? {
-                own.push(partition, full);
+                own.push(partition, full?);
                 own.put_if_full().await?;
             }
         }

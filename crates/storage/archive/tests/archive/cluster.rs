@@ -19,8 +19,8 @@ use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection};
 use weir_index::{Attempt, Chunk, Filling, FinishedRun, Layout, RangeName, Seal};
 use weir_types::{
-    BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Offset,
-    PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
+    Batch, BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch,
+    Offset, PartitionId, ShardId, Timestamp, TopicId, batches, stamp,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -91,6 +91,15 @@ pub fn create(name: &str, partitions: u32, settings: &[(&str, &str)]) -> Command
 
 pub fn grow(name: &str, partitions: u32) -> Command {
     Command::GrowTopic { name: name.into(), partitions, validate_only: false }
+}
+
+/// The batch at its place in a partition.
+pub fn chunk(batch: &Batch, base: Offset) -> Chunk {
+    let mut bytes = batch.bytes().to_vec();
+    stamp(&mut bytes, base, LeaderEpoch(1));
+    let (view, arrival) = (batch.view(), batch.strip().header.arrival);
+    let end = base + (view.end_offset().0 - view.base_offset().0);
+    Chunk { bytes: bytes.into(), base, end, max_timestamp: view.max_timestamp(), arrival }
 }
 
 /// Long enough for every task to have had several turns.
@@ -244,30 +253,30 @@ impl Cluster {
         for partition in &assignment.partitions {
             let base =
                 catalog.history().sealed_end(partition.id).max(partition.floor) + self.records_skip;
-            let chunk = |base: Offset| {
+            let make = |base: Offset| {
                 let value = self.draw().to_be_bytes().repeat(RECORD_BYTES / 8);
                 let key = self.key_count.map(|count| (self.draw() % count).to_be_bytes());
                 let value = (key.is_none() || !self.draw().is_multiple_of(8)).then_some(&value[..]);
                 let key = key.as_ref().map(|it| &it[..]);
                 let batch = BatchBuilder::default().keyed_record(time, key, value, &[]);
-                let mut bytes = batch.build().bytes().to_vec();
-                stamp(&mut bytes, base, LeaderEpoch(1));
-                Chunk {
-                    bytes: bytes.into(),
-                    base,
-                    end: base + 1,
-                    max_timestamp: time,
-                    arrival: None,
-                }
+                chunk(&batch.build(), base)
             };
             runs.push(FinishedRun {
                 partition: partition.id,
                 retention_class: catalog.retention_class(partition.id.topic),
-                chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),
+                chunks: (0..self.batches_per_run).map(|n| make(base + n)).collect(),
                 aborted: Vec::new(),
             });
         }
-        let (from, incarnation) = (catalog.recorded_end(shard), assignment.incarnation);
+        let state = (catalog.recorded_end(shard) + 10).to_string();
+        self.upload_runs(shard, runs, state.into()).await
+    }
+
+    /// Likewise, of these runs and this checkpoint.
+    pub async fn upload_runs(&self, shard: ShardId, runs: Vec<FinishedRun>, state: Bytes) -> Seal {
+        let catalog = self.now();
+        let (from, incarnation) =
+            (catalog.recorded_end(shard), catalog.shards()[&shard].incarnation);
         let range = RangeName {
             cluster: catalog.cluster(),
             generation: catalog.generation(),
@@ -277,7 +286,7 @@ impl Cluster {
             to: from + 10,
         };
         loop {
-            let (attempt, state) = (Attempt(self.draw()), Bytes::from(range.to.to_string()));
+            let (attempt, state) = (Attempt(self.draw()), state.clone());
             let quickly = Filling { age: Duration::ZERO, interval: Duration::MAX };
             let layout = match self.shares_objects {
                 true => Layout::shared(runs.clone(), Some(quickly)),

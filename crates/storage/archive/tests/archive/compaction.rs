@@ -7,10 +7,10 @@ use tokio::time::sleep;
 use weir_archive::{Arrived, LocalBroker, restore_what_has_arrived, verify};
 use weir_bucket::{Faults, Uncached, find_aborts, find_time, locate, read_extent};
 use weir_catalog::Command;
-use weir_index::{ObjectKey, PREFIXES, Seal};
-use weir_types::{BootId, Offset, PartitionId, Since, Timestamp, batches};
+use weir_index::{Chunk, FinishedRun, ObjectKey, PREFIXES, Seal};
+use weir_types::{Batch, BatchBuilder, BootId, Offset, PartitionId, Since, Timestamp, batches};
 
-use crate::cluster::{Cluster, SHARD, settle};
+use crate::cluster::{Cluster, SHARD, chunk, settle};
 
 const DAY: Duration = Duration::from_secs(86_400);
 pub const AT_ONCE: (&str, &str) = ("max.compaction.lag.ms", "1000");
@@ -75,15 +75,31 @@ impl Table {
 
     pub async fn seal(&mut self, ranges: usize) {
         for _ in 0..ranges {
-            let seal = Seal { cut_at: self.cluster.wall(), ..self.cluster.upload(SHARD).await };
-            for extent in seal.extents() {
-                let object = self.cluster.bucket.peek(&extent.object.to_string()).unwrap();
-                let Some(rows) = self.written.get_mut(&extent.partition) else { continue };
-                add_rows(rows, &extent.batches_in(&object, 0).unwrap());
-            }
-            self.cluster.apply(Command::Seal(seal)).unwrap();
-            sleep(Duration::from_secs(1)).await;
+            self.record(self.cluster.upload(SHARD).await).await;
         }
+    }
+
+    /// Seals a range with only these batches of the partition.
+    pub async fn seal_batches(&mut self, partition: PartitionId, batches: &[Batch]) {
+        let (catalog, mut chunks) = (self.cluster.now(), Vec::<Chunk>::new());
+        for batch in batches {
+            let base = chunks.last().map_or(catalog.history().sealed_end(partition), |it| it.end);
+            chunks.push(chunk(batch, base));
+        }
+        let retention_class = catalog.retention_class(partition.topic);
+        let run = FinishedRun { partition, retention_class, chunks, aborted: Vec::new() };
+        self.record(self.cluster.upload_runs(SHARD, vec![run], Default::default()).await).await;
+    }
+
+    async fn record(&mut self, seal: Seal) {
+        let seal = Seal { cut_at: self.cluster.wall(), ..seal };
+        for extent in seal.extents() {
+            let object = self.cluster.bucket.peek(&extent.object.to_string()).unwrap();
+            let Some(rows) = self.written.get_mut(&extent.partition) else { continue };
+            add_rows(rows, &extent.batches_in(&object, 0).unwrap());
+        }
+        self.cluster.apply(Command::Seal(seal)).unwrap();
+        sleep(Duration::from_secs(1)).await;
     }
 
     /// Fails unless each record is as it was written, and each key has its latest value.
@@ -234,6 +250,35 @@ async fn an_idle_partitions_tombstones_go_a_retention_after_their_first_compacti
             has_tombstones
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_by_size_does_not_count_what_compaction_has_added() {
+    let mut table =
+        Table::new(1, 0, &[AT_ONCE, ("cleanup.policy", "compact,delete"), ("retention.ms", "-1")]);
+    let (partition, now) = (table.first(), table.cluster.wall().unwrap());
+    // The first record is superseded. All times are then counted from the second's, which takes more bytes.
+    let batch = |number: u64| {
+        let records =
+            (0..1000u64).map(|at| (now - DAY * 999 * u32::from(at == 1), number << 32 | at.max(1)));
+        let add = |builder: BatchBuilder, (time, key): (_, u64)| {
+            builder.keyed_record(time, Some(&key.to_be_bytes()), Some(&[0; 8]), &[])
+        };
+        records.fold(BatchBuilder::default(), add).build()
+    };
+    let size = batch(0).bytes().len() as u64;
+    table.set("retention.bytes", &(20 * size).to_string());
+    let _running = [table.cluster.maintenance(), table.cluster.compactor()];
+    for number in 0..60 {
+        table.seal_batches(partition, &[batch(number)]).await;
+        sleep(Duration::from_secs(30)).await;
+        let (kept, due) = (
+            number + 1 - table.cluster.now().start(partition).unwrap().0 / 1000,
+            20.min(number + 1),
+        );
+        assert!((due..=due + 1).contains(&kept), "{kept} batches are kept of {}", number + 1);
+    }
+    assert!(table.cluster.now().history().prefix(partition).unwrap().bytes() > 23 * size);
 }
 
 #[tokio::test(start_paused = true)]

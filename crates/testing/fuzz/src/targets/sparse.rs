@@ -43,7 +43,7 @@ fn compact(batches: &[u8]) -> Result<Vec<u8>, CleanError> {
     });
     let _ = survey.read(batches, None)?;
     let mut filter = survey.finish();
-    let full = filter.clean(batches, None)?;
+    let full: Vec<_> = filter.clean(batches, None)?.collect::<Result<_, _>>()?;
     let (last, mut check) = filter.finish()?;
     let compacted = Vec::from_iter(full.into_iter().chain(last).flat_map(|it| it.batches));
     check.read(&compacted)?;
