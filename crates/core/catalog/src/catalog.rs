@@ -78,6 +78,8 @@ pub struct Catalog {
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
     pub(crate) revocations: Revocations,
+    /// Those that no link may bring back.
+    pub(crate) removed_acls: Arc<RecentChanges>,
     pub(crate) unanswered: weir_group::Unanswered,
     pub(crate) clock_step_back: std::time::Duration,
 }
@@ -156,6 +158,7 @@ impl Catalog {
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),
+            removed_acls: Arc::default(),
             unanswered: Default::default(),
             clock_step_back: Default::default(),
         }

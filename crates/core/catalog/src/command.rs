@@ -259,6 +259,8 @@ pub enum Command {
         avoid: Vec<ShardId>,
         /// The topic that it creates or brings back may have offsets which its name has had before.
         reuses_offsets: bool,
+        /// If there are any, it is a link's, and is rejected unless all of them are still linked.
+        linked: Vec<TopicId>,
     },
 }
 

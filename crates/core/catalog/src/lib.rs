@@ -12,6 +12,7 @@
 //! | shards | `shards` | `apply::shards`, `placement`, `apply::group_splits` |
 //! | topics | `topics`, `settings` | `apply::topics`, `apply::undelete`, `reused_names` |
 //! | partitions that move | `moves` | `apply::moves` |
+//! | what a link may change | | `apply::links` |
 //! | commands that come late | `recent_changes` | `apply::requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `apply::access` |
 //! | client quotas | `client_quotas` | `apply::quotas` |
@@ -80,8 +81,8 @@ pub use rejection::Rejection;
 pub use revocations::Revocations;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
-    BadSetting, LINK_SOURCE, REPLICATION_FACTOR, Setting, SettingKind, TimestampType,
-    TopicSettings, items as list_items,
+    BadSetting, FORMER_LINK, LINK_SOURCE, REPLICATION_FACTOR, Setting, SettingKind, TimestampType,
+    TopicSettings, is_hidden as is_hidden_setting, items as list_items,
 };
 pub use shards::{Closure, Seed, ShardInfo};
 pub use size::check_broker_count;

@@ -68,6 +68,10 @@ impl Subject {
         Self::of(15, name.as_bytes())
     }
 
+    pub(crate) fn acl(acl: &weir_access::Acl) -> Self {
+        Self::of(45, &weir_types::format::encode(acl))
+    }
+
     /// The hash is stored, so it is part of the format.
     fn of(kind: u64, name: &[u8]) -> Self {
         Self(XxHash64::oneshot(kind, name))

@@ -75,6 +75,13 @@ pub enum Rejection {
     #[error("offset {start} is beyond the end of partition {partition}")]
     StartBeyondEnd { partition: PartitionId, start: Offset },
 
+    #[error("the topic is not linked any more, so a link may change nothing of it")]
+    NotLinked,
+    #[error(
+        "it may have been removed on Weir, so no link brings it back; if it is meant, run `weir acl create`"
+    )]
+    AclWasRemoved,
+
     #[error("there is no shard {0}")]
     UnknownShard(ShardId),
     #[error("broker {0} has not joined the cluster; start it first")]

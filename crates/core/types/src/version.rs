@@ -206,6 +206,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether the catalog judges a link's commands as it applies them, and remembers promoted topics' sources.
+    pub fn guards_links(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether a topic may be linked to another cluster's, and an ACL may give the right to do that.
     pub fn has_links(self) -> bool {
         self >= Self::SEVENTH

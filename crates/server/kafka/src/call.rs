@@ -13,7 +13,7 @@ use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_transaction::{TransactionReply, TransactionRequest};
-use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
+use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId, TopicId};
 
 use crate::audit::{self, Who};
 use crate::budget::{ALLOWANCE, Account};
@@ -21,7 +21,7 @@ use crate::client::Client;
 use crate::codes::{self, Code};
 use crate::fairness::LARGE_READ;
 use crate::frame::Frame;
-use crate::names::{NamedTopic, TopicKey};
+use crate::names::{NamedTopic, TopicKey, is_former_id, topic_by_uuid};
 use crate::received::Received;
 use crate::response::Response;
 use crate::{Backend, Closed, Wire};
@@ -257,9 +257,14 @@ impl<'a, B: Backend> Call<'a, B> {
         deadline: Instant,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
+        let linked = match self.linked_topics()? {
+            Ok(linked) => linked,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
         let by = self.client.pass.as_ref().map(|pass| pass.requester(&self.view().catalog));
         let audited = audit::of_command(Who::of(self.client), &self.view().catalog, &command);
         let mut command = self.view().catalog.requested_by(by, command, seen);
+        command = self.view().catalog.of_a_link(command, linked);
         if self.reuses_offsets.get() {
             command = self.view().catalog.reusing_offsets(command);
         }
@@ -289,6 +294,19 @@ impl<'a, B: Backend> Call<'a, B> {
             }),
             other => mismatched(other),
         }
+    }
+
+    /// Those that a link's request is for, if this broker knows them all as linked.
+    pub fn linked_topics(&self) -> Result<Result<Vec<TopicId>, Rejection>, Refusal> {
+        let (view, mut ids) = (self.view(), BTreeSet::new());
+        for uuid in self.frame.linked_topics() {
+            match topic_by_uuid(&view, uuid) {
+                Some(topic) if topic.settings.is_linked => ids.insert(topic.id),
+                None if !is_former_id(&view, uuid) => return Err(Refusal::CatchingUp),
+                _ => return Ok(Err(Rejection::NotLinked)),
+            };
+        }
+        Ok(Ok(Vec::from_iter(ids)))
     }
 
     /// The answer will wait until the archive has all that this broker has applied.

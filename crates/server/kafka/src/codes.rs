@@ -216,6 +216,8 @@ pub enum Unfit {
     TransactionalId(Code),
     /// The topic is linked, and the batch is not a link's.
     Linked,
+    /// Likewise, by a catalog that may have missed its promotion.
+    MayBeLinked,
     /// The other way round.
     NotLinked,
     MayNotLink,
@@ -233,6 +235,7 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),
         Unfit::Linked => (Code::PolicyViolation, Some(LINKED.into())),
+        Unfit::MayBeLinked => (Code::NotLeaderOrFollower, None),
         Unfit::NotLinked => (Code::PolicyViolation, Some(NOT_LINKED.into())),
         Unfit::MayNotLink => (Code::ClusterAuthorizationFailed, Some(MAY_NOT_LINK.into())),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
@@ -398,6 +401,8 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::NameWasAnothers(_) => Code::PolicyViolation,
+        Rejection::NotLinked => Code::InvalidTopicException,
+        Rejection::AclWasRemoved => Code::DuplicateResource,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
         Rejection::UnknownDeletion => Code::ResourceNotFound,

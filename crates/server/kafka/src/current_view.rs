@@ -11,7 +11,7 @@ use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
 
-const CATALOG_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
+pub(crate) const CATALOG_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
 /// A view that has every change of the catalog which was answered before now.
 pub(crate) async fn current_view<B: Backend>(call: &Call<'_, B>) -> Result<Arc<View>, Code> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use kafka_protocol::protocol::{Decodable, Encodable};
+use uuid::Uuid;
 use weir_group::CorrelationIds;
 use weir_types::CatalogVersion;
 
@@ -14,9 +15,13 @@ use crate::received::Received;
 use crate::response::{Response, finish};
 
 pub const LONGEST_CLIENT_ID: usize = 255;
+/// After the size, the API, its version and the correlation id.
+const CLIENT_ID_AT: usize = 12;
 /// A tagged field of both headers, which only the `weir` command sends. A response's has the version
 /// of the catalog that it is from. A request's is empty, or has the one that its change was decided on.
 const CATALOG_VERSION_TAG: u8 = 119;
+/// Another, which only a link sends. It has the ids of topics, and the request is for while they are linked.
+const LINKED_TOPICS_TAG: u8 = 125;
 
 /// One whole request, of which only the header has been read.
 pub struct Frame {
@@ -89,6 +94,18 @@ impl Frame {
     #[inline]
     pub fn raw_client_id(&self) -> &[u8] {
         &self.bytes[self.client_id.clone()]
+    }
+
+    /// There are none unless it is a link's.
+    pub fn linked_topics(&self) -> impl Iterator<Item = Uuid> {
+        let field = || {
+            let mut header = Reader::new(&self.bytes, CLIENT_ID_AT, false);
+            header.string()?;
+            let flexible = self.api.serves(self.version) && self.is_flexible();
+            Reader::new(&self.bytes, header.position(), flexible).tagged_field(LINKED_TOPICS_TAG)
+        };
+        let field = field().ok().flatten().unwrap_or_default();
+        self.bytes[field].as_chunks().0.iter().copied().map(Uuid::from_bytes)
     }
 
     pub fn body(&self) -> Reader<'_> {

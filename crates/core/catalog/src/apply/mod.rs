@@ -10,6 +10,7 @@ pub mod compaction;
 pub mod group_splits;
 pub mod groups;
 pub mod history;
+pub mod links;
 pub mod moves;
 pub mod quotas;
 pub mod requested;
@@ -282,8 +283,18 @@ impl Catalog {
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)
             }
-            Command::Requested { seen, command, by, avoid, reuses_offsets } => self
-                .execute_requested(seen, by.as_deref(), *command, &avoid, reuses_offsets, version),
+            Command::Requested { seen, command, by, avoid, reuses_offsets, linked } => {
+                self.check_link(&linked, &command)?;
+                self.execute_requested(
+                    seen,
+                    by.as_deref(),
+                    *command,
+                    &avoid,
+                    reuses_offsets,
+                    version,
+                )
+                .inspect(|accepted| self.note_removed_acls(&linked, accepted, version))
+            }
         }
     }
 

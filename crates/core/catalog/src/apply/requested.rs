@@ -35,6 +35,7 @@ impl Catalog {
             by: by.map(Box::new),
             avoid: Vec::new(),
             reuses_offsets: false,
+            linked: Vec::new(),
         }
     }
 

@@ -64,6 +64,7 @@ impl Format for Catalog {
             recent_changes,
             recent_access_changes,
             revocations,
+            removed_acls,
             unanswered,
             clock_step_back,
         } = self;
@@ -115,6 +116,7 @@ impl Format for Catalog {
             recent_changes: unless_empty(recent_changes.to_proto()),
             recent_access_changes: unless_empty(recent_access_changes.to_proto()),
             revocations: revocations.to_proto(),
+            removed_acls: unless_empty(removed_acls.to_proto()),
             unanswered: unanswered.to_proto(),
             clock_step_back_micros: clock_step_back.to_proto(),
             log_ends: log_ends.to_proto(),
@@ -168,6 +170,7 @@ impl Format for Catalog {
             recent_changes: live(proto.recent_changes.unwrap_or_default())?,
             recent_access_changes: live(proto.recent_access_changes.unwrap_or_default())?,
             revocations: live(proto.revocations)?,
+            removed_acls: live(proto.removed_acls.unwrap_or_default())?,
             unanswered: live(proto.unanswered)?,
             clock_step_back: live(proto.clock_step_back_micros)?,
         })

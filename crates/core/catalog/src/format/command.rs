@@ -229,13 +229,14 @@ impl Format for Command {
                 Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
             }
 
-            Self::Requested { seen, command, by, avoid, reuses_offsets } => {
+            Self::Requested { seen, command, by, avoid, reuses_offsets, linked } => {
                 Kind::Requested(Box::new(Requested {
                     seen_version: seen.to_proto(),
                     command: Some(Box::new(Self::to_proto(command))),
                     requester: by.as_deref().map(Format::to_proto),
                     avoided_shards: avoid.to_proto(),
                     reuses_offsets: *reuses_offsets,
+                    linked_topics: linked.to_proto(),
                 }))
             }
         };
@@ -417,6 +418,7 @@ impl Format for Command {
                     by: it.requester.map(live).transpose()?.map(Box::new),
                     avoid: live(it.avoided_shards)?,
                     reuses_offsets: it.reuses_offsets,
+                    linked: live(it.linked_topics)?,
                 }
             }
         })

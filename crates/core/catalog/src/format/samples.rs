@@ -228,6 +228,7 @@ fn catalog() -> Catalog {
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
+        removed_acls: Default::default(),
         unanswered: Default::default(),
         clock_step_back: Default::default(),
     }
@@ -312,6 +313,7 @@ fn commands() -> Vec<(&'static str, Command)> {
                 by: None,
                 avoid: Vec::new(),
                 reuses_offsets: false,
+                linked: Vec::new(),
             },
         ),
         (
@@ -322,6 +324,7 @@ fn commands() -> Vec<(&'static str, Command)> {
                 by: Some(requester()),
                 avoid: Vec::new(),
                 reuses_offsets: false,
+                linked: Vec::new(),
             },
         ),
     ]
@@ -494,8 +497,28 @@ fn used_names_keep_their_encoding() {
     check_sample("catalog/commands/note-ends", &ends);
     let command = Box::new(Command::UndeleteTopic { deletion, name: "scans".into() });
     let (seen, avoid) = (version, Vec::new());
-    let reusing = Command::Requested { seen, command, by: None, avoid, reuses_offsets: true };
+    let reusing = Command::Requested {
+        seen,
+        command,
+        by: None,
+        avoid,
+        reuses_offsets: true,
+        linked: Vec::new(),
+    };
     check_sample("catalog/commands/requested-reusing-offsets", &reusing);
+}
+
+#[test]
+fn the_guards_of_links_keep_their_encoding() {
+    let mut removed = crate::recent_changes::RecentChanges::default();
+    removed.push(CatalogVersion(7), crate::Subject(9));
+    let catalog = Catalog { removed_acls: Arc::new(removed), ..Catalog::found(FOUNDING) };
+    check_sample("catalog/removed-acls", &catalog);
+    let mut command = catalog.requested(Command::BARRIER, CatalogVersion(7));
+    if let Command::Requested { linked, .. } = &mut command {
+        linked.push(TOPIC);
+    }
+    check_sample("catalog/commands/requested-by-a-link", &command);
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub const REPLICATION_FACTOR: &str = "replication.factor";
 /// Names the topic of another cluster that this one is linked to. It is given only when a topic is created, and
 /// described only where it is given. Deleting it promotes the topic.
 pub const LINK_SOURCE: &str = "weir.link.source";
+/// What that was, once the topic is promoted. It is described only to who asks for it by name, since tools copy
+/// and compare all the others. Its name is no longer, so a promotion stays within the bound on the total.
+pub const FORMER_LINK: &str = "weir.link.former";
 
 const MAX_LAG: &str = "max.compaction.lag.ms";
 /// The default of that setting.
@@ -53,7 +56,7 @@ pub struct TopicSettings {
     keeps_every_record: bool,
     /// How many replicas clients are told of, if fewer were asked for than the topic has.
     pub replication_factor: Option<u8>,
-    /// It takes only a link's batches.
+    /// It takes only a link's batches. Nothing in it expires, since its source may keep that for longer.
     pub is_linked: bool,
     /// What the operator set, as they wrote it.
     given: BTreeMap<String, String>,
@@ -135,6 +138,15 @@ const LINK_SOURCE_RULE: Rule = Rule {
     },
 };
 
+const FORMER_LINK_RULE: Rule = Rule {
+    name: FORMER_LINK,
+    since: ClusterVersion::EIGHTH,
+    default: "",
+    kind: SettingKind::String,
+    allowed: "left to `weir link promote`",
+    set: |_, _| Some(()),
+};
+
 impl TopicSettings {
     /// The defaults, overridden by `given`, in a cluster of that version.
     pub fn parse<'a>(
@@ -197,7 +209,7 @@ impl TopicSettings {
         let mut given: BTreeMap<&str, &str> =
             self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
         for (name, value) in changes {
-            if name == REPLICATION_FACTOR {
+            if is_hidden(name) && (value.is_some() || name == REPLICATION_FACTOR) {
                 return Err(BadSetting::Unsupported { name: name.clone() });
             }
             if let Some(value) = value.as_ref().filter(|_| name == LINK_SOURCE) {
@@ -206,8 +218,12 @@ impl TopicSettings {
             // MirrorMaker deletes every setting that its source leaves unset, whatever Kafka that is.
             match value {
                 Some(value) => given.insert(name, value),
+                None if name == FORMER_LINK => None,
                 None => given.remove(name.as_str()),
             };
+        }
+        if version.guards_links() && !given.contains_key(LINK_SOURCE) {
+            given.extend(self.given.get(LINK_SOURCE).map(|source| (FORMER_LINK, source.as_str())));
         }
         let mut altered = Self::parse(given, version)?;
         // A deadline opts in. It used to be refused here, so no tool that repeats a topic's settings sends one.
@@ -255,6 +271,13 @@ impl TopicSettings {
         })
     }
 
+    /// The source of a topic that was promoted at cluster version 8 or later.
+    pub fn former_link(&self) -> Option<Setting<'_>> {
+        let Rule { name, default, kind, allowed, .. } = FORMER_LINK_RULE;
+        let value = self.given.get(name)?;
+        Some(Setting { name, value, default, is_default: false, kind, allowed, has_effect: false })
+    }
+
     /// The changes that turn the defaults into these.
     pub(crate) fn as_changes(&self) -> Vec<(String, Option<String>)> {
         let given = self.given.iter().filter(|(name, _)| !is_given_once(name));
@@ -263,7 +286,10 @@ impl TopicSettings {
 
     /// `None` unless records are removed for later ones with their keys.
     pub fn cleaning(&self) -> Option<Policy> {
-        (self.is_compacted && !self.keeps_every_record).then_some(self.cleaning)
+        let delete_retention =
+            if self.is_linked { Duration::MAX } else { self.cleaning.delete_retention };
+        (self.is_compacted && !self.keeps_every_record)
+            .then_some(Policy { delete_retention, ..self.cleaning })
     }
 
     pub fn batch_rules(&self) -> BatchRules {
@@ -323,7 +349,12 @@ impl Rule {
 }
 
 fn is_given_once(name: &str) -> bool {
-    [REPLICATION_FACTOR, LINK_SOURCE].contains(&name)
+    is_hidden(name) || name == LINK_SOURCE
+}
+
+/// Whether it is kept among the settings, though no client may give it.
+pub fn is_hidden(name: &str) -> bool {
+    [REPLICATION_FACTOR, FORMER_LINK].contains(&name)
 }
 
 /// Of a setting that is a list.
@@ -341,10 +372,11 @@ fn in_force(
 }
 
 fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting> {
-    let all = honoured::RULES
-        .iter()
-        .chain(inert::RULES)
-        .chain([&REPLICATION_FACTOR_RULE, &LINK_SOURCE_RULE]);
+    let all = honoured::RULES.iter().chain(inert::RULES).chain([
+        &REPLICATION_FACTOR_RULE,
+        &LINK_SOURCE_RULE,
+        &FORMER_LINK_RULE,
+    ]);
     let mut named = all.filter(|rule| rule.name == name);
     named.clone().rfind(|rule| rule.since <= version).ok_or_else(|| match named.next() {
         Some(later) => BadSetting::NeedsUpgrade { name: name.to_owned(), since: later.since },

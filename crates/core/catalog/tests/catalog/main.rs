@@ -3,6 +3,7 @@
 mod commands;
 mod counts;
 mod late_commands;
+mod links;
 mod placement;
 mod revocations;
 mod size;

@@ -17,6 +17,7 @@ fn delete_as(user: &str, catalog: &mut Catalog, name: &str) -> TopicDeletion {
         .apply(Command::Requested {
             avoid: Vec::new(),
             reuses_offsets: false,
+            linked: Vec::new(),
             seen: catalog.version(),
             command: delete.into(),
             by: Some(Box::new(by)),
@@ -84,6 +85,7 @@ fn a_late_purge_undeletion_or_deletion_does_nothing_to_a_topic_that_was_brought_
         by: None,
         avoid: Vec::new(),
         reuses_offsets: false,
+        linked: Vec::new(),
     };
     let command = undelete(first, "scans").into();
     catalog
@@ -93,6 +95,7 @@ fn a_late_purge_undeletion_or_deletion_does_nothing_to_a_topic_that_was_brought_
             by: None,
             avoid: Vec::new(),
             reuses_offsets: false,
+            linked: Vec::new(),
         })
         .unwrap();
     assert_eq!(catalog.apply(repeat), Err(Rejection::Outdated));

@@ -131,8 +131,8 @@ fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic,
     }
     let mut settings = Vec::new();
     for config in &topic.configs {
-        if config.name.as_str() == REPLICATION_FACTOR {
-            let unknown = BadSetting::Unsupported { name: REPLICATION_FACTOR.to_owned() };
+        if weir_catalog::is_hidden_setting(&config.name) {
+            let unknown = BadSetting::Unsupported { name: config.name.to_string() };
             return Err(Failure::new(Code::InvalidConfig, unknown));
         }
         settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));

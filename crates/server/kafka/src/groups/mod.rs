@@ -26,6 +26,7 @@ use crate::admin::repeated_deletions;
 use crate::call::{Call, mismatched};
 use crate::client::answered::{Answer, Deleted, Keeper};
 use crate::codes::{self, Code};
+use crate::current_view::current_view;
 use crate::quirks::last_commits;
 
 /// From this version, OffsetCommit and OffsetFetch name topics by their ids.
@@ -75,6 +76,11 @@ pub(crate) async fn ask<B: Backend>(
     request: GroupRequest,
 ) -> Result<GroupReply, Code> {
     authorize(call, &request)?;
+    if call.frame.linked_topics().next().is_some() {
+        // No catalog judges a link's commit. A rewind that follows a later promotion queues behind it here.
+        current_view(call).await?;
+        call.linked_topics().map_err(codes::coordinator)?.map_err(|it| codes::catalog(&it))?;
+    }
     let reply = match request {
         GroupRequest::Delete { once, .. } | GroupRequest::DeleteOffsets { once, .. } => {
             delete(call, request, once).await

@@ -37,6 +37,7 @@ use weir_types::{
 };
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
+use self::linked::Currency;
 use self::lists::Lists;
 pub use self::lists::SpareLists;
 pub use self::recent_topics::RecentTopics;
@@ -87,6 +88,7 @@ pub struct Checking {
     /// The batch of the part that was last checked, while another thread has it, and the most that it may
     /// take once it is plain.
     elsewhere: Option<(PartitionId, Validating, usize)>,
+    currency: Currency,
 }
 
 /// A request that waits for the node.
@@ -196,6 +198,7 @@ impl Checking {
             valid,
             grown_bytes: 0,
             elsewhere: None,
+            currency: Currency::Unasked,
         })
     }
 
@@ -258,7 +261,12 @@ impl Checking {
                 }
                 unclocked_bytes = 0;
             }
-            let validity = self.check(place, wire, client, &view, || *has_room, &mut last_topic);
+            let mut validity =
+                self.check(place, wire, client, &view, || *has_room, &mut last_topic);
+            if let Err(Unfit::Linked) = validity {
+                let Some(unfit) = self.currency.refusal(&wire.backend, &view) else { return false };
+                validity = Err(unfit);
+            }
             let part = &mut self.request.lists.parts[place];
             part.validity = validity;
             let batch = BatchView::first_of(part.batch.of(&self.request.frame.bytes));
@@ -285,9 +293,9 @@ impl Checking {
             })
     }
 
-    /// Whether another thread has one of its batches.
+    /// Whether another thread has one of its batches, or the catalog is being asked.
     pub fn waits(&self) -> bool {
-        self.elsewhere.is_some()
+        self.elsewhere.is_some() || matches!(self.currency, Currency::Asking(_))
     }
 
     /// Ready once it no longer [`waits`](Self::waits), and may advance.
@@ -303,7 +311,7 @@ impl Checking {
             }
             self.elsewhere = None;
         }
-        Poll::Ready(())
+        self.currency.poll_ready(cx)
     }
 
     /// Adds the batch of the part at `place` to `valid`, if it is. `last_topic` is the last that this

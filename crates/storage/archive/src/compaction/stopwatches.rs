@@ -60,6 +60,12 @@ impl Stopwatches {
     }
 
     fn unstored(&mut self, catalog: &Catalog, partition: PartitionId) -> Duration {
+        // A linked topic's readers are still at its source, so their time begins with the promotion.
+        if catalog.stored_topic(partition.topic).is_some_and(|it| it.settings.is_linked) {
+            let revision = catalog.history().revision(partition);
+            self.known_since.remove(&(era(catalog), partition, revision));
+            return Duration::ZERO;
+        }
         let prefix = catalog.history().prefix(partition).filter(|it| !it.tombstones.is_empty());
         prefix.map_or(Duration::ZERO, |it| self.watch(catalog, partition, it.revision))
     }

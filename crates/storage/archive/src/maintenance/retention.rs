@@ -154,7 +154,9 @@ impl Trimmer<'_> {
 
     fn due(&self, catalog: &Catalog, wall: Timestamp) -> Vec<Due> {
         let mut due = Vec::new();
-        for partition in catalog.stored_topics().flat_map(|topic| topic.partitions()) {
+        // A linked topic's start follows its source's alone.
+        let expiring = catalog.stored_topics().filter(|it| !it.settings.is_linked);
+        for partition in expiring.flat_map(|topic| topic.partitions()) {
             let Some(retention) = catalog.retention(partition) else { continue };
             let Some(start) = catalog.start(partition) else { continue };
             let sealed_end = catalog.history().sealed_end(partition);

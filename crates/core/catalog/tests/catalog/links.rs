@@ -1,0 +1,71 @@
+use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
+use weir_catalog::{Catalog, Command, FORMER_LINK, LINK_SOURCE, Outcome, Rejection};
+use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
+
+use crate::commands::{create, grow};
+use crate::placement::placed;
+
+fn with_a_link() -> (Catalog, TopicId) {
+    let mut catalog = placed(3, 1, 3);
+    catalog.apply(create("scans", 1, &[(LINK_SOURCE, "a:b")])).unwrap();
+    let id = catalog.topic("scans").unwrap().id;
+    (catalog, id)
+}
+
+/// It is a link's if it names topics.
+fn ask(catalog: &mut Catalog, command: Command, linked: &[TopicId]) -> Result<Outcome, Rejection> {
+    let requested = catalog.requested(command, catalog.version());
+    catalog.apply(catalog.of_a_link(requested, linked.to_vec()))
+}
+
+fn alter(name: &str, value: Option<&str>) -> Command {
+    let changes = vec![(name.into(), value.map(Into::into))];
+    Command::AlterTopic { name: "scans".into(), changes, replace: true, validate_only: false }
+}
+
+#[test]
+fn a_link_changes_nothing_once_its_topic_is_promoted() {
+    let (mut catalog, id) = with_a_link();
+    let changes = |n: u32| {
+        let trim = Command::RaiseStart(vec![(PartitionId::new(id, 0), Offset(n.into()))]);
+        [trim, grow("scans", n), alter("retention.ms", Some(&n.to_string()))]
+    };
+    changes(2).into_iter().for_each(|it| drop(ask(&mut catalog, it, &[id]).unwrap()));
+    ask(&mut catalog, alter(LINK_SOURCE, None), &[]).unwrap();
+    for change in changes(3) {
+        assert_eq!(ask(&mut catalog, change, &[id]), Err(Rejection::NotLinked));
+    }
+}
+
+#[test]
+fn a_promoted_topic_remembers_its_source_whatever_is_altered() {
+    let (mut catalog, _) = with_a_link();
+    for change in [alter(LINK_SOURCE, None), alter(FORMER_LINK, None), alter("retention.ms", None)]
+    {
+        catalog.apply(change).unwrap();
+    }
+    assert!(catalog.apply(alter(FORMER_LINK, Some("a:c"))).is_err());
+    let settings = &catalog.topic("scans").unwrap().settings;
+    assert_eq!(settings.former_link().map(|it| it.value), Some("a:b"));
+    assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != FORMER_LINK));
+}
+
+#[test]
+fn no_link_brings_back_an_acl_that_somebody_else_has_removed() {
+    let (mut catalog, id) = with_a_link();
+    let add = Command::Access(AccessChange::AddAcl(Acl {
+        kind: ResourceKind::Topic,
+        pattern: Pattern::Literal,
+        name: "payroll".into(),
+        user: "clerk".into(),
+        host: None,
+        operation: Operation::Read,
+        permission: Permission::Allow,
+    }));
+    let remove = Command::Access(AccessChange::RemoveAcls(Filter::default()));
+    for (command, linked) in [(&add, &[id][..]), (&remove, &[id]), (&add, &[id]), (&remove, &[])] {
+        ask(&mut catalog, command.clone(), linked).unwrap();
+    }
+    assert_eq!(ask(&mut catalog, add.clone(), &[id]), Err(Rejection::AclWasRemoved));
+    ask(&mut catalog, add, &[]).unwrap();
+}
