@@ -7,16 +7,19 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kafka_protocol::messages::BrokerId;
+use kafka_protocol::messages::{BrokerId, MetadataRequest};
 use kafka_protocol::protocol::Request;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::connection::Silence;
 use crate::refusal::{HungUp, is_down, is_final};
-use crate::{Address, Connection, Dialer, Partition, Unreached};
+use crate::{Address, Broker, Connection, Dialer, Partition, Unreached};
 
+/// For a greeting and a login. After those it counts from the last byte that moved, so a narrow network is no failure.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// For the brokers, so that their reason arrives before the client has given up.
 pub const WORK_WITHIN_MS: i32 = 8_000;
@@ -29,21 +32,27 @@ pub struct Client {
     pub(crate) patience: Duration,
     /// Kafka's number for it, in fetches and in questions about offsets.
     pub(crate) isolation: i8,
+    /// If it is set, a broker of any other cluster counts as down.
+    cluster_id: Option<String>,
     pub(crate) known: RefCell<Known>,
 }
 
 #[derive(Default)]
 pub(crate) struct Known {
     /// Whom to ask what any broker can answer, in this order.
-    pub candidates: Vec<Address>,
-    pub brokers: BTreeMap<BrokerId, Address>,
+    pub candidates: Vec<Broker>,
+    pub brokers: BTreeMap<BrokerId, Broker>,
     pub leaders: BTreeMap<Partition, BrokerId>,
     /// By transactional id.
-    pub coordinators: BTreeMap<String, Address>,
+    pub coordinators: BTreeMap<String, Broker>,
     /// Only within [`Client::decide`].
     pub decision: Option<Decision>,
-    responsive: Option<Address>,
-    idle: BTreeMap<Address, Connection>,
+    /// Only within [`Client::while_linked`].
+    pub linked_topics: Bytes,
+    /// A name may have several addresses, and each doubt puts another first.
+    doubts: usize,
+    responsive: Option<Broker>,
+    idle: BTreeMap<Broker, Connection>,
 }
 
 #[derive(Default)]
@@ -56,10 +65,12 @@ pub(crate) struct Decision {
 impl Client {
     /// Fails at once if no broker answers. From then on, each request is tried for `patience`.
     pub async fn connect(dialer: Dialer, bootstrap: &str, patience: Duration) -> Result<Self> {
-        let candidates = Address::of_bootstrap(bootstrap)?;
-        let others = candidates.len().saturating_sub(1);
+        let candidates = Broker::of_bootstrap(bootstrap)?;
         let known = RefCell::new(Known { candidates, ..Known::default() });
-        let client = Self { dialer, patience, isolation: 0, known };
+        let client = Self { dialer, patience, isolation: 0, cluster_id: None, known };
+        let first = client.responsive().await?;
+        let addresses = first.addresses().await.map_or(1, |it| it.len());
+        let others = client.known.borrow().candidates.len() * addresses - 1;
         for _ in 0..others {
             match client.learn_brokers().await {
                 // That broker has gone since its greeting.
@@ -71,6 +82,14 @@ impl Client {
         }
         client.learn_brokers().await?;
         Ok(client)
+    }
+
+    /// Another client of the same brokers, with no connection yet. It talks only to a cluster that has this id.
+    pub fn another(&self, cluster_id: &str, patience: Duration) -> Self {
+        let candidates = self.known.borrow().candidates.clone();
+        let known = RefCell::new(Known { candidates, ..Known::default() });
+        let (dialer, cluster_id) = (self.dialer.clone(), Some(cluster_id.into()));
+        Self { dialer, patience, isolation: self.isolation, cluster_id, known }
     }
 
     /// A partition then ends where its oldest open transaction begins, and has no aborted records.
@@ -97,6 +116,7 @@ impl Client {
         let asked = known.responsive.take();
         let asked = known.candidates.iter().position(|it| Some(it) == asked.as_ref());
         known.candidates.rotate_left(asked.map_or(0, |at| at + 1));
+        known.doubts = known.doubts.wrapping_add(1);
         known.leaders.clear();
         known.coordinators.clear();
     }
@@ -105,21 +125,24 @@ impl Client {
         self.call(&self.responsive().await?, request).await
     }
 
-    pub async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
+    pub async fn call<R: Request>(&self, to: &Broker, request: &R) -> Result<R::Response> {
         self.call_at(to, request, None).await
     }
 
     /// At this version, for a request whose fields suit no other, or else at the usual one.
     pub async fn call_at<R: Request>(
         &self,
-        to: &Address,
+        to: &Broker,
         request: &R,
         version: Option<i16>,
     ) -> Result<R::Response> {
         let mut connection = self.connection(to).await?;
         let version = version.map_or_else(|| connection.version::<R>(), Ok)?;
         connection.catalog_version = self.known.borrow().decision.as_ref().map(|it| it.seen);
-        let response = promptly(to, connection.call_at(request, version)).await?;
+        connection.linked_topics = self.known.borrow().linked_topics.clone();
+        let response = connection.call_at(request, version).await;
+        let response =
+            response.map_err(|it| if it.is::<Silence>() { silent(to).into() } else { it })?;
         let known = &mut *self.known.borrow_mut();
         if let Some(decision) = &mut known.decision {
             decision.seen =
@@ -130,7 +153,7 @@ impl Client {
     }
 
     /// That version, or else the usual one.
-    pub async fn serves<R: Request>(&self, at: &Address, version: Option<i16>) -> Result<bool> {
+    pub async fn serves<R: Request>(&self, at: &Broker, version: Option<i16>) -> Result<bool> {
         let connection = self.connection(at).await?;
         let version = version.or_else(|| connection.version::<R>().ok());
         let serves = version.is_some_and(|version| connection.serves::<R>(version));
@@ -138,45 +161,70 @@ impl Client {
         Ok(serves)
     }
 
-    async fn connection(&self, to: &Address) -> Result<Connection> {
+    async fn connection(&self, to: &Broker) -> Result<Connection> {
         let idle = self.known.borrow_mut().idle.remove(to);
         match idle {
             Some(connection) => Ok(connection),
-            None => promptly(to, self.dialer.connect(to)).await,
+            None => self.dial(to).await,
         }
     }
 
-    pub(crate) async fn responsive(&self) -> Result<Address> {
+    async fn dial(&self, to: &Broker) -> Result<Connection> {
+        let dial = async {
+            let mut addresses = to.addresses().await?;
+            let first = self.known.borrow().doubts % addresses.len();
+            addresses.rotate_left(first);
+            addresses.sort_by_key(|it| it.socket.is_ipv6());
+            first_of(addresses.iter().map(|it| self.greet(it))).await
+        };
+        timeout(ANSWER_WITHIN, dial).await.map_err(|_| silent(to))?
+    }
+
+    async fn greet(&self, address: &Address) -> Result<Connection> {
+        let mut connection = self.dialer.connect(address).await?;
+        if let Some(wanted) = &self.cluster_id {
+            let request = MetadataRequest::default().with_topics(Some(Vec::new()));
+            let id = connection.call(&request).await?.cluster_id.unwrap_or_default();
+            let other = format!("{address} is now of the cluster {id}, and not of {wanted}");
+            ensure!(*id == **wanted, Unreached(other));
+        }
+        connection.longest_silence = Some(ANSWER_WITHIN);
+        Ok(connection)
+    }
+
+    pub(crate) async fn responsive(&self) -> Result<Broker> {
         if let Some(responsive) = &self.known.borrow().responsive {
             return Ok(responsive.clone());
         }
         let candidates = self.known.borrow().candidates.clone();
-        let dial = async |(place, address): (u32, Address)| {
-            sleep(HEAD_START * place).await;
-            let connection = promptly(&address, self.dialer.connect(&address)).await?;
-            anyhow::Ok((address, connection))
-        };
-        let (mut dials, mut failures) =
-            (FuturesUnordered::from_iter((0..).zip(candidates).map(dial)), Vec::new());
-        let (address, connection) = loop {
-            match dials.next().await {
-                Some(Ok(found)) => break found,
-                Some(Err(error)) => failures.push(error),
-                // A broker that refuses the login says more than one that is down.
-                None => {
-                    return Err(failures
-                        .into_iter()
-                        .max_by_key(|it| (is_final(it), !is_down(it), it.is::<HungUp>()))
-                        .expect("there is a candidate"));
-                }
-            }
-        };
+        let dial = async |it: Broker| Ok((self.dial(&it).await?, it));
+        let (connection, address) = first_of(candidates.into_iter().map(dial)).await?;
         let known = &mut *self.known.borrow_mut();
         known.idle.insert(address.clone(), connection);
         Ok(known.responsive.insert(address).clone())
     }
 }
 
-async fn promptly<T>(to: &Address, call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(ANSWER_WITHIN, call).await.map_err(|_| Unreached(format!("{to} does not answer")))?
+/// Each of the dials begins a head start after the one before. There is at least one.
+async fn first_of<T>(dials: impl Iterator<Item = impl Future<Output = Result<T>>>) -> Result<T> {
+    let in_turn = (0..).zip(dials).map(async |(place, dial): (u32, _)| {
+        if place > 0 {
+            sleep(HEAD_START * place).await;
+        }
+        dial.await
+    });
+    let (mut dials, mut failures) = (FuturesUnordered::from_iter(in_turn), Vec::new());
+    while let Some(outcome) = dials.next().await {
+        match outcome {
+            Ok(found) => return Ok(found),
+            Err(error) => failures.push(error),
+        }
+    }
+    // A broker that refuses the login says more than one that is down.
+    let rank = |it: &anyhow::Error| (is_final(it), !is_down(it), it.is::<HungUp>());
+    Err(failures.into_iter().max_by_key(rank).expect("there is a dial"))
+}
+
+fn silent(broker: &Broker) -> Unreached {
+    Unreached(format!("{broker} does not answer"))
 }

@@ -3,6 +3,7 @@
 //! Invariant: after a call fails or is cancelled the connection is dropped, never used again.
 
 use std::io;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes, BytesMut};
@@ -23,6 +24,8 @@ static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
 const KEPT_BYTES: usize = 16 << 10;
 /// Weir's own field in both headers. See `changes`.
 const CATALOG_VERSION_TAG: i32 = 119;
+/// Another, of requests. See [`Client::while_linked`](crate::Client::while_linked).
+const LINKED_TOPICS_TAG: i32 = 125;
 /// How the answer to a greeting begins at a port that wants TLS.
 const TLS_ALERT: [u8; 2] = [21, 3];
 
@@ -38,7 +41,14 @@ pub struct Connection {
     received: BytesMut,
     /// If it is set, a request says this version, if any, and the response's takes its place.
     pub(crate) catalog_version: Option<Option<u64>>,
+    pub(crate) linked_topics: Bytes,
+    /// A call fails with [`Silence`] if no byte moves for so long.
+    pub(crate) longest_silence: Option<Duration>,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the broker does not answer")]
+pub(crate) struct Silence;
 
 impl Connection {
     pub(crate) async fn greet(socket: Box<dyn Socket>, client_id: &'static str) -> Result<Self> {
@@ -51,6 +61,8 @@ impl Connection {
             out,
             received,
             catalog_version: None,
+            linked_topics: Bytes::new(),
+            longest_silence: None,
         };
         connection.served = connection.call_at(&ApiVersionsRequest::default(), 0).await?.api_keys;
         Ok(connection)
@@ -117,13 +129,18 @@ impl Connection {
             let field = seen.map(|it| Bytes::copy_from_slice(&it.to_be_bytes()));
             header.unknown_tagged_fields.insert(CATALOG_VERSION_TAG, field.unwrap_or_default());
         }
+        if !self.linked_topics.is_empty() {
+            header.unknown_tagged_fields.insert(LINKED_TOPICS_TAG, self.linked_topics.clone());
+        }
         self.out.clear();
         put_frame(&mut self.out, |out| {
             header.encode(out, R::header_version(version))?;
             write_body(out)
         })?;
-        self.socket.write_all(&self.out).await?;
-        self.socket.flush().await?;
+        for part in self.out.chunks(LARGE_BYTES) {
+            within(self.longest_silence, self.socket.write_all(part)).await??;
+        }
+        within(self.longest_silence, self.socket.flush()).await??;
 
         let mut frame = self.receive().await?;
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
@@ -158,7 +175,8 @@ impl Connection {
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {
         while self.received.len() < bytes {
-            let read = match self.socket.read_buf(&mut self.received).await {
+            let read = self.socket.read_buf(&mut self.received);
+            let read = match within(self.longest_silence, read).await? {
                 // That is how TLS reports an end without a farewell. Frames show if one is cut short.
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
                 read => read?,
@@ -166,5 +184,12 @@ impl Connection {
             ensure!(read > 0, io::Error::new(io::ErrorKind::UnexpectedEof, "the broker hung up"));
         }
         Ok(())
+    }
+}
+
+async fn within<T>(limit: Option<Duration>, io: impl Future<Output = T>) -> Result<T, Silence> {
+    match limit {
+        Some(limit) => tokio::time::timeout(limit, io).await.map_err(|_| Silence),
+        None => Ok(io.await),
     }
 }

@@ -28,7 +28,7 @@ mod record;
 mod refusal;
 mod tls;
 
-pub use address::Address;
+pub use address::{Address, Broker};
 pub use admin::acls::{Acl, Operation, Resource};
 pub use admin::groups::{Group, GroupListing, Member};
 pub use admin::quotas::{QuotaEntity, Quotas};

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{BrokerId, MetadataRequest};
+use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use serde::Serialize;
 use uuid::Uuid;
 
 use crate::partition::topic_name;
 use crate::refusal::{Final, check};
-use crate::{Address, Client, Partition};
+use crate::{Broker, Client, Partition};
 
 /// Weir's own field. A broker then hangs up sooner than answer from a catalog that it knows to be old.
 pub const CURRENT_TAG: i32 = 119;
@@ -68,7 +68,7 @@ impl Client {
     pub(crate) async fn by_leader<'a, T>(
         &self,
         wanted: impl Iterator<Item = (&'a Partition, T)>,
-    ) -> Result<BTreeMap<Address, Vec<(&'a Partition, T)>>> {
+    ) -> Result<BTreeMap<Broker, Vec<(&'a Partition, T)>>> {
         let wanted = Vec::from_iter(wanted);
         let is_unknown = |it: &&Partition| !self.known.borrow().leaders.contains_key(it);
         let unknown = wanted.iter().map(|(partition, _)| *partition).filter(is_unknown);
@@ -95,17 +95,7 @@ impl Client {
             .with_unknown_tagged_fields(tag.into_iter().collect())
             .with_topics(names.map(|names| names.into_iter().map(ask).collect()))
             .with_allow_auto_topic_creation(may_create);
-        let response = self.call_any(&request).await?;
-
-        let mut brokers = BTreeMap::new();
-        for broker in &response.brokers {
-            let address = Address::look_up(&broker.host, broker.port as u16).await;
-            let unknown =
-                || format!("cannot find {}, where broker {} is", broker.host, *broker.node_id);
-            brokers.insert(broker.node_id, address.with_context(unknown));
-        }
-        self.learn(brokers)?;
-
+        let response = self.ask_for_metadata(&request).await?;
         let (known, mut topics) = (&mut *self.known.borrow_mut(), Vec::new());
         for topic in response.topics {
             let name = topic.name.unwrap_or_default().to_string();
@@ -127,22 +117,18 @@ impl Client {
         Ok(topics)
     }
 
-    /// One broker whose name has gone must not keep a client from the others.
-    fn learn(&self, brokers: BTreeMap<BrokerId, Result<Address>>) -> Result<()> {
-        let (known, mut failure) = (&mut *self.known.borrow_mut(), None);
-        known.brokers.clear();
-        for (id, address) in brokers {
-            match address {
-                Ok(address) => {
-                    if !known.candidates.contains(&address) {
-                        known.candidates.push(address.clone());
-                    }
-                    known.brokers.insert(id, address);
-                }
-                Err(error) => failure = Some(error),
+    /// Once, of any broker. From then on, the brokers that the answer lists may be asked too.
+    pub async fn ask_for_metadata(&self, request: &MetadataRequest) -> Result<MetadataResponse> {
+        let response = self.call_any(request).await?;
+        let known = &mut *self.known.borrow_mut();
+        let listed = response.brokers.iter().map(|it| (it.node_id, Broker::new(&it.host, it.port)));
+        known.brokers = listed.collect();
+        for broker in known.brokers.values() {
+            if !known.candidates.contains(broker) {
+                known.candidates.push(broker.clone());
             }
         }
-        failure.filter(|_| known.brokers.is_empty()).map_or(Ok(()), Err)
+        Ok(response)
     }
 }
 

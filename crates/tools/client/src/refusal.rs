@@ -83,6 +83,7 @@ fn advice(code: Code) -> &'static str {
         Code::ProducerFenced => {
             "the transactional id has a later epoch by now; look, and ask again"
         }
+        Code::InvalidTopicException => "the topic's name is bad, or the topic is no longer linked",
         Code::ResourceNotFound => "it is not there any more; look, and ask again",
         Code::InvalidUpdateVersion => "it has changed meanwhile; look, and ask again",
         Code::PolicyViolation => {

@@ -8,9 +8,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use uuid::Uuid;
-use weir_client::{
-    Address, CURRENT_TAG, Client, Dialer, Partition, Unreached, is_down, topic_name,
-};
+use weir_client::{Broker, CURRENT_TAG, Client, Dialer, Partition, Unreached, is_down, topic_name};
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -20,16 +18,18 @@ pub struct Endpoint {
     pub patience: Duration,
 }
 
+/// Each client keeps to the cluster that it first reached, whoever has its addresses later. One task uses them.
 pub struct Clusters {
     pub source: Client,
     pub weir: Client,
+    ids: [String; 2],
 }
 
 /// A cluster's answer to one request for metadata.
 #[derive(Default)]
 pub struct Layout {
     pub cluster_id: String,
-    pub brokers: Vec<Address>,
+    pub brokers: Vec<Broker>,
     pub topics: BTreeMap<String, TopicLayout>,
     /// Those that were asked for, and that it says do not exist.
     pub unknown: BTreeSet<String>,
@@ -44,7 +44,7 @@ pub struct TopicLayout {
 
 #[derive(Clone)]
 pub struct Leader {
-    pub address: Address,
+    pub address: Broker,
     pub epoch: i32,
     pub topic_id: Uuid,
 }
@@ -82,6 +82,7 @@ impl Endpoint {
 
 impl Clusters {
     pub async fn connect(source: &Endpoint, weir: &Endpoint) -> Result<Self> {
+        let patience = weir.patience;
         let (source, weir) = match (source.connect_to_source().await, weir.connect_to_weir().await)
         {
             // A source that is down must not hide a bad setting for Weir.
@@ -89,11 +90,16 @@ impl Clusters {
             (source, weir) => (source?, weir?),
         };
         let id = async |client| anyhow::Ok(Layout::patiently(client, Some(&[])).await?.cluster_id);
-        ensure!(
-            id(&source).await? != id(&weir).await?,
-            "--from and --bootstrap name the same cluster"
-        );
-        Ok(Self { source, weir })
+        let ids = [id(&source).await?, id(&weir).await?];
+        ensure!(ids[0] != ids[1], "--from and --bootstrap name the same cluster");
+        Ok(Self { source, weir, ids }.another(patience))
+    }
+
+    /// For another task.
+    pub fn another(&self, patience: Duration) -> Self {
+        let Self { source, weir, ids } = self;
+        let (source, weir) = (source.another(&ids[0], patience), weir.another(&ids[1], patience));
+        Self { source, weir, ids: ids.clone() }
     }
 }
 
@@ -109,13 +115,10 @@ impl Layout {
             .with_unknown_tagged_field(CURRENT_TAG, Default::default())
             .with_topics(topics.map(|names| names.iter().map(ask).collect()))
             .with_allow_auto_topic_creation(false);
-        let response = client.call_any(&request).await?;
-        let mut brokers = BTreeMap::new();
-        for it in &response.brokers {
-            brokers.extend(
-                Address::look_up(&it.host, it.port as u16).await.map(|at| (it.node_id, at)),
-            );
-        }
+        let response = client.ask_for_metadata(&request).await?;
+        let brokers =
+            response.brokers.iter().map(|it| (it.node_id, Broker::new(&it.host, it.port)));
+        let brokers = BTreeMap::from_iter(brokers);
         let cluster_id = response.cluster_id.unwrap_or_default().to_string();
         let mut layout = Self { cluster_id, ..Self::default() };
         for mut topic in response.topics.into_iter().filter(|it| !it.is_internal) {
@@ -140,7 +143,7 @@ impl Layout {
     pub fn leader(&self, partition: &Partition) -> Result<&Leader> {
         let leaders = self.topics.get(&partition.topic).map(|it| &it.leaders);
         let leader = leaders.and_then(|it| it.get(partition.index as usize)?.as_ref());
-        leader.context("the partition has no leader that this user can see and reach")
+        leader.context("the partition has no leader that this user can see")
     }
 
     /// What Weir keeps of a linked topic's source: the topic's id, and as much of the cluster's as fits.
@@ -150,6 +153,11 @@ impl Layout {
     }
 
     pub fn is_cluster_of(&self, source: &str) -> bool {
-        source.rsplit_once(':').is_some_and(|it| it.0 == format!("{:.31}", self.cluster_id))
+        cluster_of(source) == format!("{:.31}", self.cluster_id)
     }
+}
+
+/// Of what [`Layout::source_of`] gave.
+pub fn cluster_of(source: &str) -> &str {
+    source.rsplit_once(':').map_or(source, |it| it.0)
 }

@@ -40,6 +40,7 @@ pub enum Found {
     Record(Record),
     /// With its time. The marker of a gap has that of the source's batch at its last offset.
     Marker(i64),
+    Aborted,
     #[default]
     Nothing,
 }
@@ -125,6 +126,7 @@ impl Fetched {
                     Some(it) if batch.is_a_true_marker() && it.time != NO_TIME => {
                         Found::Marker(it.time)
                     }
+                    Some(_) if !batch.is_control() => Found::Aborted,
                     _ => Found::Nothing,
                 });
             }
@@ -322,7 +324,7 @@ mod tests {
                 }
                 let last = match log.fetch((end - 1).max(0), 0).at(end - 1).unwrap() {
                     Found::Record(it) => Some(it),
-                    Found::Marker(_) | Found::Nothing => None,
+                    Found::Marker(_) | Found::Aborted | Found::Nothing => None,
                 };
                 assert_eq!(last.as_ref(), copied.get(&(end - 1)), "seed {seed}");
             }

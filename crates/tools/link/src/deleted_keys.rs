@@ -7,25 +7,24 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
-use std::time::{Duration, SystemTime};
+use std::ops::ControlFlow;
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
 use weir_client::{Client, Partition};
 
 use crate::assurance::Assurance;
 use crate::batch::Record;
-use crate::cluster::{Clusters, Leader};
+use crate::cluster::Clusters;
 use crate::copier::Fetched;
-use crate::records::{self, Asked, Bound, PARTITION_BYTES};
+use crate::linked::{self, Linked, LinkedTopic};
+use crate::reading;
+use crate::records::{Asked, Bound, PARTITION_BYTES};
 use crate::standing::Stop;
-use crate::survey::{Surveyed, WAIT_MS, is_lasting, layout_of, offsets, survey_patiently};
-use crate::topics::{self, Linked, LinkedTopic};
+use crate::survey::{Surveyed, offsets, survey_patiently};
 
 pub const COMPARED_AT_ONCE: usize = 8;
-/// A comparison that fails begins again, so it outlasts an election even where its client would not.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The keys that have a value in the copy, by their digests, each with that value's offset.
 #[derive(Default)]
@@ -38,10 +37,12 @@ struct LiveKeys {
 pub async fn find(clusters: &Clusters, linked: &Linked) -> Result<BTreeMap<Partition, Stop>> {
     let surveyed = survey_patiently(clusters, linked).await?;
     let is_current = |it: &Partition| linked[&it.topic].is_current;
-    let compared = stream::iter(topics::partitions(linked).filter(is_current)).map(async |it| {
+    let compared = stream::iter(linked::partitions(linked).filter(is_current)).map(async |it| {
         let topic = &linked[&it.topic];
         let stop = match surveyed[&it].as_ref().ok().and_then(|found| behind(&it, found)) {
-            _ if topic.is_compacted => compare(clusters, &it, topic, None).await.map(Result::err),
+            _ if topic.keeping.is_compacted => {
+                compare(clusters, &it, topic, None).await.map(Result::err)
+            }
             Some(asked) => find_ahead(clusters, asked, topic).await,
             None => Ok(None),
         };
@@ -64,7 +65,10 @@ pub async fn find_ahead(
     (partition, leader, next): Asked<'_, i64>,
     topic: &LinkedTopic,
 ) -> Result<Option<Stop>> {
-    if !fetch(&clusters.source, (partition, leader, next)).await?.cut_at_a_gap(next, |_| false)? {
+    if !reading::fetch(&clusters.source, (partition, leader, next), PARTITION_BYTES)
+        .await?
+        .cut_at_a_gap(next, |_| false)?
+    {
         return Ok(None);
     }
     Ok(compare(clusters, partition, topic, None).await?.err())
@@ -72,7 +76,7 @@ pub async fn find_ahead(
 
 /// The assurance is for the source's offsets from `copied_to` on, or else for none that it has so far.
 pub async fn compare(
-    Clusters { source, weir }: &Clusters,
+    Clusters { source, weir, .. }: &Clusters,
     partition: &Partition,
     topic: &LinkedTopic,
     copied_to: Option<i64>,
@@ -91,11 +95,9 @@ pub async fn compare(
         read(weir, partition, copy_end, |it| keys.forget(it)).await.context("in Weir")?;
     }
     // What retention or a trim has taken there goes here too, when the link follows it.
-    let start = match topic.may_be_trimmed {
-        true => offset(source, partition, Bound::Start).await.context("at the source")?,
-        false => 0,
-    };
-    let assurance = Assurance::of_comparison(from..end, tombstones, began, topic.delete_retention);
+    let start = offset(source, partition, Bound::Start).await.context("at the source")?;
+    let assurance =
+        Assurance::of_comparison(from..end, tombstones, began, topic.keeping.delete_retention);
     Ok(keys.left_from(start).map_or(Ok(assurance), Err))
 }
 
@@ -104,48 +106,15 @@ pub async fn compare(
 async fn read(
     client: &Client,
     partition: &Partition,
-    mut next: i64,
+    from: i64,
     mut each: impl FnMut(&Record),
 ) -> Result<i64> {
-    let (mut known, mut advanced_at) = (None::<Leader>, Instant::now());
-    let mut end = offset(client, partition, Bound::StableEnd).await?;
-    while next < end {
-        let attempt = async |_| {
-            let leader = match known.take() {
-                Some(leader) => leader,
-                None => {
-                    next = next.max(offset(client, partition, Bound::Start).await?);
-                    if next >= end {
-                        return Ok(());
-                    }
-                    layout_of(client, std::slice::from_ref(partition))
-                        .await?
-                        .leader(partition)?
-                        .clone()
-                }
-            };
-            let fetched = fetch(client, (partition, &leader, next)).await?;
-            let (records, reached) = fetched.committed_from(next)?;
-            ensure!(reached > next, "offset {next} was not served");
-            records.iter().for_each(&mut each);
-            (next, end, known) = (reached, end.max(fetched.stable_end), Some(leader));
-            Ok(())
-        };
-        match client.persist(attempt).await {
-            Ok(()) => advanced_at = Instant::now(),
-            Err(error) if is_lasting(&error) || advanced_at.elapsed() > PATIENCE => {
-                return Err(error);
-            }
-            Err(_) => sleep(PATIENCE / 300).await,
-        }
-    }
-    Ok(next)
-}
-
-async fn fetch(client: &Client, asked: Asked<'_, i64>) -> Result<Fetched> {
-    let mut fetched =
-        records::fetch(client, std::iter::once(asked), PARTITION_BYTES, WAIT_MS).await;
-    fetched.remove(asked.0).expect("it was asked")
+    let take = |next, fetched: &Fetched| {
+        let (records, reached) = fetched.committed_from(next)?;
+        records.iter().for_each(&mut each);
+        Ok(ControlFlow::Continue(reached))
+    };
+    reading::read(client, partition, from, PARTITION_BYTES, take).await
 }
 
 async fn offset(client: &Client, partition: &Partition, bound: Bound) -> Result<i64> {

@@ -16,7 +16,7 @@ use weir_client::{Client, GroupListing, Offsets, Partition, Refusal, by_topic, c
 
 use crate::Notes;
 use crate::cluster::Clusters;
-use crate::topics::Linked;
+use crate::linked::{self, Linked};
 
 const GROUPS_AT_ONCE: usize = 8;
 
@@ -61,17 +61,25 @@ pub async fn all(client: &Client, linked: &Linked, is_final: bool) -> Result<Vec
     Ok(stream::iter(listed).map(read).buffered(GROUPS_AT_ONCE).collect().await)
 }
 
+/// Of every group that has any. It fails unless all can be read.
+pub async fn all_commits(client: &Client, linked: &Linked) -> Result<BTreeMap<String, Commits>> {
+    let mut found = BTreeMap::new();
+    for ListedGroup { listing, commits } in all(client, linked, false).await? {
+        let commits = commits.with_context(|| format!("group {}", listing.name))?;
+        found.extend((!commits.is_empty()).then_some((listing.name, commits)));
+    }
+    Ok(found)
+}
+
 /// The group that is furthest behind in each partition.
 pub async fn lowest(
     source: &Client,
     linked: &Linked,
 ) -> Result<BTreeMap<Partition, (i64, String)>> {
     let mut lowest = BTreeMap::new();
-    for ListedGroup { listing, commits } in all(source, linked, false).await? {
-        for (partition, Commit { offset, .. }) in
-            commits.with_context(|| format!("group {}", listing.name))?
-        {
-            let own = (offset, listing.name.clone());
+    for (group, commits) in all_commits(source, linked).await? {
+        for (partition, Commit { offset, .. }) in commits {
+            let own = (offset, group.clone());
             lowest
                 .entry(partition)
                 .and_modify(|it: &mut (i64, String)| *it = own.clone().min(it.clone()))
@@ -106,7 +114,8 @@ pub async fn copy(
         return Ok(Copied::InUse(raised.into_keys().collect()));
     }
     if !raised.is_empty() {
-        commit(&clusters.weir, group, &raised).await?;
+        let (weir, ids) = (&clusters.weir, linked::ids(linked, raised.keys()));
+        weir.while_linked(&ids, commit(weir, group, &raised)).await?;
     }
     if !ahead.is_empty() {
         follow_rewinds(clusters, linked, (group, before), ahead, notes).await?;
@@ -128,7 +137,7 @@ fn step(at_source: &Commit, on_weir: Option<&Commit>, end: i64) -> Step {
 
 /// An offset is lowered if the group is still reading the partition at the source, or if the link saw it fall.
 async fn follow_rewinds(
-    Clusters { source, weir }: &Clusters,
+    Clusters { source, weir, .. }: &Clusters,
     linked: &Linked,
     (group, before): (&str, Option<&Commits>),
     ahead: Offsets,
@@ -157,7 +166,8 @@ async fn follow_rewinds(
         }
     }
     if !lowered.is_empty() {
-        weir.rewind(group, &weir.topics().await?, &ahead, &lowered).await?;
+        let (topics, ids) = (weir.topics().await?, linked::ids(linked, lowered.keys()));
+        weir.while_linked(&ids, weir.rewind(group, &topics, &ahead, &lowered)).await?;
     }
     Ok(())
 }

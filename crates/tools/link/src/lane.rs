@@ -18,11 +18,10 @@ use crate::assurance::Assurance;
 use crate::cluster::{Clusters, Leader};
 use crate::copier::{Copier, Taken};
 use crate::deleted_keys;
+use crate::linked::{Linked, LinkedTopic};
 use crate::records::{self, PARTITION_BYTES};
-use crate::standing::Stop;
-use crate::status::PartitionStatus;
+use crate::standing::{PartitionStatus, Stop};
 use crate::survey::{Surveyed, is_lasting, survey};
-use crate::topics::{Linked, LinkedTopic};
 
 /// A round lasts until every leader has answered, so an idle one must not wait long.
 const IDLE_WAIT_MS: i32 = 100;
@@ -90,8 +89,7 @@ impl<'a> Lane<'a> {
         let mut old = std::mem::take(&mut self.partitions);
         for partition in partitions {
             let copy = linked[&partition.topic].id;
-            let mut before = old.remove(&partition);
-            let known = before.take_if(|it| it.copy == copy);
+            let known = old.remove(&partition).filter(|it| it.copy == copy);
             let tracked = known.unwrap_or_else(|| Tracked {
                 copy,
                 state: State::SurveyAt(Instant::now()),
@@ -101,8 +99,7 @@ impl<'a> Lane<'a> {
                 ),
                 epoch: -1,
                 failed_at: None,
-                // A copy that has just been created has only now got its id.
-                assurance: before.filter(|it| it.copy.is_nil()).and_then(|it| it.assurance),
+                assurance: None,
             });
             self.partitions.insert(partition, tracked);
         }
@@ -200,7 +197,7 @@ impl<'a> Lane<'a> {
             };
             tracked.status.source_end = Some(fetched.stable_end);
             let (topic, next) = (&linked[&partition.topic], copying.copier.next);
-            let (now, retention) = (SystemTime::now(), topic.delete_retention);
+            let (now, retention) = (SystemTime::now(), topic.keeping.delete_retention);
             let may_cross =
                 |gap| tracked.assurance.as_ref().is_some_and(|it| it.covers(gap, now, retention));
             let is_cut = match self.crosses_every_gap {
@@ -265,8 +262,11 @@ impl Tracked {
         };
         (self.status.source_end, self.status.copied) = (Some(source.end), Some(weir.end));
         if weir.is_empty() && self.assurance.is_none() {
-            self.assurance =
-                Some(Assurance::of_nothing_owed(0, SystemTime::now(), topic.delete_retention));
+            self.assurance = Some(Assurance::of_nothing_owed(
+                0,
+                SystemTime::now(),
+                topic.keeping.delete_retention,
+            ));
         }
         match next {
             Ok(next) => {

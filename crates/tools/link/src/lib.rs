@@ -5,10 +5,11 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | reaching a cluster | `properties`, `key_stores`, `cluster`, `records` |
+//! | reaching a cluster | `properties`, `key_stores`, `cluster`, `records`, `reading`, `settings` |
 //! | decisions, without I/O | `batch`, `copier`, `standing`, `assurance` |
-//! | copying | `survey`, `lane`, `deleted_keys`, `topics`, `groups`, `rights` |
-//! | the commands | `run`, `metrics`, `status`, `promote`, `differences` |
+//! | copying | `survey`, `lane`, `deleted_keys`, `linked`, `topics`, `trims`, `groups`, `rights` |
+//! | the commands | `run`, `metrics`, `status`, `promote` |
+//! | what the status and a promotion both check | `differences`, `overtaken`, `rehearsal` |
 
 mod assurance;
 mod batch;
@@ -19,22 +20,30 @@ mod differences;
 mod groups;
 mod key_stores;
 mod lane;
+mod linked;
 mod metrics;
+mod overtaken;
 mod promote;
 mod properties;
+mod reading;
 mod records;
+mod rehearsal;
 mod rights;
 mod run;
+mod settings;
 mod standing;
 mod status;
 mod survey;
 mod topics;
+mod trims;
 
 pub use cluster::Endpoint;
 pub use copier::{Copier, Fetched, Taken};
+pub use differences::Accepted;
 pub use promote::{PromoteOptions, Promotion, promote, promote_without_source};
 pub use run::{RunOptions, run};
-pub use status::{PartitionStatus, Status, status};
+pub use standing::PartitionStatus;
+pub use status::{Status, status};
 pub use topics::Selection;
 
 /// What the operator should know: whatever a link cannot carry, or could not just now.

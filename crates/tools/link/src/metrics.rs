@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use weir_client::Offsets;
 
 use crate::lane::Lane;
-use crate::status::PartitionStatus;
+use crate::standing::PartitionStatus;
 
 /// By lane.
 #[derive(Clone, Default)]

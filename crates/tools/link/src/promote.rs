@@ -3,26 +3,30 @@
 //! Invariant: a topic is opened only once Weir has every committed record and every group's last offsets, and the
 //! source has stood still since before those were read. Or else it has skipped offsets that the source may have used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
+use uuid::Uuid;
 use weir_client::{Client, Offsets, Partition, is_out_of_range};
 
 use crate::batch::{self, WIDEST};
-use crate::cluster::{Clusters, Endpoint, Layout};
+use crate::cluster::{Clusters, Endpoint, Layout, cluster_of};
+use crate::differences::{Accepted, Check, some_of};
 use crate::groups::{self, Commits, Copied, ListedGroup};
 use crate::lane::Lane;
+use crate::linked::{self, Linked, LinkedTopic};
 use crate::records::{self, Bound};
+use crate::rehearsal::Reach;
 use crate::rights::Rights;
-use crate::status::PartitionStatus;
-use crate::survey::{layout_of, offsets, survey_patiently};
-use crate::topics::{self, LINK_SOURCE, Linked, Mode, Selection, Topics};
-use crate::{Notes, deleted_keys, differences};
+use crate::settings::{self, LINK_SOURCE};
+use crate::standing::PartitionStatus;
+use crate::survey::{layout_of, offsets};
+use crate::topics::{self, Mode, Selection, Topics};
+use crate::{Notes, deleted_keys, trims};
 
 const OPENED_AT_ONCE: usize = 64;
 /// For a broker to hear of the promotion. One that takes longer is most likely down.
@@ -40,9 +44,7 @@ pub struct PromoteOptions {
     /// How long the source must stand still.
     pub quiet: Duration,
     pub is_dry_run: bool,
-    /// Those whose offsets on Weir the operator has accepted.
-    pub accepted_groups: Option<Selection>,
-    pub accepts_acls: bool,
+    pub accepted: Accepted,
     pub accepts_deleted_keys: bool,
 }
 
@@ -57,7 +59,7 @@ pub async fn promote(
     weir: &Endpoint,
     options: &PromoteOptions,
 ) -> Result<Promotion> {
-    let &PromoteOptions { ref selection, quiet, is_dry_run, .. } = options;
+    let &PromoteOptions { ref selection, ref accepted, quiet, is_dry_run, .. } = options;
     let advice = "nothing was promoted. If the source is gone for good, see --accept-data-loss";
     let clusters = &match Clusters::connect(source, weir).await {
         Err(error) if weir.connect_to_weir().await.is_ok() => bail!("{error:#}; {advice}"),
@@ -71,21 +73,20 @@ pub async fn promote(
         !linked.is_empty() || !topics.open.is_empty(),
         "no topic that --topics matches is linked to this source; see `weir link status`"
     );
-    differences::check_topics(clusters, &topics).await.context("nothing was promoted")?;
-    if linked.is_empty() {
-        return Ok(Promotion { promoted: Vec::new(), open_already: topics.open, notes });
-    }
+    let check = async |topics: &Topics, rights: &Rights, reach, notes: &mut Notes| {
+        Check { clusters, topics, rights, accepted, reach }.run(notes).await?.ensure_none()
+    };
     let prepare = async {
-        check_none_has_stopped(clusters, &linked).await?;
-        let first = Sample::take(&clusters.source, &linked).await?;
+        // Before anything is waited for or copied.
         let mut rights = Rights::default();
-        tokio::join!(sleep(quiet), rights.sync(clusters, !is_dry_run, &mut notes));
-        first.check_still_holds(&clusters.source, &linked).await?;
-        if !options.accepts_acls {
-            differences::check_acls(&rights)?;
-        }
-        let accepted = options.accepted_groups.as_ref();
-        let check_groups = differences::check_groups(clusters, &linked, &first.groups, accepted);
+        check(&topics, &rights, Reach::NextBatch, &mut notes).await?;
+        let Some(any) = linked.values().next() else { return Ok(()) };
+        let first = Sample::take(&clusters.source, &topics).await?;
+        tokio::join!(
+            sleep(quiet),
+            rights.sync(clusters, (!is_dry_run).then_some(any.id), &mut notes)
+        );
+        first.check_still_holds(&clusters.source, &topics).await?;
         if !is_dry_run {
             let lane = Lane::new(options.accepts_deleted_keys);
             catch_up(lane, clusters, &linked, &first.ends, weir.patience).await?;
@@ -96,65 +97,93 @@ pub async fn promote(
         {
             bail!("{partition}: {why}");
         }
-        if is_dry_run {
-            return check_groups.await;
+        if !is_dry_run {
+            for (group, commits) in &first.groups {
+                let copied =
+                    copy_last_offsets(clusters, &linked, (group, commits), &first.ends, &mut notes);
+                copied.await.with_context(|| format!("group {group}"))?;
+            }
+            follow_last_trims(clusters, &linked, &first.ends, &mut notes).await?;
         }
-        for (group, commits) in &first.groups {
-            let copied =
-                copy_last_offsets(clusters, &linked, (group, commits), &first.ends, &mut notes);
-            copied.await.with_context(|| format!("group {group}"))?;
-        }
-        check_groups.await?;
-        // A trim that is left undone loses nothing.
-        let trimmed =
-            timeout(SPREADS_WITHIN, topics::follow_trims(clusters, &linked, &first.ends)).await;
-        notes.extend(trimmed.ok().and_then(Result::err).map(|it| format!("{it:#}")));
         topics.sync(clusters, selection, mode, &mut notes).await?;
-        let has_its_shape = |(name, now): (&String, &topics::LinkedTopic)| {
-            linked.get(name).is_none_or(|it| now.is_current && it.partitions == now.partitions)
+        let has_its_shape = |(name, now): (&String, &LinkedTopic)| {
+            linked.get(name).is_none_or(|it| {
+                now.is_current && (it.id, it.partitions) == (now.id, now.partitions)
+            })
         };
         ensure!(
             topics.linked.iter().all(has_its_shape) && topics.left_out.is_empty(),
-            "a topic has changed at the source meanwhile; ask again"
+            "a topic has changed meanwhile; ask again"
         );
-        first.check_still_holds(&clusters.source, &linked).await
+        check(&topics, &rights, Reach::All, &mut notes).await?;
+        first.check_still_holds(&clusters.source, &topics).await
     };
     prepare.await.context("nothing was promoted")?;
-    let promoted = Vec::from_iter(linked.into_keys());
+    let copies = Vec::from_iter(linked.into_iter().map(|(name, it)| (name, it.id)));
     if !is_dry_run {
-        open(&clusters.weir, &promoted, &mut notes).await?;
+        open(&clusters.weir, &copies, &mut notes).await?;
     }
-    Ok(Promotion { promoted, open_already: topics.open, notes })
+    let promoted = copies.into_iter().map(|it| it.0).collect();
+    Ok(Promotion { promoted, open_already: topics.open.into_keys().collect(), notes })
 }
 
 /// Gives up whatever is not copied. Each partition skips offsets, so that none of the source's gets another record.
+/// `confirm` is given the topics' names first.
 pub async fn promote_without_source(
     weir: &Endpoint,
     selection: &Selection,
     is_dry_run: bool,
+    confirm: impl FnOnce(&str) -> Result<()>,
 ) -> Result<Promotion> {
-    let (weir, mut notes) = (&weir.connect_to_weir().await?, Notes::new());
-    let layout = Layout::patiently(weir, None).await?;
-    let given =
-        topics::given_settings(weir, None, &topics::selected(&layout, selection), &mut notes)
-            .await?;
+    let (client, mut notes) = (weir.connect_to_weir().await?, Notes::new());
+    let layout = Layout::patiently(&client, None).await?;
+    let weir = &client.another(&layout.cluster_id, weir.patience);
+    let selected = topics::selected(&layout, selection);
+    let mut given = settings::given(weir, None, &selected, &mut notes).await?;
     ensure!(!given.is_empty(), "Weir has no topic that --topics matches");
     let (promoted, open_already): (Vec<_>, _) =
         given.keys().cloned().partition(|it| given[it].contains_key(LINK_SOURCE));
-    if !is_dry_run && !promoted.is_empty() {
+    let Some(names) = some_of(&promoted) else {
+        return Ok(Promotion { promoted, open_already, notes });
+    };
+    // Promoted topics count too, or a repeat would give up the source that is left.
+    let mut sources = settings::former_sources(weir, &selected).await?;
+    sources.extend(
+        given.iter_mut().filter_map(|(name, it)| Some((name.clone(), it.remove(LINK_SOURCE)?))),
+    );
+    check_one_cluster(&sources)?;
+    if !is_dry_run {
+        confirm(&names)?;
+        let copies = Vec::from_iter(promoted.iter().map(|it| (it.clone(), layout.topics[it].id)));
         let indexes = |name: &String| 0..layout.topics[name].leaders.len() as i32;
         let all =
             promoted.iter().flat_map(|name| indexes(name).map(|index| Partition::new(name, index)));
-        skip_offsets(weir, all.collect()).await.context("nothing was promoted")?;
-        open(weir, &promoted, &mut notes).await?;
+        skip_offsets(weir, &copies, all.collect()).await.context("nothing was promoted")?;
+        open(weir, &copies, &mut notes).await?;
     }
     Ok(Promotion { promoted, open_already, notes })
 }
 
+/// A cluster that is gone cannot say which topics were its own.
+fn check_one_cluster(sources: &BTreeMap<String, String>) -> Result<()> {
+    let mut by_cluster = BTreeMap::<_, BTreeSet<_>>::new();
+    for (topic, source) in sources {
+        by_cluster.entry(cluster_of(source)).or_default().insert(topic);
+    }
+    let listed =
+        by_cluster.iter().map(|(id, all)| format!("{id} had {}", some_of(all).unwrap_or_default()));
+    ensure!(
+        by_cluster.len() <= 1,
+        "nothing was promoted, since the topics come from several clusters: {}. Name those of the one that is gone with --topics",
+        Vec::from_iter(listed).join(", and ")
+    );
+    Ok(())
+}
+
 impl Sample {
     /// Fails if a transaction is open or a group is reading.
-    async fn take(source: &Client, linked: &Linked) -> Result<Self> {
-        let all = Vec::from_iter(topics::partitions(linked));
+    async fn take(source: &Client, Topics { linked, grown, .. }: &Topics) -> Result<Self> {
+        let all = Vec::from_iter(linked::partitions(linked).chain(linked::added(linked, grown)));
         let stable = offsets(source, &all, Bound::StableEnd).await.context("at the source")?;
         let ends = offsets(source, &all, Bound::End).await.context("at the source")?;
         if let Some((partition, from)) = stable.iter().find(|(id, it)| ends[id] != **it) {
@@ -189,9 +218,10 @@ impl Sample {
         Ok(Self { ends, groups })
     }
 
-    async fn check_still_holds(&self, source: &Client, linked: &Linked) -> Result<()> {
-        let now = Self::take(source, linked).await?;
-        if let Some((partition, _)) = now.ends.iter().find(|(id, it)| self.ends[id] != **it) {
+    async fn check_still_holds(&self, source: &Client, topics: &Topics) -> Result<()> {
+        let now = Self::take(source, topics).await?;
+        if let Some((partition, _)) = now.ends.iter().find(|(id, it)| self.ends.get(id) != Some(it))
+        {
             bail!("{partition} is still written to at the source; stop its producers");
         }
         if let Some((group, _)) =
@@ -201,18 +231,6 @@ impl Sample {
         }
         Ok(())
     }
-}
-
-async fn check_none_has_stopped(clusters: &Clusters, linked: &Linked) -> Result<()> {
-    let surveyed = survey_patiently(clusters, linked).await?;
-    surveyed.into_iter().try_for_each(|(id, it)| check_goes_on(&PartitionStatus::of(id, it)))
-}
-
-fn check_goes_on(PartitionStatus { partition, stopped, .. }: &PartitionStatus) -> Result<()> {
-    let Some(why) = stopped else { return Ok(()) };
-    bail!(
-        "{partition} has stopped: {why}. Leave its topic out with --topics, or see --accept-data-loss"
-    )
 }
 
 /// It copies what is missing itself, so no link need be running.
@@ -228,7 +246,7 @@ async fn catch_up<'a>(
     loop {
         let began = Instant::now();
         lane.round(clusters, linked).await;
-        lane.statuses().try_for_each(check_goes_on)?;
+        lane.statuses().try_for_each(PartitionStatus::ensure_it_goes_on)?;
         let left = |it: &PartitionStatus| ends[&it.partition] - it.copied.unwrap_or(-1);
         let Some(behind) = lane.statuses().find(|it| left(it) > 0) else { return Ok(()) };
         let total = lane.statuses().map(left).fold(0, i64::saturating_add);
@@ -264,10 +282,46 @@ async fn copy_last_offsets(
     Ok(())
 }
 
-async fn skip_offsets(weir: &Client, mut left: Vec<Partition>) -> Result<()> {
+/// Records that the source has deleted must not come back with the move.
+async fn follow_last_trims(
+    clusters: &Clusters,
+    linked: &Linked,
+    ends: &Offsets,
+    notes: &mut Notes,
+) -> Result<()> {
+    let all = Vec::from_iter(ends.keys().cloned());
+    let wanted = offsets(&clusters.source, &all, Bound::Start).await.context("at the source")?;
+    let due = trims::due(clusters, linked, ends).await?;
+    let outcome = trims::follow(&clusters.weir, linked, &due).await;
+    // Over a slow bucket, a trim is in force long before it is archived.
+    let starts = offsets(&clusters.weir, &all, Bound::Start).await.context("in Weir")?;
+    if let Some((partition, _)) = wanted.iter().find(|(id, start)| starts[id] < **start) {
+        outcome?;
+        bail!("{partition} still has records that the source has deleted; ask again");
+    }
+    notes.extend(outcome.err().map(|it| format!("{it:#}")));
+    Ok(())
+}
+
+/// Fails if another topic has taken the name of one of them.
+fn check_ids(layout: &Layout, copies: &[(String, Uuid)]) -> Result<()> {
+    match copies.iter().find(|(name, id)| layout.topics.get(name).is_some_and(|it| it.id != *id)) {
+        Some((name, _)) => {
+            bail!("topic {name} has been deleted and created again on Weir; ask again")
+        }
+        None => Ok(()),
+    }
+}
+
+async fn skip_offsets(
+    weir: &Client,
+    copies: &[(String, Uuid)],
+    mut left: Vec<Partition>,
+) -> Result<()> {
     let attempt = async |_| {
         let (ends, layout) =
             (offsets(weir, &left, Bound::End).await?, layout_of(weir, &left).await?);
+        check_ids(&layout, copies)?;
         let gaps = Vec::from_iter(
             ends.iter().map(|(id, &end)| (id, [batch::gap(end..end + WIDEST, None)])),
         );
@@ -287,9 +341,9 @@ async fn skip_offsets(weir: &Client, mut left: Vec<Partition>) -> Result<()> {
     weir.persist(attempt).await
 }
 
-/// A broker that has not heard of it would refuse a producer for good, so this waits for them too.
-async fn open(weir: &Client, topics: &[String], notes: &mut Notes) -> Result<()> {
-    let opened = stream::iter(topics).map(async |name| {
+/// It waits a moment for the brokers to hear of that, so that the next command finds them open.
+async fn open(weir: &Client, copies: &[(String, Uuid)], notes: &mut Notes) -> Result<()> {
+    let open_one = async |name: &str| {
         let Err(error) = weir.change_settings(name, [(LINK_SOURCE.into(), None)].into_iter()).await
         else {
             return Ok(None);
@@ -301,16 +355,19 @@ async fn open(weir: &Client, topics: &[String], notes: &mut Notes) -> Result<()>
             }
             _ => Err(error.context(format!("topic {name} may not be promoted; ask again"))),
         }
-    });
-    let noted: Vec<_> = opened.buffer_unordered(OPENED_AT_ONCE).try_collect().await?;
-    notes.extend(noted.into_iter().flatten());
-    let (names, layout) = (
-        Vec::from_iter(topics.iter().map(String::as_str)),
-        Layout::patiently(weir, Some(&[])).await?,
-    );
+    };
+    for copies in copies.chunks(OPENED_AT_ONCE) {
+        let names = Vec::from_iter(copies.iter().map(|it| it.0.as_str()));
+        let open_these = async || {
+            check_ids(&Layout::patiently(weir, Some(&names)).await?, copies)?;
+            try_join_all(names.iter().map(|it| open_one(it))).await
+        };
+        notes.extend(weir.decide(open_these).await?.into_iter().flatten());
+    }
+    let names = Vec::from_iter(copies.iter().map(|it| it.0.as_str()));
+    let layout = Layout::patiently(weir, Some(&[])).await?;
     let wait_for = async |broker| {
-        while let Ok(all) =
-            topics::given_settings(weir, Some(broker), &names, &mut Notes::new()).await
+        while let Ok(all) = settings::given(weir, Some(broker), &names, &mut Notes::new()).await
             && all.values().any(|it| it.contains_key(LINK_SOURCE))
         {
             sleep(SPREADS_WITHIN / 50).await;

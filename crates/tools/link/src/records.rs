@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
@@ -12,9 +13,10 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{BrokerId, FetchRequest, ListOffsetsRequest, ProduceRequest};
+use tokio::time::sleep;
 use uuid::Uuid;
 use weir_client::{
-    Address, Client, HOLES_TAG, Partition, WORK_WITHIN_MS, by_topic, check, check_explained,
+    Broker, Client, HOLES_TAG, Partition, WORK_WITHIN_MS, by_topic, check, check_explained,
     holes_in,
 };
 
@@ -27,7 +29,7 @@ pub const PARTITION_BYTES: i32 = 2 << 20;
 const REQUEST_BYTES: usize = 4 << 20;
 /// Half of what Weir takes.
 const REQUEST_BATCHES: usize = 8192;
-/// From this version a fetch names a topic by its id, and so cannot reach another of its name.
+/// From this version a fetch or a produce names a topic by its id, and so cannot reach another of its name.
 const TOPIC_IDS_FROM: i16 = 13;
 
 pub type Outcomes<T> = BTreeMap<Partition, Result<T>>;
@@ -40,6 +42,8 @@ pub enum Bound {
     /// Where the first open transaction begins.
     StableEnd,
     End,
+    /// The first record of this time or later, or else -1.
+    Time(i64),
 }
 
 pub struct Listed {
@@ -53,7 +57,11 @@ pub async fn list(
     asked: &[(&Partition, &Leader)],
     bound: Bound,
 ) -> Outcomes<Listed> {
-    let time = if matches!(bound, Bound::Start) { -2 } else { -1 };
+    let time = match bound {
+        Bound::Start => -2,
+        Bound::StableEnd | Bound::End => -1,
+        Bound::Time(millis) => millis,
+    };
     let entry = |index, ()| {
         ListOffsetsPartition::default().with_partition_index(index).with_timestamp(time)
     };
@@ -111,7 +119,20 @@ pub async fn fetch<'a>(
             BTreeMap::from_iter(asked.iter().map(|it| (it.1.topic_id, it.0.topic.as_str())));
         let by_id = !names.contains_key(&Uuid::nil())
             && client.serves::<FetchRequest>(address, Some(TOPIC_IDS_FROM)).await?;
-        let response = client.call_at(address, &request, by_id.then_some(TOPIC_IDS_FROM)).await?;
+        let response = loop {
+            let response =
+                client.call_at(address, &request, by_id.then_some(TOPIC_IDS_FROM)).await?;
+            // Over a quota, a broker answers with no partitions, and reads no more requests for that long.
+            let throttled =
+                Duration::from_millis(response.throttle_time_ms.try_into().unwrap_or(0));
+            if throttled.is_zero() {
+                break response;
+            }
+            sleep(throttled).await;
+            if !response.responses.is_empty() {
+                break response;
+            }
+        };
         check(response.error_code)?;
         let mut outcomes = Outcomes::new();
         for topic in response.responses {
@@ -144,6 +165,8 @@ pub async fn append<'a>(
     at_leaders(client, asked, async |address, asked| {
         let all =
             Vec::from_iter(asked.iter().flat_map(|it| it.2.iter().map(|batch| (it.0, batch))));
+        let ids = BTreeMap::from_iter(asked.iter().map(|it| (it.0.topic.as_str(), it.1.topic_id)));
+        let names = BTreeMap::from_iter(ids.iter().map(|(name, id)| (*id, *name)));
         let (mut left, mut outcomes) = (&all[..], Outcomes::new());
         while !left.is_empty() {
             let mut bytes = 0;
@@ -154,16 +177,19 @@ pub async fn append<'a>(
             let count = left.iter().take(REQUEST_BATCHES).take_while(fits).count().max(1);
             let sent = left.split_off(..count).expect("it has that many");
             let topics = by_topic(sent.iter().copied(), entry).map(|(name, it)| {
-                TopicProduceData::default().with_name(name).with_partition_data(it)
+                TopicProduceData::default()
+                    .with_topic_id(ids[name.as_str()])
+                    .with_partition_data(it)
             });
             let request = ProduceRequest::default()
                 .with_acks(-1)
                 .with_timeout_ms(WORK_WITHIN_MS)
                 .with_topic_data(topics.collect());
-            for topic in client.call(address, &request).await?.responses {
+            for topic in client.call_at(address, &request, Some(TOPIC_IDS_FROM)).await?.responses {
+                let name = names.get(&topic.topic_id).copied().unwrap_or_default();
                 for all in topic.partition_responses.chunk_by(|a, b| a.index == b.index) {
                     let outcome =
-                        outcomes.entry(Partition::new(&topic.name, all[0].index)).or_insert(Ok(()));
+                        outcomes.entry(Partition::new(name, all[0].index)).or_insert(Ok(()));
                     if outcome.is_ok() {
                         *outcome = all.iter().try_for_each(|it| {
                             Ok(check_explained(it.error_code, &it.error_message)?)
@@ -180,7 +206,7 @@ pub async fn append<'a>(
 async fn at_leaders<'a, A, T>(
     client: &Client,
     asked: impl Iterator<Item = Asked<'a, A>>,
-    ask: impl AsyncFn(&Address, &[Asked<'a, A>]) -> Result<Outcomes<T>>,
+    ask: impl AsyncFn(&Broker, &[Asked<'a, A>]) -> Result<Outcomes<T>>,
 ) -> Outcomes<T> {
     let mut by_leader = BTreeMap::<_, Vec<_>>::new();
     asked.for_each(|it| by_leader.entry(&it.1.address).or_default().push(it));

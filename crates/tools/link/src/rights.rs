@@ -1,34 +1,51 @@
 //! Copies ACLs and quotas, and lists the users whose passwords cannot be.
 //!
 //! Invariant: it takes away only what it has seen the source lose, so what the operator has given on Weir stays.
+//! What the operator has removed on Weir stays away: Weir refuses it from a link, and the link asks only once.
 //! No allowance is added while a denial is missing that Weir could have.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
+use uuid::Uuid;
 use weir_client::{Acl, Operation, QuotaEntity, Quotas, Refusal, Resource};
 
 use crate::Notes;
 use crate::cluster::Clusters;
+use crate::linked::change;
 
 /// What the source had at the last look.
 #[derive(Default)]
 pub struct Rights {
     acls: BTreeSet<Acl>,
     rates: Rates,
-    /// Allowances on Weir that the source lacks. Either it has lost them unseen, or the operator has given them.
+    /// Those of them that Weir has had.
+    delivered: BTreeSet<Acl>,
+    /// ACLs on Weir that the source lacks. Either it has lost them unseen, or the operator has given them.
     pub surplus: Vec<String>,
+    /// Why ACLs could not be compared or copied.
+    pub failures: Vec<String>,
 }
 
 type Rates = BTreeMap<(QuotaEntity, String), f64>;
 
 impl Rights {
-    /// What fails is noted, and holds up nothing else.
-    pub async fn sync(&mut self, clusters: &Clusters, may_change: bool, notes: &mut Notes) {
+    /// It changes Weir only for as long as the topic `while_linked` is, and not at all without one. What fails is noted,
+    /// and holds up nothing else.
+    pub async fn sync(
+        &mut self,
+        clusters: &Clusters,
+        while_linked: Option<Uuid>,
+        notes: &mut Notes,
+    ) {
+        self.failures.clear();
+        if let Err(error) = self.acls(clusters, while_linked, notes).await {
+            self.failures.push(format!("ACLs are not copied: {error:#}"));
+        }
+        notes.extend(self.failures.iter().cloned());
         let outcomes = [
-            ("ACLs are not copied", self.acls(clusters, may_change, notes).await),
-            ("quotas are not copied", self.quotas(clusters, may_change, notes).await),
+            ("quotas are not copied", self.quotas(clusters, while_linked, notes).await),
             ("users cannot be compared", users(clusters, notes).await),
         ];
         for (what, outcome) in outcomes {
@@ -38,8 +55,8 @@ impl Rights {
 
     async fn acls(
         &mut self,
-        Clusters { source, weir }: &Clusters,
-        may_change: bool,
+        Clusters { source, weir, .. }: &Clusters,
+        while_linked: Option<Uuid>,
         notes: &mut Notes,
     ) -> Result<()> {
         let (mut wanted, foreign) = match source.acls_and_foreign(None).await {
@@ -70,7 +87,7 @@ impl Rights {
             BTreeSet::from_iter(had.iter().filter(|it| allows_linking(it)).map(|it| &it.user));
         let others = had.difference(&wanted).filter(|it| !linkers.contains(&it.user));
         let (lost, unknown): (Vec<_>, Vec<_>) = others.partition(|it| self.acls.contains(it));
-        self.surplus = unknown.into_iter().filter(|it| it.allow).map(shown).collect();
+        self.surplus = unknown.into_iter().map(shown).collect();
         notes.extend(
             self.surplus.iter().map(|it| format!("Weir has an ACL that the source has not: {it}")),
         );
@@ -80,18 +97,36 @@ impl Rights {
         changes.extend(wanted.difference(&had).map(|it| (it, true)));
         changes.sort_by_key(|&(acl, is_added)| acl.allow == is_added);
         self.acls.extend(wanted.iter().cloned());
+        self.delivered.retain(|it| wanted.contains(it));
+        self.delivered.extend(wanted.intersection(&had).cloned());
         for (acl, is_added) in changes {
-            if !may_change {
+            let Some(topic) = while_linked else {
                 notes.insert(format!("an ACL is not copied so far: {}", shown(acl)));
-            } else if !is_added {
-                weir.delete_acl(acl).await.with_context(|| format!("removing {}", shown(acl)))?;
-            } else if let Err(error) = weir.create_acl(acl).await {
-                let error = error.context(shown(acl));
-                if !acl.allow {
-                    return Err(error);
-                }
-                notes.insert(format!("an ACL is not copied: {error:#}"));
+                continue;
+            };
+            if !is_added {
+                let deleted = change(weir, &[topic], async || weir.delete_acl(acl).await).await;
+                deleted.with_context(|| format!("removing {}", shown(acl)))?;
+                continue;
             }
+            let was_removed = self.delivered.contains(acl)
+                || match change(weir, &[topic], async || weir.create_acl(acl).await).await {
+                    Ok(()) => false,
+                    Err(error) if is_refused_as(&error, ResponseError::DuplicateResource) => true,
+                    Err(error) if acl.allow => {
+                        self.failures
+                            .push(format!("an ACL is not copied: {}: {error:#}", shown(acl)));
+                        continue;
+                    }
+                    Err(error) => return Err(error.context(shown(acl))),
+                };
+            self.delivered.insert(acl.clone());
+            notes.extend(was_removed.then(|| {
+                format!(
+                    "an ACL is not copied again, since it seems to have been removed on Weir: {}",
+                    shown(acl)
+                )
+            }));
         }
         self.acls = wanted;
         Ok(())
@@ -100,8 +135,8 @@ impl Rights {
     /// A rate of Weir's own is kept, since there it counts for the whole cluster and may have been raised.
     async fn quotas(
         &mut self,
-        Clusters { source, weir }: &Clusters,
-        may_change: bool,
+        Clusters { source, weir, .. }: &Clusters,
+        while_linked: Option<Uuid>,
         notes: &mut Notes,
     ) -> Result<()> {
         let wanted = rates(source.quotas().await.context("at the source")?);
@@ -110,17 +145,24 @@ impl Rights {
         }
         notes.insert("quotas are copied as they are, but Kafka's count for each broker, and Weir's for the whole cluster".into());
         let had = rates(weir.quotas().await.context("in Weir")?);
+        let set = async |topic, (entity, key): &(QuotaEntity, String), rate| {
+            change(weir, &[topic], async || weir.alter_quotas(entity, &[(key.clone(), rate)]).await)
+                .await
+        };
         for (id, before) in &self.rates {
-            if had.get(id) == Some(before) && wanted.get(id) != Some(before) {
-                weir.alter_quotas(&id.0, &[(id.1.clone(), wanted.get(id).copied())]).await?;
+            if let Some(topic) = while_linked
+                && had.get(id) == Some(before)
+                && wanted.get(id) != Some(before)
+            {
+                set(topic, id, wanted.get(id).copied()).await?;
             }
         }
         for (id @ (entity, key), &rate) in &wanted {
-            let why = match had.get(id) {
-                Some(own) if *own == rate || Some(own) == self.rates.get(id) => continue,
-                Some(own) => format!("Weir has {own}"),
-                None if !may_change => "`weir link run` has not set it".into(),
-                None => match weir.alter_quotas(entity, &[(key.clone(), Some(rate))]).await {
+            let why = match (had.get(id), while_linked) {
+                (Some(own), _) if *own == rate || Some(own) == self.rates.get(id) => continue,
+                (Some(own), _) => format!("Weir has {own}"),
+                (None, None) => "`weir link run` has not set it".into(),
+                (None, Some(topic)) => match set(topic, id, Some(rate)).await {
                     Ok(()) => continue,
                     Err(error) => format!("{error:#}"),
                 },
@@ -143,7 +185,7 @@ fn rates(all: Vec<Quotas>) -> Rates {
     all.into_iter().flat_map(each).collect()
 }
 
-async fn users(Clusters { source, weir }: &Clusters, notes: &mut Notes) -> Result<()> {
+async fn users(Clusters { source, weir, .. }: &Clusters, notes: &mut Notes) -> Result<()> {
     let wanted = source.scram_users(None).await;
     let wanted = match wanted {
         Err(error) if has_no_security(&error) => return Ok(()),
@@ -163,7 +205,11 @@ async fn users(Clusters { source, weir }: &Clusters, notes: &mut Notes) -> Resul
 }
 
 fn has_no_security(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|it: &Refusal| it.code == ResponseError::SecurityDisabled)
+    is_refused_as(error, ResponseError::SecurityDisabled)
+}
+
+fn is_refused_as(error: &anyhow::Error, code: ResponseError) -> bool {
+    error.downcast_ref().is_some_and(|it: &Refusal| it.code == code)
 }
 
 fn shown(Acl { user, resource, prefixed, operation, allow, host }: &Acl) -> String {

@@ -2,7 +2,6 @@
 //!
 //! Only bad input at its start ends it. It waits for a cluster that is down, and any later failure is logged once, and tried again.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -21,9 +20,11 @@ use crate::Notes;
 use crate::cluster::{Clusters, Endpoint};
 use crate::groups::{self, Commits};
 use crate::lane::Lane;
+use crate::linked::{self, Linked};
 use crate::metrics::Board;
 use crate::rights::Rights;
-use crate::topics::{self, Linked, Mode, Selection, Topics};
+use crate::topics::{Mode, Selection, Topics};
+use crate::trims;
 
 const CHORES_EVERY: Duration = Duration::from_secs(1);
 /// In a large cluster a chore rests this many times as long as it took, up to the next.
@@ -62,12 +63,11 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
     let (publisher, linked) = watch::channel(Arc::new(topics.linked.clone()));
     let (alive, mut ended) = tokio::sync::mpsc::channel::<()>(1);
     for number in 0..options.threads.get() {
-        let endpoints =
-            [source, weir].map(|it| Endpoint { patience: LANES_PATIENCE, ..it.clone() });
+        let clusters = clusters.another(LANES_PATIENCE);
         let (linked, board, alive) = (linked.clone(), board.clone(), alive.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name(format!("lane-{number}")).spawn(move || {
-            let lane = copy(&endpoints, (number, options.threads.get()), linked, &board);
+            let lane = copy(&clusters, (number, options.threads.get()), linked, &board);
             let _ =
                 std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.block_on(lane)));
             let _ = alive.try_send(());
@@ -76,23 +76,27 @@ pub async fn run(source: &Endpoint, weir: &Endpoint, options: RunOptions) -> Res
 
     let current = || linked.borrow().clone();
     let (mut seen, mut rights) = (BTreeMap::new(), Rights::default());
+    let [for_groups, for_trims, for_rights] = &[(); 3].map(|()| clusters.another(weir.patience));
     tokio::select! {
         _ = ended.recv() => Err(anyhow!("a thread of the link has failed")),
         never = repeat(async |notes| {
             topics.sync(clusters, selection, mode, notes).await?;
-            let open = topics.open.iter();
+            let open = topics.open.keys();
             notes.extend(open.map(|it| format!("topic {it} is not copied, since it is open for writes on Weir")));
             if *current() != topics.linked {
                 publisher.send_replace(Arc::new(topics.linked.clone()));
             }
             Ok(())
         }) => match never {},
-        never = repeat(async |notes| copy_groups(clusters, &current(), &board, &mut seen, notes).await) => match never {},
-        never = repeat(async |_| topics::follow_trims(clusters, &current(), &board.copied()).await) => match never {},
+        never = repeat(async |notes| copy_groups(for_groups, &current(), &board, &mut seen, notes).await) => match never {},
+        never = repeat(async |_| {
+            let linked = current();
+            trims::follow(&for_trims.weir, &linked, &trims::due(for_trims, &linked, &board.copied()).await?).await
+        }) => match never {},
         never = repeat(async |notes| {
             // What is done to a source that has been left must not reach Weir's users.
-            if !current().is_empty() {
-                rights.sync(clusters, true, notes).await;
+            if let Some(topic) = current().values().next().map(|it| it.id) {
+                rights.sync(for_rights, Some(topic), notes).await;
             }
             Ok(())
         }) => match never {},
@@ -127,7 +131,7 @@ async fn once_both_are_up<T>(mut start: impl AsyncFnMut() -> Result<T>) -> Resul
 }
 
 async fn copy(
-    [source, weir]: &[Endpoint; 2],
+    clusters: &Clusters,
     (number, lanes): (usize, usize),
     mut news: watch::Receiver<Arc<Linked>>,
     board: &Board,
@@ -138,24 +142,14 @@ async fn copy(
             BuildHasherDefault::<DefaultHasher>::default().hash_one(&it.topic) as usize % lanes;
         (first + it.index as usize) % lanes == number
     };
-    let clusters = OnceCell::new();
     let (mut lane, mut linked, mut posted) = (Lane::default(), Arc::default(), Instant::now());
     news.mark_changed();
     loop {
         if news.has_changed().unwrap_or(false) {
             linked = news.borrow_and_update().clone();
-            lane.assign(&linked, topics::partitions(&linked).filter(is_own));
+            lane.assign(&linked, linked::partitions(&linked).filter(is_own));
         }
-        match clusters.get() {
-            Some(clusters) => lane.round(clusters, &linked).await,
-            None => match Clusters::connect(source, weir).await {
-                Ok(connected) => drop(clusters.set(connected)),
-                Err(error) => {
-                    tracing::warn!("{error:#}");
-                    sleep(CHORES_EVERY).await;
-                }
-            },
-        }
+        lane.round(clusters, &linked).await;
         if posted.elapsed() >= POST_EVERY {
             board.post(number, &lane);
             posted = Instant::now();

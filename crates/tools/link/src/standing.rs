@@ -4,13 +4,17 @@
 
 use std::ops::Range;
 
+use serde::Serialize;
+use weir_client::Partition;
+
 use crate::batch::WIDEST;
 use crate::copier::Found;
 
 pub struct Facts {
-    pub is_compacted: bool,
     /// Up to the first open transaction.
     pub source: Range<i64>,
+    /// Those that disasters have left there, if it is a Weir.
+    pub source_holes: Vec<Range<i64>>,
     pub weir: Range<i64>,
     /// The first that a disaster has left in Weir's partition.
     pub hole: Option<Range<i64>>,
@@ -47,6 +51,50 @@ pub enum Stop {
     DeletedKeys { count: usize, first: i64 },
 }
 
+#[derive(Clone, Serialize)]
+pub struct PartitionStatus {
+    #[serde(flatten)]
+    pub partition: Partition,
+    /// Where the source's committed records end.
+    pub source_end: Option<i64>,
+    /// Where Weir's copy ends.
+    pub copied: Option<i64>,
+    /// Why it cannot be copied on.
+    pub stopped: Option<String>,
+    /// Why it could not just now.
+    pub waiting: Option<String>,
+}
+
+impl PartitionStatus {
+    pub(crate) fn known(partition: &Partition, source_end: i64, copied: i64) -> Self {
+        let (source_end, copied) = (Some(source_end), Some(copied));
+        Self { partition: partition.clone(), source_end, copied, stopped: None, waiting: None }
+    }
+
+    pub(crate) fn unknown(partition: &Partition, why: String) -> Self {
+        Self {
+            partition: partition.clone(),
+            source_end: None,
+            copied: None,
+            stopped: None,
+            waiting: Some(why),
+        }
+    }
+
+    pub(crate) fn ensure_it_goes_on(&self) -> anyhow::Result<()> {
+        let Some(why) = &self.stopped else { return Ok(()) };
+        anyhow::bail!(
+            "{} has stopped: {why}. Leave its topic out with --topics, or see --accept-data-loss",
+            self.partition
+        )
+    }
+
+    /// In offsets.
+    pub fn lag(&self) -> Option<i64> {
+        Some((self.source_end? - self.copied?).max(0))
+    }
+}
+
 impl Facts {
     /// Whether records have left the source uncopied. A link begins wherever the source does.
     pub fn has_a_loss(&self) -> bool {
@@ -73,8 +121,12 @@ impl Facts {
         }
         let is_in_both = source.start < end && !self.weir.is_empty();
         let agrees = match (&self.last_copied, &self.original) {
-            (Found::Record(_), Found::Nothing) => self.is_compacted,
-            (Found::Marker(_), Found::Nothing) | (Found::Nothing, Found::Marker(_)) => true,
+            // Compaction took it, whatever the topic's policy is by now, unless a disaster did.
+            (Found::Record(_), Found::Nothing) => {
+                !self.source_holes.iter().any(|it| it.contains(&(end - 1)))
+            }
+            (Found::Marker(_) | Found::Nothing, Found::Nothing | Found::Aborted)
+            | (Found::Nothing, Found::Marker(_)) => true,
             (copy, original) => copy == original,
         };
         if is_in_both && !agrees {
@@ -97,7 +149,7 @@ mod tests {
         let original = if source.contains(&49) { record(1) } else { Found::Nothing };
         let (last_copied, hole, lowest_group) = (record(1), None, None);
         Facts {
-            is_compacted: false,
+            source_holes: Vec::new(),
             source,
             weir: 0..50,
             hole,
@@ -135,11 +187,12 @@ mod tests {
     #[test]
     fn a_truncated_source_stops_its_partition_even_if_it_has_grown_again() {
         assert_eq!(copied_to_50(0..40).judge(), Err(Stop::Truncated { to: 40, copied: 50 }));
-        let with = |original, is_compacted| {
-            Facts { original, is_compacted, ..copied_to_50(0..90) }.judge()
+        let with = |original, hole: Option<Range<i64>>| {
+            Facts { original, source_holes: Vec::from_iter(hole), ..copied_to_50(0..90) }.judge()
         };
-        assert_eq!([with(record(1), false), with(Found::Nothing, true)], [Ok(50), Ok(50)]);
-        for outcome in [with(record(2), false), with(record(2), true), with(Found::Nothing, false)]
+        assert_eq!([with(record(1), None), with(Found::Nothing, Some(10..49))], [Ok(50), Ok(50)]);
+        for outcome in
+            [with(record(2), None), with(Found::Aborted, None), with(Found::Nothing, Some(40..80))]
         {
             assert_eq!(outcome, Err(Stop::Diverged(49)));
         }
@@ -147,9 +200,8 @@ mod tests {
 
     #[test]
     fn another_marker_at_the_last_offset_shows_a_truncation_too() {
-        let with = |last_copied, original| {
-            Facts { last_copied, original, is_compacted: true, ..copied_to_50(0..90) }.judge()
-        };
+        let with =
+            |last_copied, original| Facts { last_copied, original, ..copied_to_50(0..90) }.judge();
         for original in [Found::Marker(1), Found::Nothing] {
             assert_eq!(with(Found::Marker(1), original), Ok(50));
         }

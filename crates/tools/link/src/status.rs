@@ -10,11 +10,14 @@ use tokio::time::sleep;
 use weir_client::Partition;
 
 use crate::cluster::{Clusters, Endpoint};
+use crate::differences::{Accepted, Check, Findings};
+use crate::linked::Linked;
 use crate::records::Outcomes;
+use crate::rehearsal::Reach;
 use crate::rights::Rights;
-use crate::standing::Stop;
-use crate::survey::{Surveyed, is_lasting, survey_patiently};
-use crate::topics::{Linked, Mode, Selection, Topics};
+use crate::standing::{PartitionStatus, Stop};
+use crate::survey::Surveyed;
+use crate::topics::{Mode, Selection, Topics};
 use crate::{Notes, deleted_keys};
 
 /// Unless it is asked for. It reads a partition whole, and a link that crosses gaps by right has no need of it.
@@ -25,47 +28,43 @@ pub struct Status {
     pub partitions: Vec<PartitionStatus>,
     /// The source's topics that are open for writes on Weir: promoted, or never linked.
     pub open: Vec<String>,
+    /// What else would make a promotion refuse, even if the source stood still.
+    pub differences: Vec<String>,
     pub notes: Notes,
-}
-
-#[derive(Clone, Serialize)]
-pub struct PartitionStatus {
-    #[serde(flatten)]
-    pub partition: Partition,
-    /// Where the source's committed records end.
-    pub source_end: Option<i64>,
-    /// Where Weir's copy ends.
-    pub copied: Option<i64>,
-    /// Why it cannot be copied on.
-    pub stopped: Option<String>,
-    /// Why it could not just now.
-    pub waiting: Option<String>,
 }
 
 pub async fn status(
     source: &Endpoint,
     weir: &Endpoint,
     selection: &Selection,
+    accepted: &Accepted,
     compares_keys: bool,
 ) -> Result<Status> {
     let clusters = Clusters::connect(source, weir).await?;
     let (mut topics, mut notes) = (Topics::default(), Notes::new());
     topics.sync(&clusters, selection, Mode::Look, &mut notes).await?;
-    Rights::default().sync(&clusters, false, &mut notes).await;
-    let mut surveyed = survey_patiently(&clusters, &topics.linked).await?;
+    let mut rights = Rights::default();
+    rights.sync(&clusters, None, &mut notes).await;
+    let check = Check {
+        clusters: &clusters,
+        topics: &topics,
+        rights: &rights,
+        accepted,
+        reach: Reach::NextBatch,
+    };
+    let Findings { surveyed, mut partitions, differences } = check.run(&mut notes).await?;
     let stops = match compares_keys {
         true => deleted_keys::find(&clusters, &topics.linked).await?,
         false => stops_at_gaps(&clusters, &topics.linked, &surveyed, &mut notes).await,
     };
     for (partition, stop) in stops {
-        if let Some(Ok(it)) = surveyed.get_mut(&partition)
-            && it.next.is_ok()
-        {
-            it.next = Err(stop);
+        if let Some(it) = partitions.get_mut(&partition) {
+            it.stopped.get_or_insert(stop.to_string());
         }
     }
-    let partitions = surveyed.into_iter().map(|(partition, it)| PartitionStatus::of(partition, it));
-    Ok(Status { partitions: partitions.collect(), open: topics.open, notes })
+    let (partitions, open) =
+        (partitions.into_values().collect(), topics.open.into_keys().collect());
+    Ok(Status { partitions, open, differences, notes })
 }
 
 /// A link stops before a gap in which it has missed a tombstone, so only a partition that is behind can have done so.
@@ -78,7 +77,7 @@ async fn stops_at_gaps(
     let behind = surveyed.iter().filter_map(|(id, it)| deleted_keys::behind(id, it.as_ref().ok()?));
     // The others seldom have a gap, so they get the time that is left, and no note.
     let (compacted, others): (Vec<_>, Vec<_>) =
-        behind.partition(|it| linked[&it.0.topic].is_compacted);
+        behind.partition(|it| linked[&it.0.topic].keeping.is_compacted);
     let found = stream::iter(compacted.iter().chain(&others)).map(async |&asked| {
         let stop = deleted_keys::find_ahead(clusters, asked, &linked[&asked.0.topic]).await;
         Some((asked.0.clone(), stop.ok()?))
@@ -93,41 +92,4 @@ async fn stops_at_gaps(
         )
     }));
     found.into_iter().filter_map(|(partition, stop)| Some((partition, stop?))).collect()
-}
-
-impl PartitionStatus {
-    pub(crate) fn unknown(partition: &Partition, why: String) -> Self {
-        Self {
-            partition: partition.clone(),
-            source_end: None,
-            copied: None,
-            stopped: None,
-            waiting: Some(why),
-        }
-    }
-
-    pub(crate) fn of(partition: Partition, surveyed: Result<Surveyed>) -> Self {
-        match surveyed {
-            Ok(Surveyed { source, weir, next, .. }) => Self {
-                partition,
-                source_end: Some(source.end),
-                copied: Some(weir.end),
-                stopped: next.err().map(|it| it.to_string()),
-                waiting: None,
-            },
-            Err(error) if is_lasting(&error) => Self {
-                partition,
-                source_end: None,
-                copied: None,
-                stopped: Some(format!("{error:#}")),
-                waiting: None,
-            },
-            Err(error) => Self::unknown(&partition, format!("{error:#}")),
-        }
-    }
-
-    /// In offsets.
-    pub fn lag(&self) -> Option<i64> {
-        Some((self.source_end? - self.copied?).max(0))
-    }
 }

@@ -11,9 +11,9 @@ use weir_client::{Client, Offsets, Partition, is_final, is_out_of_range};
 use crate::cluster::{Clusters, Layout, Leader};
 use crate::copier::Found;
 use crate::groups;
+use crate::linked::{self, Linked, LinkedTopic};
 use crate::records::{self, Bound, Outcomes};
 use crate::standing::{Facts, Stop};
-use crate::topics::{self, Linked};
 
 /// For a record that a Weir must first read from its bucket.
 pub const WAIT_MS: i32 = 5000;
@@ -37,7 +37,7 @@ pub async fn survey(
 ) -> Result<Outcomes<Surveyed>> {
     let mut names = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()));
     names.dedup();
-    let Clusters { source, weir } = clusters;
+    let Clusters { source, weir, .. } = clusters;
     let there = Layout::patiently(source, Some(&names)).await.context("at the source")?;
     let here = Layout::patiently(weir, Some(&names)).await.context("in Weir")?;
 
@@ -46,6 +46,13 @@ pub async fn survey(
         let found = match there.source_of(&partition.topic) {
             None if there.unknown.contains(&partition.topic) => Err(Stop::Deleted.into()),
             Some(now) if now != linked[&partition.topic].source => Err(Stop::Recreated.into()),
+            _ if here
+                .topics
+                .get(&partition.topic)
+                .is_some_and(|it| it.id != linked[&partition.topic].id) =>
+            {
+                Err(anyhow!("Weir has another topic of that name by now"))
+            }
             _ => (there.leader(partition).context("at the source"))
                 .and_then(|from| Ok((from, here.leader(partition).context("in Weir")?))),
         };
@@ -62,7 +69,7 @@ pub async fn survey(
     let mut originals = spans(source, &at_source).await;
     let last_among = |spans: &Outcomes<Span>, of: &Partition| {
         let last = copies[of].as_ref().ok()?.offsets.end - 1;
-        let is_in_a_hole = copies[of].as_ref().is_ok_and(|it| it.hole.is_some());
+        let is_in_a_hole = copies[of].as_ref().is_ok_and(|it| !it.holes.is_empty());
         (spans[of].as_ref().ok()?.offsets.contains(&last) && !is_in_a_hole).then_some(last)
     };
     let mut last_copied = records_at(weir, &at_weir, |it| last_among(&copies, it)).await;
@@ -75,10 +82,10 @@ pub async fn survey(
             let span =
                 originals.remove(partition).expect("it was asked").context("at the source")?;
             anyhow::Ok(Facts {
-                is_compacted: linked[&partition.topic].is_compacted,
+                source_holes: span.holes,
                 source: span.offsets,
                 weir: copy.offsets,
-                hole: copy.hole,
+                hole: copy.holes.into_iter().next(),
                 last_copied: last_copied
                     .remove(partition)
                     .transpose()
@@ -117,7 +124,7 @@ pub async fn survey(
 /// Of every linked partition, for a command that asks only once.
 pub async fn survey_patiently(clusters: &Clusters, linked: &Linked) -> Result<Outcomes<Surveyed>> {
     let (deadline, mut outcomes) = (Instant::now() + PATIENCE, Outcomes::new());
-    let mut left = Vec::from_iter(topics::partitions(linked));
+    let mut left = Vec::from_iter(linked::partitions(linked));
     loop {
         outcomes.extend(survey(clusters, linked, &left).await?);
         left.retain(|it| outcomes[it].as_ref().is_err_and(|error| !is_lasting(error)));
@@ -126,6 +133,24 @@ pub async fn survey_patiently(clusters: &Clusters, linked: &Linked) -> Result<Ou
         }
         sleep(PATIENCE / 100).await;
     }
+}
+
+/// Before a change that follows the source's topic. Where that has no id, only its records tell it from a namesake.
+pub async fn check_is_the_original(
+    clusters: &Clusters,
+    name: &str,
+    copy: &LinkedTopic,
+) -> Result<()> {
+    if !copy.is_known_by_name_only() {
+        return Ok(());
+    }
+    let linked = Linked::from([(name.to_owned(), copy.clone())]);
+    let all = Vec::from_iter(linked::partitions(&linked));
+    for (partition, surveyed) in survey(clusters, &linked, &all).await? {
+        let doubt = || format!("it may be another topic at the source, as {partition} shows");
+        surveyed.with_context(doubt)?.next.with_context(doubt)?;
+    }
+    Ok(())
 }
 
 /// An offset that is out of range means that another link was quicker, or else the next survey finds the cause.
@@ -154,7 +179,7 @@ pub async fn layout_of(client: &Client, partitions: &[Partition]) -> Result<Layo
 
 struct Span {
     offsets: Range<i64>,
-    hole: Option<Range<i64>>,
+    holes: Vec<Range<i64>>,
 }
 
 async fn spans(client: &Client, asked: &[(&Partition, &Leader)]) -> Outcomes<Span> {
@@ -162,13 +187,13 @@ async fn spans(client: &Client, asked: &[(&Partition, &Leader)]) -> Outcomes<Spa
     let ends = records::list(client, asked, Bound::StableEnd).await;
     let span = |start: Result<records::Listed>, end: Result<records::Listed>| {
         let end = end?;
-        Ok(Span { offsets: start?.offset..end.offset, hole: end.holes.into_iter().next() })
+        Ok(Span { offsets: start?.offset..end.offset, holes: end.holes })
     };
     starts.into_values().zip(ends).map(|(start, (it, end))| (it, span(start, end))).collect()
 }
 
 /// What lies at one offset of each partition that `offset` names one for.
-async fn records_at(
+pub async fn records_at(
     client: &Client,
     of: &[(&Partition, &Leader)],
     offset: impl Fn(&Partition) -> Option<i64>,

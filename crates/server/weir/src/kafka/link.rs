@@ -8,7 +8,8 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::{Result, ensure};
 use weir_link::{
-    Endpoint, Notes, PartitionStatus, PromoteOptions, Promotion, RunOptions, Selection, Status,
+    Accepted, Endpoint, Notes, PartitionStatus, PromoteOptions, Promotion, RunOptions, Selection,
+    Status,
 };
 
 use super::Confirmation;
@@ -51,12 +52,14 @@ enum Command {
     },
     /// Show how far each topic is copied, and what cannot be
     Status {
-        /// Fail if a partition has stopped
+        /// Fail if a partition has stopped or is unknown, or if the clusters differ
         #[arg(long)]
         check: bool,
         /// Read compacted topics in both clusters, as a promotion does, for deleted keys that live on in Weir
         #[arg(long)]
         compare_keys: bool,
+        #[command(flatten)]
+        accepted: AcceptedArgs,
     },
     /// Copy the last records and offsets, and open topics for writes
     Promote {
@@ -66,12 +69,8 @@ enum Command {
         /// How long the source must stand still
         #[arg(long, default_value = "2s", value_parser = weir_input::duration::parse)]
         quiet_for: Duration,
-        /// Let these groups go on from their offsets on Weir, though they would read other records at the source
-        #[arg(long, value_name = "REGEX")]
-        accept_groups: Option<Selection>,
-        /// Go on though Weir has ACLs that the source has not
-        #[arg(long)]
-        accept_acls: bool,
+        #[command(flatten)]
+        accepted: AcceptedArgs,
         /// Do not read compacted topics, though keys that the source has deleted may live on in Weir
         #[arg(long)]
         accept_deleted_keys: bool,
@@ -81,6 +80,29 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
+}
+
+#[derive(clap::Args)]
+struct AcceptedArgs {
+    /// Let these groups go on from their offsets on Weir, though they would read other records at the source
+    #[arg(long, value_name = "REGEX")]
+    accept_groups: Option<Selection>,
+    /// Go on though Weir has ACLs that the source has not, or though ACLs cannot be copied
+    #[arg(long)]
+    accept_acls: bool,
+    /// Go on though Weir has deleted records that the source has, and that their retention keeps
+    #[arg(long)]
+    accept_deleted_records: bool,
+}
+
+impl From<AcceptedArgs> for Accepted {
+    fn from(it: AcceptedArgs) -> Self {
+        Self {
+            groups: it.accept_groups,
+            acls: it.accept_acls,
+            deleted_records: it.accept_deleted_records,
+        }
+    }
 }
 
 pub async fn run(Args { command, from, from_config, topics, json, client }: Args) -> Result<()> {
@@ -96,8 +118,10 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
             )
             .await
         }
-        Command::Status { check, compare_keys } => {
-            let status = weir_link::status(&source()?, &weir, &selection, compare_keys).await?;
+        Command::Status { check, compare_keys, accepted } => {
+            let status =
+                weir_link::status(&source()?, &weir, &selection, &accepted.into(), compare_keys)
+                    .await?;
             if json {
                 print_json(&status)?
             } else {
@@ -109,30 +133,32 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
                 "{} cannot be copied on",
                 counted(stopped, "partition")
             );
+            let is_known = status.partitions.iter().all(|it| it.waiting.is_none());
+            ensure!(
+                !check || (is_known && status.differences.is_empty()),
+                "a promotion would refuse"
+            );
             Ok(())
         }
         Command::Promote {
             dry_run,
             quiet_for,
-            accept_groups,
-            accept_acls,
+            accepted,
             accept_deleted_keys,
             accept_data_loss,
             confirmation,
         } => {
             let promotion = if accept_data_loss {
-                if !dry_run {
-                    confirmation
-                        .ask("Give up the records and the groups' offsets that are not copied?")?;
-                }
-                weir_link::promote_without_source(&weir, &selection, dry_run).await?
+                let confirm = |topics: &str| {
+                    confirmation.ask(&format!("Give up the records and the groups' offsets that are not copied, in {topics}?"))
+                };
+                weir_link::promote_without_source(&weir, &selection, dry_run, confirm).await?
             } else {
                 let options = PromoteOptions {
                     selection,
                     quiet: quiet_for,
                     is_dry_run: dry_run,
-                    accepted_groups: accept_groups,
-                    accepts_acls: accept_acls,
+                    accepted: accepted.into(),
                     accepts_deleted_keys: accept_deleted_keys,
                 };
                 weir_link::promote(&source()?, &weir, &options).await?
@@ -146,11 +172,12 @@ pub async fn run(Args { command, from, from_config, topics, json, client }: Args
     }
 }
 
-fn print_status(Status { partitions, open, notes }: &Status) {
+fn print_status(Status { partitions, open, differences, notes }: &Status) {
     let topics = partitions.chunk_by(|a, b| a.partition.topic == b.partition.topic).map(|all| {
         let lag: Option<i64> = all.iter().map(PartitionStatus::lag).sum();
         let state = match lag {
             _ if all.iter().any(|it| it.stopped.is_some()) => "stopped",
+            _ if all.iter().any(|it| it.waiting.is_some()) => "unknown",
             None => "unknown",
             Some(0) => "caught up",
             Some(_) => "behind",
@@ -168,6 +195,9 @@ fn print_status(Status { partitions, open, notes }: &Status) {
     if !open.is_empty() {
         println!("Open for writes on Weir, and not copied: {}.", commas(open));
     }
+    differences
+        .iter()
+        .for_each(|it| println!("A promotion would refuse, since {}.", printable(it)));
     print_notes(notes);
 }
 

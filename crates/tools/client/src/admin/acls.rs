@@ -1,5 +1,7 @@
 //! ACLs, and Kafka's numbers for their parts.
 
+use std::net::IpAddr;
+
 use anyhow::{Result, anyhow};
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
@@ -104,7 +106,11 @@ impl Client {
                         prefixed: on.pattern_type == PREFIXED,
                         operation,
                         allow,
-                        host: it.host.to_string(),
+                        // Java spells an IPv6 address in full.
+                        host: it.host.parse().map_or_else(
+                            |_| it.host.to_string(),
+                            |it: IpAddr| it.to_canonical().to_string(),
+                        ),
                     }),
                     _ => foreign.push(format!(
                         "{} {} operation {} on {}, a resource of type {}",

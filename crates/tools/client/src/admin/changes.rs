@@ -11,13 +11,23 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError;
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 
 use crate::Client;
-use crate::client::{BACK_OFF, Decision};
+use crate::client::{BACK_OFF, Decision, Known};
 use crate::refusal::{Final, Refusal};
 
 /// After this, whoever changed the same thing may have meant to have the last word.
 const DECIDES_ANEW_WITHIN: Duration = Duration::from_secs(3);
+
+/// Takes back what holds for all of a client's requests, also after a failure. Meanwhile it serves no other task.
+struct Scope<'a>(&'a Client, fn(&mut Known));
+
+impl Drop for Scope<'_> {
+    fn drop(&mut self) {
+        self.1(&mut self.0.known.borrow_mut());
+    }
+}
 
 impl Client {
     /// Runs `command`, which looks and then acts. It is run again if what it saw was out of date.
@@ -25,6 +35,7 @@ impl Client {
         let deadline = Instant::now() + DECIDES_ANEW_WITHIN;
         loop {
             self.known.borrow_mut().decision = Some(Decision::default());
+            let _scope = Scope(self, |known| known.decision = None);
             self.persist(async |_| self.learn_brokers().await).await?;
             let outcome = command().await;
             let decision = self.known.borrow_mut().decision.take().unwrap_or_default();
@@ -39,6 +50,15 @@ impl Client {
             }
             sleep(BACK_OFF).await;
         }
+    }
+
+    /// Runs `changes`, which Weir takes only if all the topics with these ids are still linked.
+    pub async fn while_linked<T>(&self, topics: &[Uuid], changes: impl Future<Output = T>) -> T {
+        assert!(!topics.is_empty(), "a link's change names a topic");
+        self.known.borrow_mut().linked_topics =
+            topics.iter().flat_map(|it| it.into_bytes()).collect();
+        let _scope = Scope(self, |known| known.linked_topics.clear());
+        changes.await
     }
 
     /// Repeats `attempt`. If an earlier one may be what has put it out of date, `is_done` says.

@@ -6,9 +6,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
-    ApiVersionsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DeleteGroupsResponse,
-    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest,
+    ApiVersionsRequest, BrokerId, ConsumerGroupDescribeRequest, DeleteGroupsRequest,
+    DeleteGroupsResponse, DescribeGroupsRequest, FindCoordinatorRequest, GroupId,
+    ListGroupsRequest, MetadataRequest,
 };
 use kafka_protocol::protocol::Request;
 use serde::Serialize;
@@ -16,10 +18,14 @@ use serde::Serialize;
 use crate::admin::rewind::{REWIND_TAG, Rewinding};
 use crate::primitives::{Encoding, Input};
 use crate::refusal::{check, check_explained};
-use crate::{Address, Client, Partition};
+use crate::{Broker, Client, Partition, topic_name};
 
 /// Weir's own field: how many shards there are, and then which of them a broker has listed.
 pub(crate) const LISTED_SHARDS_TAG: i32 = 119;
+const OFFSETS_TOPIC: &str = "__consumer_offsets";
+/// Kafka's default, for a user who may not describe that topic.
+const USUAL_OFFSETS_PARTITIONS: usize = 50;
+const UNLISTED: &str = "some groups have no coordinator that answers";
 
 #[derive(Serialize)]
 pub struct GroupListing {
@@ -62,8 +68,12 @@ impl Client {
             responses.iter().try_for_each(|response| check(response.error_code))?;
             ensure!(
                 is_whole(responses.iter().map(|it| &it.unknown_tagged_fields)),
-                "some groups have no coordinator that answers; see `weir status`"
+                "{UNLISTED}; see `weir status`"
             );
+            if responses.iter().all(|it| !it.unknown_tagged_fields.contains_key(&LISTED_SHARDS_TAG))
+            {
+                self.check_coordinators_are_among(&brokers).await?;
+            }
             for response in responses {
                 groups.extend(response.groups.into_iter().map(|it| (it.group_id.clone(), it)));
             }
@@ -75,6 +85,36 @@ impl Client {
             Ok(listings.collect())
         })
         .await
+    }
+
+    /// Kafka does not say what a list lacks. Each partition of its topic of offsets has some of the groups.
+    async fn check_coordinators_are_among(&self, asked: &BTreeMap<BrokerId, Broker>) -> Result<()> {
+        let topic = MetadataRequestTopic::default().with_name(Some(topic_name(OFFSETS_TOPIC)));
+        let request = MetadataRequest::default()
+            .with_topics(Some(vec![topic]))
+            .with_allow_auto_topic_creation(false);
+        let topic = self.call_any(&request).await?.topics.pop().context("the answer is empty")?;
+        let is_whole = match check(topic.error_code) {
+            Err(it) if it.code == ResponseError::UnknownTopicOrPartition => true,
+            // Names that differ by one in their last character belong to partitions that follow each other.
+            Err(it) if it.code == ResponseError::TopicAuthorizationFailed => {
+                let mut is_whole = true;
+                for last in ('0'..).take(USUAL_OFFSETS_PARTITIONS) {
+                    let request =
+                        FindCoordinatorRequest::default().with_key(format!("weir-{last}").into());
+                    let found = self.call_any(&request).await?;
+                    is_whole &= found.error_code == ResponseError::GroupAuthorizationFailed.code()
+                        || (found.error_code == 0 && asked.contains_key(&found.node_id));
+                }
+                is_whole
+            }
+            outcome => {
+                outcome.is_ok()
+                    && topic.partitions.iter().all(|it| asked.contains_key(&it.leader_id))
+            }
+        };
+        ensure!(is_whole, "{UNLISTED}, since a partition of {OFFSETS_TOPIC} has no leader");
+        Ok(())
     }
 
     pub async fn group(&self, name: &str) -> Result<Option<Group>> {
@@ -125,19 +165,18 @@ impl Client {
         Ok(())
     }
 
-    pub async fn coordinator(&self, group: &str) -> Result<Address> {
+    pub async fn coordinator(&self, group: &str) -> Result<Broker> {
         self.coordinator_of(0, group).await
     }
 
-    pub(crate) async fn coordinator_of(&self, kind: i8, key: &str) -> Result<Address> {
+    pub(crate) async fn coordinator_of(&self, kind: i8, key: &str) -> Result<Broker> {
         let request = FindCoordinatorRequest::default().with_key(key.to_owned().into());
         let found = self.call_any(&request.with_key_type(kind)).await?;
         check(found.error_code)?;
-        let address = Address::look_up(&found.host, found.port as u16).await;
-        address.with_context(|| format!("cannot find {}, the coordinator", found.host))
+        Ok(Broker::new(&found.host, found.port))
     }
 
-    async fn consumer_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
+    async fn consumer_group(&self, coordinator: &Broker, name: &str) -> Result<Option<Group>> {
         if !self.serves::<ConsumerGroupDescribeRequest>(coordinator, None).await? {
             return Ok(None);
         }
@@ -168,7 +207,7 @@ impl Client {
         Ok(Some(Group { listing, assignor, members: members.collect(), rewinding }))
     }
 
-    async fn classic_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
+    async fn classic_group(&self, coordinator: &Broker, name: &str) -> Result<Option<Group>> {
         let request = DescribeGroupsRequest::default()
             .with_groups(vec![group_id(name)])
             .with_unknown_tagged_field(REWIND_TAG, Bytes::new());
@@ -193,7 +232,7 @@ impl Client {
     }
 }
 
-/// Whether some broker has listed each shard. Kafka and older builds do not say, and are believed.
+/// Whether some broker has listed each shard. Kafka and older builds do not say, and pass.
 pub(crate) fn is_whole<'a>(responses: impl Iterator<Item = &'a BTreeMap<i32, Bytes>>) -> bool {
     let (mut total, mut listed) = (0, BTreeSet::new());
     for tagged_fields in responses {

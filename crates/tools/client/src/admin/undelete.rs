@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::client::WORK_WITHIN_MS;
 use crate::refusal::{Final, Refusal, check_explained};
-use crate::{Address, Client, Topic};
+use crate::{Broker, Client, Topic};
 
 const UNDELETE_TAG: i32 = 120;
 
@@ -127,7 +127,7 @@ impl Client {
     /// `is_done` says whether the earlier attempt is known to have done that.
     async fn settle(
         &self,
-        broker: impl AsyncFn() -> Result<Address>,
+        broker: impl AsyncFn() -> Result<Broker>,
         asked: &Value,
         is_done: impl AsyncFn() -> Result<bool>,
     ) -> Result<()> {
@@ -144,7 +144,7 @@ impl Client {
         .await
     }
 
-    async fn ask(&self, broker: &Address, asked: &Value) -> Result<Answer> {
+    async fn ask(&self, broker: &Broker, asked: &Value) -> Result<Answer> {
         let request = DeleteTopicsRequest::default()
             .with_timeout_ms(WORK_WITHIN_MS)
             .with_unknown_tagged_field(UNDELETE_TAG, asked.to_string().into());
