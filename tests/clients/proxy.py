@@ -22,6 +22,8 @@ class Proxy(Relay):
         # Is given each request's API key, and may keep the request waiting.
         self.before_request = lambda api: None
         self.edit = lambda request: request
+        # Is given the client's id and each answer, and returns the pieces to send in its place.
+        self.pieces = lambda client_id, answer: [answer]
         # By client id.
         self.metadata_answers = collections.Counter()
         # These clients hear nothing more, not even that the broker has gone.
@@ -55,7 +57,8 @@ class Proxy(Relay):
                     if self.passes_the_rest:
                         continue
                     return
-                client.sendall(sized(answer))
+                for piece in self.pieces(client_id, sized(answer)):
+                    client.sendall(piece)
                 self.metadata_answers[client_id] += api == METADATA
         if client not in self.muted:
             with contextlib.suppress(OSError):

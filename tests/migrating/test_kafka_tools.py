@@ -70,6 +70,7 @@ def test_mirror_maker_copies_them_back_to_kafka(start_cluster, tmp_path):
     topics += [f"{kind}.storage." for kind in ["config", "offset", "status"]]
     with apache_kafka(tmp_path / "kafka") as kafka:
         check_a_move(weir, kafka, tmp_path, **{f"{topic}replication.factor": "1" for topic in topics})
+        assert kafka.settings_of("scans")["retention.ms"] == weir.settings_of("scans")["retention.ms"]
 
 
 def test_distributed_connect_carries_on_from_where_it_was_after_a_restart(start_cluster, tmp_path):
@@ -159,7 +160,7 @@ def test_streams_and_connect_restore_from_topics_that_are_compacted_after_an_upg
 
         work(1)
         roll(cluster, str(WEIR))
-        finish(cluster, 7)
+        finish(cluster, 8)
         work(2)
         tables = [it for it in weir.admin.list_topics(timeout=60).topics if "compact" in weir.settings_of(it)["cleanup.policy"]]
         (changelog,) = [it for it in tables if it.endswith("-changelog")]

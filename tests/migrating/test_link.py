@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -19,9 +20,14 @@ from kits.linking import WIDEST_GAP, Link, contents
 from kits.older_clusters import finish, roll
 from kits.previous_release import PREVIOUS, needs_previous
 from kits.restores import lose_every_disk_and_restore
+from kits.single_links import between, catalog_leader, relays_between, within
 from survivors import follow_the_advice, replace_disks
 
 QUICK = SMALL_LOG | {"seal.interval": "300ms", "tuning.chore_interval": "200ms", "backup.window": "0s"}
+# Like Kafka with its active segment, such a source neither expires nor compacts what it has just been given.
+UNSEALED = SMALL_LOG | {"seal.interval": "1h"}
+DAY_MS = 86_400_000
+DELETE_RECORDS, OFFSET_COMMIT, INCREMENTAL_ALTER_CONFIGS, CREATE_PARTITIONS = 21, 8, 44, 37
 
 
 class Pair:
@@ -54,6 +60,22 @@ def pair(start_cluster):
     pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(brokers=1, settings=QUICK))
     pair.there.create("scans")
     return pair
+
+
+@pytest.fixture
+def unsealed_pair(start_cluster):
+    return Pair(start_cluster(brokers=1, settings=UNSEALED), start_cluster(brokers=1, settings=QUICK))
+
+
+@contextlib.contextmanager
+def behind_a_proxy(cluster):
+    (broker,) = cluster.brokers
+    with Proxy(broker) as proxy:
+        broker.kill()
+        broker.command.append(f"--set=kafka.advertise={proxy.address}")
+        broker.restart()
+        cluster.wait_in_sync()
+        yield proxy
 
 
 def refusal_of_a_write(broker, topic="scans"):
@@ -127,17 +149,16 @@ def test_no_group_is_promoted_past_records_that_it_would_read_at_the_source(pair
     pair.at_source("group", "delete", "deleted")
     pair.at_source("group", "rewind", "rewound", "--topic=scans", "--partition=0", "--to=20")
     pair.at_target("group", "advance", "moved", "--topic=scans", "--partition=0", "--to=80")
-    # As its retention would, which does not wait for a whole segment to be old.
     pair.at_target("topic", "trim", "scans", "--partition=0", "--before=10")
 
-    refusal = lambda *flags: pair.link.command("promote", "--quiet-for=0s", *flags, succeeds=False)
+    refusal = lambda *flags: pair.link.command("promote", "--quiet-for=0s", "--accept-deleted-records", *flags, succeeds=False)
     for said in refusal("--dry-run"), refusal():
         assert "further on Weir than at the source: deleted in scans; moved in scans; rewound in scans." in said
     for group in "deleted", "rewound":
         pair.at_target("group", "delete", group, "--topic=scans")
     assert "have not read: slow in scans." in refusal("--accept-groups=moved")
     pair.advance("slow", 10)
-    pair.link.command("promote", "--quiet-for=0s", "--accept-groups=moved")
+    pair.link.command("promote", "--quiet-for=0s", "--accept-deleted-records", "--accept-groups=moved")
     assert [pair.here.committed(it, "scans") for it in groups] == [{}, {0: 80}, {0: 20}, {0: 10}]
 
 
@@ -159,6 +180,187 @@ def test_a_copy_that_is_deleted_under_a_running_link_is_made_anew_though_the_sou
         pair.at_target("topic", "delete", "scans")
         pair.link.wait_caught_up("scans")
     assert pair.has_a_copy()
+
+
+# --- A link that has not heard of a promotion
+
+
+@pytest.mark.parametrize("api", [DELETE_RECORDS, OFFSET_COMMIT, INCREMENTAL_ALTER_CONFIGS, CREATE_PARTITIONS])
+def test_a_links_request_that_is_held_up_changes_nothing_after_a_promotion(start_cluster, api):
+    def hold(sent):
+        if sent == api and not is_held.is_set():
+            is_held.set()
+            may_go_on.wait()
+
+    target, is_held, may_go_on = start_cluster(brokers=1, settings=QUICK), threading.Event(), threading.Event()
+    with behind_a_proxy(target) as proxy:
+        pair = Pair(start_cluster(brokers=1, settings=QUICK), target)
+        pair.link = Link(pair.source.bootstrap, proxy.address)
+        pair.there.create("scans")
+        pair.write(100)
+        pair.advance("billing", 40)
+
+        def state():
+            topic = json.loads(pair.at_target("topic", "describe", "scans", "--json"))
+            return topic["settings"], pair.here.read("scans"), pair.here.committed("billing", "scans")
+
+        with pair.link.running() as link:
+            wait_until(lambda: pair.here.committed("billing", "scans") == {0: 40}, "the offset")
+            proxy.before_request = hold
+            if api == OFFSET_COMMIT:
+                pair.advance("billing", 90)
+            else:
+                change = {DELETE_RECORDS: ["trim", "--partition=0", "--before=100"], CREATE_PARTITIONS: ["alter", "--partitions=4"]}
+                verb, *flags = change.get(api, ["alter", "--set=retention.ms=1"])
+                pair.at_source("topic", verb, "scans", *flags)
+            assert is_held.wait(120)
+            # Or else it would give that request up.
+            link.send_signal(signal.SIGSTOP)
+            pair.at_target("link", "promote", "--accept-data-loss")
+            promoted = state()
+            may_go_on.set()
+            assert not within(3, lambda: state() != promoted)
+            link.send_signal(signal.SIGCONT)
+            assert not within(3, lambda: state() != promoted)
+
+
+def test_a_promoted_topic_takes_records_at_a_leader_that_has_yet_to_hear_of_that(start_cluster, ports):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(settings=QUICK))
+    pair.there.create("scans")
+    with relays_between(pair.target, ports) as network:
+        leader = catalog_leader(pair.target)
+        pair.link = Link(pair.source.bootstrap, leader.kafka)
+        pair.copy()
+        producer, answers = Producer({"bootstrap.servers": leader.kafka}), []
+        with network.cut(between(leader, [next(it for it in pair.target.brokers if it is not leader)])):
+            pair.link.command("promote", "--quiet-for=0s")
+            for index in range(3):
+                producer.produce("scans", "mine", partition=index, on_delivery=lambda error, _: answers.append(error))
+            assert producer.flush(120) == 0
+    assert answers == [None] * 3
+
+
+# --- What the status, a dry run and a promotion find
+
+
+def check_all_refuse(pair, cause):
+    for words in ["promote", "--quiet-for=0s", "--dry-run"], ["promote", "--quiet-for=0s"]:
+        assert cause in pair.link.command(*words, succeeds=False)
+    assert cause in pair.link.command("status")
+    pair.link.command("status", "--check", succeeds=False)
+
+
+def write_old_records(pair, count):
+    pair.there.write("scans", [("parcel", "old")] * count, partition=0, timestamp=int(time.time() * 1000) - 10 * DAY_MS)
+
+
+@pytest.mark.parametrize("limit", ["retention.ms", "retention.bytes"])
+def test_a_linked_topic_keeps_what_its_source_keeps_past_its_retention(unsealed_pair, limit):
+    pair = unsealed_pair
+    pair.there.create("scans", **{limit: "100"})
+    write_old_records(pair, 100)
+    pair.write(20)
+    pair.copy()
+    pair.target.wait_sealed()
+    assert not within(3, lambda: not pair.has_a_copy())
+
+    # Its retention begins with the promotion, and would overtake this group.
+    pair.advance("slow", 5)
+    for flags in ["--dry-run"], []:
+        assert "have not read: slow in scans." in pair.link.command("promote", "--quiet-for=0s", *flags, succeeds=False)
+    pair.advance("slow", 120)
+    pair.link.command("promote", "--quiet-for=0s")
+    wait_until(lambda: len(pair.here.read("scans")[0]) <= 20, "the records to expire")
+
+
+def test_a_group_with_no_offset_in_one_partition_is_not_overtaken_there(unsealed_pair):
+    pair = unsealed_pair
+    pair.there.create("scans", **{"retention.ms": str(DAY_MS)})
+    write_old_records(pair, 10)
+    pair.at_source("group", "advance", "slow", "--topic=scans", "--partition=1", "--to=0")
+    pair.copy()
+    check_all_refuse(pair, "have not read: slow in scans.")
+
+
+def test_a_linked_topic_keeps_its_tombstones_for_their_whole_time_after_its_promotion(unsealed_pair):
+    pair = unsealed_pair
+    pair.there.create("table", **{"cleanup.policy": "compact", "max.compaction.lag.ms": "1", "delete.retention.ms": "0"})
+    pair.there.write("table", [("deleted", "value"), ("deleted", None), ("kept", "value")], partition=0)
+    pair.copy("table")
+    wait_until(lambda: table_keys(pair.here) == [b"deleted", b"kept"], "compaction")
+    assert not within(8, lambda: table_keys(pair.here) == [b"kept"])
+    pair.at_source("topic", "alter", "table", "--set=delete.retention.ms=8000")
+    began = time.monotonic()
+    pair.link.command("promote", "--quiet-for=0s")
+    wait_until(lambda: table_keys(pair.here) == [b"kept"], "the tombstone to expire")
+    assert time.monotonic() - began > 7
+
+
+def test_a_copy_that_lacks_the_sources_first_records_is_promoted_only_if_that_is_accepted(pair):
+    pair.write(100)
+    pair.copy()
+    pair.at_target("topic", "trim", "scans", "--partition=0", "--before=10")
+    check_all_refuse(pair, "that their retention keeps: scans.")
+    assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s", "--accept-deleted-records")
+
+
+@pytest.mark.parametrize("was_copied", [True, False])
+def test_a_topic_of_the_same_name_and_length_is_not_taken_for_a_promoted_copy(pair, was_copied):
+    pair.write(50)
+    if was_copied:
+        pair.copy()
+        pair.at_target("topic", "delete", "scans")
+    pair.here.create("scans")
+    pair.here.write("scans", [("parcel", "another")] * 50, partition=0)
+    check_all_refuse(pair, "not known to be its promoted copies: scans.")
+
+
+def test_a_promotion_can_be_repeated_after_the_topic_was_trimmed_on_weir(pair):
+    pair.write(50)
+    pair.copy()
+    pair.link.command("promote", "--quiet-for=0s")
+    pair.at_target("topic", "trim", "scans", "--partition=0", "--before=50")
+    assert "open for writes already" in pair.link.command("promote", "--quiet-for=0s")
+    assert not [it for it in pair.here.settings_of("scans") if it.startswith("weir.")]
+
+
+def test_the_status_counts_the_records_of_partitions_that_weir_lacks(pair):
+    pair.copy()
+    pair.at_source("topic", "alter", "scans", "--partitions=4")
+    pair.at_source("produce", "scans", "--partition=3", input="first\nsecond\n")
+    assert [(it["copied"], it["source_end"]) for it in pair.link.status()["partitions"]] == [(0, 0)] * 3 + [(0, 2)]
+    assert "can be promoted" in pair.link.command("promote", "--quiet-for=0s", "--dry-run")
+    pair.link.command("promote", "--quiet-for=0s")
+    assert pair.has_a_copy()
+
+
+@pytest.mark.parametrize("policy", ["compact", ""])
+def test_a_trim_is_followed_whatever_the_topics_policy_is(unsealed_pair, policy):
+    pair = unsealed_pair
+    pair.there.create("scans", **{"cleanup.policy": policy, "min.compaction.lag.ms": str(DAY_MS)})
+    pair.write(50)
+    pair.copy()
+    pair.at_source("topic", "trim", "scans", "--partition=0", "--before=20")
+    pair.link.command("promote", "--quiet-for=0s")
+    assert pair.has_a_copy()
+
+
+def test_giving_up_one_source_leaves_the_topics_of_another_linked(pair, start_cluster):
+    other = Pair(start_cluster(brokers=1, settings=QUICK), pair.target)
+    other.there.create("vans")
+    pair.copy()
+    other.copy("vans")
+    pair.source.stop()
+    give_up = lambda *flags, **options: pair.link.command("promote", "--accept-data-loss", *flags, **options)
+    assert "several clusters" in give_up(succeeds=False)
+    assert "Topic scans was promoted" in give_up("--topics=scans")
+    assert "several clusters" in give_up(succeeds=False)
+    other.write(10, "vans")
+    other.copy("vans")
+    assert other.has_a_copy("vans")
+
+
+# --- Deleted keys
 
 
 def table_keys(broker):
@@ -251,12 +453,8 @@ def test_a_link_misses_no_tombstone_that_comes_and_goes_while_it_compares_keys(s
         return request
 
     source = start_cluster(brokers=1, settings=QUICK)
-    (broker,), has_read_the_value, is_deleted = source.brokers, threading.Event(), threading.Event()
-    with Proxy(broker) as proxy:
-        broker.kill()
-        broker.command.append(f"--set=kafka.advertise={proxy.address}")
-        broker.restart()
-        source.wait_in_sync()
+    has_read_the_value, is_deleted = threading.Event(), threading.Event()
+    with behind_a_proxy(source) as proxy:
         pair = Pair(source, start_cluster(brokers=1, settings=QUICK))
         start_a_table(pair)
         pair.there.write("table", [(f"parcel {n}", os.urandom(100_000)) for n in range(50)], partition=0)
@@ -296,6 +494,9 @@ def test_a_promotion_crosses_the_gap_of_a_missed_tombstone_only_if_that_is_accep
     assert "--accept-deleted-keys" in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
     assert contents(pair.target.bootstrap, "table")[0][1] == 2
     assert "Topic table was promoted" in pair.link.command("promote", "--quiet-for=0s", "--accept-deleted-keys")
+
+
+# --- Partitions that stop
 
 
 def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_it(pair):
@@ -339,6 +540,28 @@ def test_a_recreated_source_stops_its_copy_which_is_linked_again_only_with_a_fla
     with pair.link.running("--reuse-names"):
         pair.link.wait_caught_up("scans")
     assert pair.has_a_copy()
+
+
+def test_a_source_without_topic_ids_changes_no_copy_of_a_deleted_namesake(start_cluster):
+    source = start_cluster(brokers=1, settings=UNSEALED | {"topics.reuse_offsets": "true"})
+    with behind_a_proxy(source) as proxy:
+        pair = Pair(source, start_cluster(brokers=1, settings=QUICK))
+        pair.link = Link(proxy.address, pair.target.bootstrap)
+        # A topic's id begins with its cluster's.
+        an_id = re.escape(bytes.fromhex(pair.there.admin.list_topics(timeout=120).cluster_id.removeprefix("weir-"))) + rb"\x80.{7}"
+        proxy.pieces = lambda client, answer: [re.sub(an_id, bytes(16), answer, flags=re.DOTALL) if client == "weir-link" else answer]
+        pair.there.create("scans")
+        pair.write(10)
+        pair.copy()
+        copied = pair.here.read("scans"), pair.here.settings_of("scans")
+        assert copied[1]["weir.link.source"].endswith("0" * 32)
+        pair.at_source("topic", "delete", "scans")
+        pair.at_source("topic", "create", "scans", "--partitions=3", "--set=retention.ms=1")
+        pair.write(20)
+        pair.at_source("topic", "trim", "scans", "--partition=0", "--before=5")
+        with pair.link.running():
+            assert "has another record at offset 9" in pair.link.why_stopped("scans")
+            assert not within(3, lambda: (pair.here.read("scans"), pair.here.settings_of("scans")) != copied)
 
 
 def test_a_source_that_has_lost_copied_records_stops_their_partition(start_cluster):
@@ -425,6 +648,9 @@ def test_a_promotion_without_the_source_needs_its_flag_and_uses_none_of_the_sour
     assert [it[0] for it in contents(pair.target.bootstrap, "scans")[0][0]] == [*range(10), 10 + WIDEST_GAP]
 
 
+# --- Rights
+
+
 def test_linking_is_a_right_of_its_own(start_cluster, tmp_path):
     source = start_cluster(brokers=1, settings=QUICK)
     target = start_cluster(*subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split(), brokers=1, settings=QUICK)
@@ -449,8 +675,7 @@ def test_linking_is_a_right_of_its_own(start_cluster, tmp_path):
 
 
 def test_a_right_or_a_quota_that_ends_at_the_source_ends_on_weir_or_holds_up_the_promotion(start_cluster, tmp_path):
-    secrets = subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split()
-    pair = Pair(start_cluster(*secrets, brokers=1, settings=QUICK), start_cluster(*secrets, brokers=1, settings=QUICK))
+    pair = secured_pair(start_cluster, tmp_path)
     password = tmp_path / "password"
     password.write_text("a pencil of some length")
     pair.at_target("user", "create", "mover", input=password.read_text())
@@ -459,14 +684,8 @@ def test_a_right_or_a_quota_that_ends_at_the_source_ends_on_weir_or_holds_up_the
         pair.at_target("acl", "create", "mover", "--operation=all", on)
     operations = ["cluster-action", "alter", "alter-configs", "describe-configs"]
     pair.at_target("acl", "create", "mover", "--cluster", *(f"--operation={it}" for it in operations))
-    (tmp_path / "source.properties").write_text(
-        f"security.protocol=SASL_SSL\nsasl.mechanism=SCRAM-SHA-256\nssl.truststore.location={tmp_path}/certificate.pem\n"
-        "sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required "
-        f'username="admin" password="{(tmp_path / "admin-password").read_text().strip()}";\n'
-    )
-    pair.link.flags += [f"--from-config={tmp_path}/source.properties", f"--dir={pair.target.dir}", "--user=mover", f"--password-file={password}"]
+    pair.link.flags += ["--user=mover", f"--password-file={password}"]
 
-    pair.at_source("topic", "create", "scans")
     pair.at_source("produce", "scans", "--partition=0", input="first\nsecond\n")
     pair.advance("billing", 1)
     right = lambda user: [user, "--operation=read", "--topic=scans"]
@@ -490,6 +709,118 @@ def test_a_right_or_a_quota_that_ends_at_the_source_ends_on_weir_or_holds_up_the
     assert "billing" in pair.at_target("group", "list")
 
 
+def secured_pair(start_cluster, tmp_path):
+    secrets = subprocess.check_output([ROOT / "scripts/secrets", tmp_path], text=True).split()
+    pair = Pair(start_cluster(*secrets, brokers=1, settings=QUICK), start_cluster(*secrets, brokers=1, settings=QUICK))
+    (tmp_path / "source.properties").write_text(
+        f"security.protocol=SASL_SSL\nsasl.mechanism=SCRAM-SHA-256\nssl.truststore.location={tmp_path}/certificate.pem\n"
+        "sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required "
+        f'username="admin" password="{(tmp_path / "admin-password").read_text().strip()}";\n'
+    )
+    pair.link.flags += [f"--from-config={tmp_path}/source.properties", f"--dir={pair.target.dir}"]
+    pair.at_source("topic", "create", "scans")
+    return pair
+
+
+def test_a_right_that_was_revoked_on_weir_is_never_copied_again(start_cluster, tmp_path):
+    pair = secured_pair(start_cluster, tmp_path)
+    right = lambda user: [user, "--operation=read", "--topic=*"]
+    users = lambda: {it["user"] for it in json.loads(pair.at_target("acl", "list", "--json"))}
+    for user in "clerk", "van":
+        pair.at_source("acl", "create", *right(user))
+    with pair.link.running():
+        wait_until(lambda: users() == {"clerk", "van"}, "the rights")
+        pair.at_target("acl", "delete", *right("clerk"))
+        pair.at_source("acl", "delete", *right("van"))
+        wait_until(lambda: "van" not in users(), "the link to follow")
+    # A link that knows nothing of the first, and a right that only the source has taken away.
+    pair.at_source("acl", "create", *right("van"))
+    assert "removed on Weir: allow clerk" in pair.link.command("promote", "--quiet-for=0s")
+    assert users() == {"van"}
+
+
+def test_a_denial_that_the_source_has_lifted_holds_up_the_promotion(start_cluster, tmp_path):
+    pair = secured_pair(start_cluster, tmp_path)
+    denial = ["van", "--operation=write", "--topic=scans", "--deny"]
+    pair.at_source("acl", "create", *denial)
+    with pair.link.running():
+        wait_until(lambda: json.loads(pair.at_target("acl", "list", "--json")), "the denial")
+    pair.at_source("acl", "delete", *denial)
+    check_all_refuse(pair, "the source has not: deny van Write on topic scans from *.")
+
+
+# --- Reaching the clusters
+
+
+def test_a_link_copies_nothing_from_another_cluster_at_its_sources_address(start_cluster):
+    source, third = (start_cluster(brokers=1, settings=QUICK) for _ in range(2))
+    Broker(third.bootstrap).create("payroll")
+    with behind_a_proxy(source) as proxy:
+        pair = Pair(source, start_cluster(brokers=1, settings=QUICK))
+        pair.there.create("scans")
+        topics = lambda: [it["name"] for it in json.loads(pair.at_target("topic", "list", "--json"))]
+
+        def lead_to(cluster):
+            with proxy.closed():
+                (proxy.broker,) = cluster.brokers
+
+        with Link(proxy.address, pair.target.bootstrap).running():
+            pair.link.wait_caught_up("scans")
+            lead_to(third)
+            assert not within(5, lambda: topics() != ["scans"])
+            lead_to(source)
+            pair.write(10)
+            pair.link.wait_caught_up("scans")
+
+
+def test_a_link_follows_its_sources_name_to_a_new_address(pair, tmp_path):
+    (broker,), hosts = pair.source.brokers, tmp_path / "hosts"
+    port = broker.kafka.split(":")[1]
+    with_hosts = ["unshare", "-Urm", "sh", "-c", f'mount --bind {hosts} /etc/hosts && exec "$@"', "sh", WEIR]
+    if subprocess.run([*with_hosts[:2], "true"]).returncode != 0:
+        pytest.skip("this needs a mount namespace")
+
+    def write_at(address):
+        with open(hosts, "r+") as mounted:
+            mounted.write(f"{address} source.test\n")
+        broker.kill()
+        broker.command += [f"--set=kafka.listen={address}:{port}", f"--set=kafka.advertise=source.test:{port}"]
+        broker.restart()
+        pair.source.wait_in_sync()
+        write = [*with_hosts, "produce", "scans", "--partition=0", f"--bootstrap=source.test:{port}"]
+        wait_until(lambda: subprocess.run(write, input=address, text=True).returncode == 0, "a write")
+
+    hosts.touch()
+    write_at("127.0.1.1")
+    # No label may be that long, so no name server is asked.
+    flags = [f"--from={'gone' * 20}.test:{port},source.test:{port}", f"--bootstrap={pair.target.bootstrap}"]
+    link = subprocess.Popen([*with_hosts, "link", "run", *flags])
+    try:
+        has = lambda address: address.encode() in [it[1] for it in pair.here.read("scans").get(0, [])]
+        wait_until(lambda: has("127.0.1.1"), "the first record")
+        write_at("127.0.2.1")
+        wait_until(lambda: has("127.0.2.1"), "the second record")
+    finally:
+        link.kill()
+        link.wait()
+
+
+def test_a_link_copies_over_a_network_on_which_one_fetch_takes_long(start_cluster):
+    def trickle(_, answer):
+        for start in range(0, len(answer), 10_000):
+            time.sleep(0.15 if start else 0)
+            yield answer[start : start + 10_000]
+
+    source = start_cluster(brokers=1, settings=QUICK)
+    with behind_a_proxy(source) as proxy:
+        pair = Pair(source, start_cluster(brokers=1, settings=QUICK))
+        pair.there.create("scans")
+        pair.there.write("scans", [("parcel", os.urandom(800_000))], partition=0)
+        proxy.pieces = trickle
+        with pair.link.running():
+            wait_until(lambda: pair.here.read("scans").get(0), "the record")
+
+
 @needs_previous
 def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster):
     pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(settings=QUICK, binary=PREVIOUS))
@@ -499,7 +830,7 @@ def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster)
     assert "cannot link topics" in pair.link.command("run", succeeds=False)
     roll(pair.target, str(WEIR))
     assert "weir upgrade finish" in pair.link.command("run", succeeds=False)
-    finish(pair.target, 7)
+    finish(pair.target, 8)
     pair.copy()
     assert pair.has_a_copy()
 

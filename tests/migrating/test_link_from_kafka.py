@@ -12,11 +12,12 @@ import time
 from pathlib import Path
 
 from confluent_kafka import Consumer, Producer, TopicPartition
-from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions, NewTopic
 
 from cluster import ROOT, SMALL_LOG, wait_until, weir
 from estate import KAFKA, PARTITIONS, PATIENCE_S, Broker, apache_kafka, java
 from kits.linking import Link, contents
+from kits.topics import create
 
 QUICK = SMALL_LOG | {"seal.interval": "1s"}
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
@@ -171,6 +172,58 @@ def test_a_truncation_is_found_though_kafka_has_a_marker_at_that_offset_again(st
         assert "has another record at offset 1" in link.why_stopped("scans")
 
 
+def test_what_weir_cannot_take_from_kafka_is_told(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    with apache_kafka(tmp_path / "kafka") as kafka:
+        link, here = Link(kafka.bootstrap, cluster.bootstrap), Broker(cluster.bootstrap)
+        kafka.create("scans", **{"max.message.bytes": str(10 << 20)})
+        with link.running():
+            link.wait_caught_up("scans")
+        assert here.settings_of("scans")["max.message.bytes"] == str(8 << 20)
+        weir("topic", "alter", "scans", f"--set=max.message.bytes={4 << 20}", f"--dir={cluster.dir}")
+
+        producer = Producer(kafka.settings | {"message.max.bytes": 10 << 20})
+        for size in 1 << 20, 9 << 20:
+            producer.produce("scans", bytes(size), partition=0)
+            assert producer.flush(PATIENCE_S) == 0
+        assert "refuses the source's batch at offset 1" in link.command("promote", "--dry-run", "--quiet-for=0s", succeeds=False)
+        with link.running():
+            assert "refuses the source's batch at offset 1" in link.why_stopped("scans")
+        link.command("status", "--check", succeeds=False)
+        assert here.settings_of("scans")["max.message.bytes"] == str(4 << 20)
+
+
+def test_no_topic_is_promoted_while_kafka_cannot_list_some_groups(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    with apache_kafka(tmp_path / "kafka", 2, "offsets.topic.num.partitions=2\noffsets.topic.replication.factor=1") as kafka:
+        has_brokers = lambda count: len(kafka.admin.list_topics(timeout=PATIENCE_S).brokers) == count
+        wait_until(lambda: has_brokers(2), "both brokers", PATIENCE_S)
+        create(kafka.admin, NewTopic("scans", 1, replica_assignment=[[0]]))
+        # That makes Kafka create its topic of offsets.
+        assert kafka.committed("billing", "scans") == {}
+        link = Link(kafka.bootstrap, cluster.bootstrap, "--timeout=5s")
+        with link.running():
+            link.wait_caught_up("scans")
+        os.kill(int((tmp_path / "kafka/1.pid").read_text()), signal.SIGTERM)
+        wait_until(lambda: has_brokers(1), "a broker to leave", PATIENCE_S)
+        assert "some groups have no coordinator" in link.command("promote", "--quiet-for=0s", succeeds=False)
+        assert "the groups cannot be compared" in link.command("status")
+
+
+def test_a_link_goes_on_under_a_quota_at_its_source(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    with apache_kafka(tmp_path / "kafka", 1, "quota.window.num=3") as kafka:
+        create(kafka.admin, NewTopic("scans", 100))
+        producer = Producer(kafka.settings | {"batch.size": 16384})
+        for index, _ in itertools.product(range(100), range(80)):
+            producer.produce("scans", bytes(1000), partition=index)
+        assert producer.flush(PATIENCE_S) == 0
+        for at, rate in (kafka, "1MB"), (cluster, "1GB"):
+            weir("quota", "set", "--for-client=weir-link", f"consumer_byte_rate={rate}", f"--bootstrap={at.bootstrap}")
+        with Link(kafka.bootstrap, cluster.bootstrap).running():
+            wait_until(lambda: sum(map(len, Broker(cluster.bootstrap).read("scans").values())) == 8000, "every record", every=1)
+
+
 SECURED = """
 listeners=PLAINTEXT://127.0.0.1:{port},SASL_SSL://127.0.0.1:{port1},SSL://127.0.0.1:{port2},CONTROLLER://127.0.0.1:{controller}
 advertised.listeners=PLAINTEXT://127.0.0.1:{port},SASL_SSL://localhost:{port1},SSL://localhost:{port2}
@@ -245,9 +298,8 @@ def test_a_secured_kafka_is_copied_with_its_gaps_settings_acls_and_quotas(start_
             "--resource-pattern-type=prefixed",
             "--transactional-id=van-",
         )
-        tool(
-            "acls", "--add", "--deny-principal=User:van", "--deny-host=10.0.0.9", "--allow-principal=Group:vans", "--operation=All", "--group=billing"
-        )
+        denial = "--deny-principal=User:van", "--deny-host=2001:db8:0:0:0:0:0:17"
+        tool("acls", "--add", *denial, "--allow-principal=Group:vans", "--operation=All", "--group=billing")
         weir("quota", "set", f"--bootstrap={kafka.bootstrap}", "--for-user=van", "producer_byte_rate=1MB")
         listed = lambda what: json.loads(weir(what, "list", "--json", f"--dir={cluster.dir}"))
         with link.running():
