@@ -626,6 +626,13 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Overload caused elections](overload-and-elections.md).
 - [Bringing clients back from a silent machine](a-silent-machine.md).
 - [A link copied past a tombstone that had expired](a-tombstone-that-a-link-missed.md).
+- [A link that had not heard of a promotion changed the live topic](a-link-that-missed-a-promotion.md).
+- [A copy that Weir's retention had thinned was promoted](a-thinned-copy-was-promoted.md).
+- [The way back made Kafka delete 83 of 90 days](the-way-back-lost-history.md).
+- [A link's status and promotion passed what they had not checked](a-status-that-checked-less.md).
+- [A link gave back a right that was revoked on Weir](a-link-gave-rights-back.md).
+- [A leader that had missed a promotion refused a producer for good](a-final-refusal-after-a-promotion.md).
+- [A link kept addresses, and gave every call ten seconds](a-link-that-kept-addresses.md).
 - [Two brokers took one producer's batches](two-brokers-took-one-producers-batches.md).
 - [A request that its client had given up undid what came later](a-request-that-was-given-up.md).
 - [Revoked certificates went on working](revoked-certificates-that-went-on-working.md).

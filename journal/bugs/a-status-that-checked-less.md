@@ -1,0 +1,21 @@
+# A link's status and promotion passed what they had not checked
+
+**Found by** the independent testers of links and of outside services.
+
+**Cause.** The status, the dry run and the promotion each had checks of their own, and what could not be compared was at most a note. They now share `link/differences.rs`, in which every failure to compare is a difference.
+
+| how it showed | fix | test |
+|---|---|---|
+| An empty topic in the place of a deleted copy was "open already", since it begins at its name's old end. | From cluster version 8 a promoted topic remembers its source, in a setting that is described only by name. Any other open topic must have the source's start, end and last record. | `test_a_topic_of_the_same_name_and_length_is_not_taken_for_a_promoted_copy` |
+| Groups whose coordinator was down at Kafka were left out. | A list of groups is whole only if each partition of `__consumer_offsets` has a leader that was asked. A user who may not describe that topic asks for the coordinators of Kafka's usual 50. | `test_no_topic_is_promoted_while_kafka_cannot_list_some_groups` |
+| A batch that Weir refuses stopped a partition, which was called "behind". | The status validates the next batch by the broker's own rules, and a dry run all that are uncopied. | `test_what_weir_cannot_take_from_kafka_is_told` |
+| Partitions that the source had added were not counted. | They count as empty. | `test_the_status_counts_the_records_of_partitions_that_weir_lacks` |
+| Giving up one source ended the links of all others. | It refuses if the topics, promoted ones included, come from several clusters. The question names the topics. | `test_giving_up_one_source_leaves_the_topics_of_another_linked` |
+| A topic that had ceased to be compacted stopped for a truncation that never was. | An offset with no record counts as compacted, unless it is in a hole. An aborted record there shows a truncation, now in a compacted topic too. | `a_truncated_source_stops_its_partition_even_if_it_has_grown_again` |
+| A setting that Weir refuses took the operator's own value away. | The copy keeps its value, and `max.message.bytes` begins at the most that Weir allows. | `test_what_weir_cannot_take_from_kafka_is_told` |
+| From a source without topic ids, a namesake's retention emptied the copy. | A linked topic does not expire. Before a change or a trim of such a topic, all its partitions must agree with the source's. | `test_a_source_without_topic_ids_changes_no_copy_of_a_deleted_namesake` |
+
+**Not cured.** A partition that was empty when it was linked does not stop if the source deletes uncopied records that a group has not read. A link without state cannot tell that from a first copy beside a stale group, and a false stop would cost the whole copy. Those records are in neither cluster, and a note now names the group.
+Without topic ids, a namesake whose start has passed the copy's end in every partition, with all groups past it, is still taken for the original. Noting a deletion on the copy was rejected, since a Kafka that has only just started calls every topic unknown.
+
+**Cost.** The status lists the groups of both clusters, and fetches from each partition that is behind. A dry run reads all that is uncopied. `status --check` fails for more than it did.
