@@ -15,14 +15,14 @@ The map is many small tables, since one large table would need half as much memo
 
 ## Transactions
 
-The survey reads the markers itself, so a job needs neither a shard's stable offset nor the index's lists of aborts.
+The survey first went by the markers alone. [That was wrong after a restore](bugs/a-later-abort-took-a-commit-back.md), so it now reads the index's lists of aborts, as a fetch does.
 The first sketch let a committed key beyond an open transaction supersede an older one. A reader at `read_committed` stops at that transaction, and would have had no value. So keys wait in order.
 
 Kafka keeps each marker until its records are gone. Here the kept records lose their transactional flag, and all markers but a last one go at once.
 
 ## Batches
 
-A batch that loses nothing stays as it was sent. The survivors of others are joined into batches of up to 64 KiB, since a table's are often one to a batch, each with a header of 61 bytes and a compressor of its own.
+A batch that loses nothing stays as it was sent. The survivors of others [stay together](bugs/compaction-that-made-a-table-larger.md), and are joined into batches of up to 64 KiB, since a table's are often one to a batch, each with a header of 61 bytes and a compressor of its own.
 Only batches within ten seconds of each other are joined, because retention takes a batch as a whole.
 
 Fuzzing found two fields that a batch's checksum does not vouch for, or that no check bounded: the format byte, and a negative last offset. Both now count as damage.

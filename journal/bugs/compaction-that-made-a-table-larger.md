@@ -15,7 +15,8 @@ Records with and without a timestamp were parted too. The filter held all that o
 - zstd looks for matches across the whole batch, as a producer may have. Its frame now states its size, without which kafka-python 2.0 stopped at a trimmed batch of over 1 MiB.
 - From cluster version 8, a prefix notes by how much it is larger than all that it replaced, and retention leaves that share of its bytes out.
 
-The last is needed because a producer may always compress better than the broker. Only the chosen option was built.
+The last is needed because a producer may always compress better than the broker. We first guessed that it takes a higher level. But with one encoder on both sides, made-up batches that lost a few records grew by up to 34% in snappy and 42% in LZ4.
+Only the chosen option was built.
 
 | option | verdict |
 |---|---|

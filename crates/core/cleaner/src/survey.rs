@@ -1,15 +1,16 @@
 //! The first pass, which finds where the round ends, and each key's latest offset before that.
 //!
-//! It learns the fate of transactions from their markers. An extent waits until its transactions and
+//! As for a reader, a transaction was aborted if a list of aborts says so. A marker only shows that its producer's
+//! earlier transactions are over: after a restore it may be a later one's. An extent waits until its transactions and
 //! all earlier ones are decided. A key from beyond an open transaction must not supersede anything, since a
 //! reader at `read_committed` stops there, and would end with no value for it.
 //!
 //! Invariant: the map has exactly the committed keys from the old prefix's end to `end`, where an extent ends.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
-use weir_types::{ArrivalTime, BatchView, Decision, Offset, ProducerId, Timestamp};
+use weir_types::{Aborted, ArrivalTime, BatchView, Offset, ProducerId, Timestamp};
 
 use crate::key_map::{BYTES_PER_KEY, KeyDigest, KeyMap};
 use crate::round::{checked_batches, for_each_record};
@@ -31,26 +32,11 @@ pub struct Survey {
     is_closed: bool,
     /// Where each waiting extent ends.
     waiting_extents: VecDeque<Offset>,
-    waiting: VecDeque<WaitingBatch>,
     waiting_keys: VecDeque<(KeyDigest, Offset)>,
-    /// The producers that have a waiting batch after their last marker, and where the first such ends.
-    undecided: BTreeMap<ProducerId, Offset>,
-    /// The markers of waiting batches, by where they end.
-    decisions: BTreeMap<(ProducerId, Offset), Decision>,
-}
-
-#[derive(Clone, Copy)]
-struct WaitingBatch {
-    end: Offset,
-    keys: usize,
-    role: Role,
-}
-
-#[derive(Clone, Copy)]
-enum Role {
-    Plain,
-    InTransaction(ProducerId),
-    Marker(ProducerId),
+    /// Where each waiting batch ends that is not aborted, and whose transaction is not known to be over.
+    undecided: BTreeSet<(Offset, ProducerId)>,
+    /// The same, by producer.
+    undecided_of: BTreeSet<(ProducerId, Offset)>,
 }
 
 impl Survey {
@@ -66,18 +52,19 @@ impl Survey {
             seen: end,
             is_closed: false,
             waiting_extents: VecDeque::new(),
-            waiting: VecDeque::new(),
             waiting_keys: VecDeque::new(),
-            undecided: BTreeMap::new(),
-            decisions: BTreeMap::new(),
+            undecided: BTreeSet::new(),
+            undecided_of: BTreeSet::new(),
         }
     }
 
-    /// Reads the next dirty extent, and says whether another would be of any use.
+    /// Reads the next dirty extent, and says whether another would be of any use. `aborts` are all the sealed
+    /// ones that touch it.
     pub fn read(
         &mut self,
         batches: &[u8],
         arrival: Option<ArrivalTime>,
+        mut aborts: Vec<Aborted>,
     ) -> Result<ControlFlow<()>, CleanError> {
         let mut batches = checked_batches(batches, self.seen)?;
         batches.retain(|it| it.end_offset() > self.seen);
@@ -87,28 +74,26 @@ impl Survey {
         if !self.is_closed && records > most {
             return Err(CleanError::TooManyRecords(self.seen));
         }
+        aborts.sort_by_key(|it| (it.producer, it.marker));
         for &batch in &batches {
-            let role = match batch.sequence() {
-                Some(it) if batch.is_marker() => Role::Marker(it.producer),
-                Some(it) if batch.is_transactional() => Role::InTransaction(it.producer),
-                _ => Role::Plain,
-            };
-            if let Role::Marker(producer) = role
-                && self.undecided.remove(&producer).is_some()
-            {
-                let decision = batch.decision().ok_or(CleanError::Damaged(batch.base_offset()))?;
-                self.decisions.insert((producer, batch.end_offset()), decision);
-            }
-            if !self.is_closed {
-                self.take(batch, role)?;
+            let producer =
+                batch.sequence().filter(|_| batch.is_transactional()).map(|it| it.producer);
+            match producer {
+                Some(producer) if batch.is_marker() => self.end_transactions_of(producer),
+                _ if batch.is_marker() || self.is_closed => {}
+                Some(producer) if is_aborted(batch, producer, &aborts) => {
+                    self.aborted.push(batch.end_offset())
+                }
+                _ => self.take(batch, producer)?,
             }
             self.seen = batch.end_offset();
         }
         if !self.is_closed {
             self.waiting_extents.extend(batches.last().map(|it| it.end_offset()));
         }
-        self.settle()?;
-        let is_done = (self.is_closed || self.seen >= self.round.limit) && self.waiting.is_empty();
+        self.settle();
+        let is_done =
+            (self.is_closed || self.seen >= self.round.limit) && self.waiting_extents.is_empty();
         Ok(if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
@@ -117,19 +102,24 @@ impl Survey {
         self.is_closed = true;
     }
 
-    /// The producers whose markers it still looks for.
-    pub fn undecided(&self) -> impl Iterator<Item = ProducerId> {
-        self.undecided.keys().copied()
+    /// Whether it waits for a marker.
+    pub fn is_waiting(&self) -> bool {
+        !self.undecided.is_empty()
     }
 
-    /// Decides their batches so far without those markers, which may be lost. All but the `aborted` count.
-    pub fn decide(&mut self, aborted: &BTreeSet<ProducerId>) -> Result<(), CleanError> {
-        for producer in std::mem::take(&mut self.undecided).into_keys() {
-            let decision =
-                if aborted.contains(&producer) { Decision::Abort } else { Decision::Commit };
-            self.decisions.insert((producer, self.seen), decision);
+    /// Whether its very first extent waits for a marker, and the next has not had that either.
+    pub fn is_stuck(&self) -> bool {
+        self.end == self.round.dirty_from.max(self.round.start)
+            && self.waiting_extents.front().is_some_and(|&first| first < self.seen)
+    }
+
+    /// Learns that no transaction is open below this offset, though some markers may be lost.
+    pub fn pass(&mut self, stable: Offset) {
+        while let Some(&(end, producer)) = self.undecided.first().filter(|it| it.0 <= stable) {
+            self.undecided.pop_first();
+            self.undecided_of.remove(&(producer, end));
         }
-        self.settle()
+        self.settle();
     }
 
     pub fn finish(self) -> Filter {
@@ -147,57 +137,52 @@ impl Survey {
 
     fn has_room_for(&self, records: usize) -> bool {
         let listed = self.waiting_keys.len() * size_of::<(KeyDigest, Offset)>()
-            + (self.waiting.len() + self.undecided.len() + self.decisions.len())
-                * size_of::<WaitingBatch>()
+            + self.undecided.len() * size_of::<(Offset, ProducerId)>()
             + self.aborted.len() * size_of::<Offset>();
         // A list may be half empty, and keeps its memory while its keys move into the map.
         let used = self.keys.len() * BYTES_PER_KEY + 4 * listed;
         used == 0 || used + records * BYTES_PER_KEY <= self.round.memory_bytes
     }
 
-    fn take(&mut self, batch: BatchView, role: Role) -> Result<(), CleanError> {
-        let before = self.waiting_keys.len();
-        if !batch.is_marker() {
-            for_each_record(batch, |record| {
-                if let Some(key) = record.key.filter(|_| record.offset >= self.seen) {
-                    self.waiting_keys.push_back((self.keys.digest(key), record.offset));
-                }
-            })?;
+    fn take(
+        &mut self,
+        batch: BatchView,
+        transaction: Option<ProducerId>,
+    ) -> Result<(), CleanError> {
+        if let Some(producer) = transaction {
+            self.undecided.insert((batch.end_offset(), producer));
+            self.undecided_of.insert((producer, batch.end_offset()));
         }
-        if let Role::InTransaction(producer) = role {
-            self.undecided.entry(producer).or_insert(batch.end_offset());
+        for_each_record(batch, |record| {
+            if let Some(key) = record.key.filter(|_| record.offset >= self.seen) {
+                self.waiting_keys.push_back((self.keys.digest(key), record.offset));
+            }
+        })
+    }
+
+    fn end_transactions_of(&mut self, producer: ProducerId) {
+        let all = (producer, Offset(0))..=(producer, self.seen);
+        for (_, end) in self.undecided_of.extract_if(all, |_| true) {
+            self.undecided.remove(&(end, producer));
         }
-        let keys = self.waiting_keys.len() - before;
-        self.waiting.push_back(WaitingBatch { end: batch.end_offset(), keys, role });
-        Ok(())
     }
 
     /// Moves `end` up to the first extent that has an undecided transaction.
-    fn settle(&mut self) -> Result<(), CleanError> {
-        let first_undecided = self.undecided.values().min();
-        let is_decided = |end: &mut Offset| first_undecided.is_none_or(|it| *end < *it);
+    fn settle(&mut self) {
+        let first_undecided = self.undecided.first();
+        let is_decided = |end: &mut Offset| first_undecided.is_none_or(|it| *end < it.0);
         while let Some(end) = self.waiting_extents.pop_front_if(is_decided) {
             self.end = end;
         }
-        while let Some(batch) = self.waiting.pop_front_if(|it| it.end <= self.end) {
-            let WaitingBatch { end, keys, role } = batch;
-            let decision = match role {
-                Role::Plain => Decision::Commit,
-                Role::InTransaction(producer) => {
-                    let later = (producer, end)..=(producer, Offset(u64::MAX));
-                    *self.decisions.range(later).next().ok_or(CleanError::Damaged(end))?.1
-                }
-                Role::Marker(producer) => {
-                    self.decisions.remove(&(producer, end));
-                    Decision::Commit
-                }
-            };
-            let keys = self.waiting_keys.drain(..keys);
-            match decision {
-                Decision::Commit => keys.for_each(|(key, offset)| self.keys.insert(key, offset)),
-                Decision::Abort => self.aborted.push(end),
-            }
+        while let Some((key, offset)) = self.waiting_keys.pop_front_if(|it| it.1 < self.end) {
+            self.keys.insert(key, offset);
         }
-        Ok(())
     }
+}
+
+/// `aborts` are sorted by producer and marker.
+fn is_aborted(batch: BatchView, producer: ProducerId, aborts: &[Aborted]) -> bool {
+    let next =
+        aborts.partition_point(|it| (it.producer, it.marker) < (producer, batch.base_offset()));
+    aborts.get(next).is_some_and(|it| it.producer == producer && it.first < batch.end_offset())
 }

@@ -8,9 +8,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_cleaner::{Check, CleanError, CleanExtent, Outcome, Policy, Round, Survey, Tombstones};
 use weir_types::{
-    Batch, BatchBuilder, BatchRules, BatchView, Compression, Decision, LeaderEpoch, MarkerTag,
-    Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionNumber, batches, sample,
-    stamp,
+    Aborted, Batch, BatchBuilder, BatchRules, BatchView, Compression, Decision, LeaderEpoch,
+    MarkerTag, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionNumber, batches,
+    sample, stamp,
 };
 
 /// All that a consumer learns of a record.
@@ -64,6 +64,7 @@ struct Partition {
     /// The model: the records outside transactions, and those of committed ones.
     committed: Vec<Seen>,
     open: BTreeMap<ProducerId, Vec<Seen>>,
+    aborts: Vec<Aborted>,
 }
 
 impl Partition {
@@ -79,6 +80,7 @@ impl Partition {
             tombstones: Tombstones::default(),
             committed: Vec::new(),
             open: BTreeMap::new(),
+            aborts: Vec::new(),
         }
     }
 
@@ -140,6 +142,12 @@ impl Partition {
 
     fn decide(&mut self, producer: ProducerId) {
         let decision = *[Decision::Abort, Decision::Commit].choose(&mut self.rng).unwrap();
+        let first = self.open.get(&producer).filter(|_| decision == Decision::Abort);
+        self.aborts.extend(first.map(|it| Aborted {
+            marker: self.end,
+            first: it[0].offset,
+            producer,
+        }));
         let tag = MarkerTag::new(TransactionNumber(0), decision);
         self.seal(&Batch::marker(ProducerEpoch { producer, epoch: 0 }, tag, self.now));
         let records = self.open.remove(&producer).filter(|_| decision == Decision::Commit);
@@ -195,7 +203,7 @@ impl Partition {
     ) -> Result<(Vec<CleanExtent>, Check), CleanError> {
         let mut survey = Survey::new(round);
         for extent in &self.sealed {
-            if survey.read(&extent.batches, extent.arrival)?.is_break() {
+            if survey.read(&extent.batches, extent.arrival, self.aborts.clone())?.is_break() {
                 break;
             }
         }
@@ -424,6 +432,6 @@ fn an_extent_with_more_keys_than_a_broker_has_memory_for_is_an_error() {
     let batch = (0..=1 << 22).fold(BatchBuilder::default(), add).build();
     let read =
         Survey::new(Round { limit: Offset(1 << 30), ..partition.round(Duration::ZERO, 1 << 20) })
-            .read(batch.bytes(), None);
+            .read(batch.bytes(), None, Vec::new());
     assert_eq!(read, Err(CleanError::TooManyRecords(Offset(0))));
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | which partitions go together, and to which broker | `job` |
 //! | whether a partition is due | `backlog`, with `stopwatches` |
-//! | one job, from its first read to its commit | `run`, with `reader`, `pages`, `holes` and `writer` |
+//! | one job, from its first read to its commit | `run`, with `reader`, `pages`, `stable` and `writer` |
 //! | what it needs and tells | `context` |
 //!
 //! Invariant: nothing here matters until the catalog has accepted it. So it may be dropped at any await,
@@ -21,11 +21,11 @@
 
 mod backlog;
 mod context;
-mod holes;
 mod job;
 mod pages;
 mod reader;
 mod run;
+mod stable;
 mod stopwatches;
 mod writer;
 

@@ -10,10 +10,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
-use weir_bucket::{locate, read_extent};
+use weir_bucket::{find_aborts, locate, read_aborts, read_extent};
 use weir_catalog::Catalog;
 use weir_index::{Extent, History, ReadFailure};
-use weir_types::{Offset, PartitionId};
+use weir_types::{Aborted, Offset, PartitionId};
 
 use super::context::{Context, Trouble};
 
@@ -28,8 +28,16 @@ pub(super) struct Reader<'a> {
     /// What no read has been begun for.
     unread: Range<Offset>,
     located: VecDeque<Extent>,
-    reads: FuturesOrdered<BoxFuture<'a, Result<(Extent, Bytes), ReadFailure>>>,
+    reads: FuturesOrdered<BoxFuture<'a, Result<Read, ReadFailure>>>,
     bytes_ahead: u64,
+    reads_aborts: bool,
+}
+
+pub(super) struct Read {
+    pub extent: Extent,
+    pub batches: Bytes,
+    /// Those that touch it, if the reader was asked for them.
+    pub aborts: Vec<Aborted>,
 }
 
 impl<'a> Reader<'a> {
@@ -40,12 +48,27 @@ impl<'a> Reader<'a> {
         partition: PartitionId,
         unread: Range<Offset>,
     ) -> Self {
-        let (located, reads, bytes_ahead) = Default::default();
-        Self { context, catalog, history, partition, unread, located, reads, bytes_ahead }
+        let (located, reads, bytes_ahead, reads_aborts) = Default::default();
+        Self {
+            context,
+            catalog,
+            history,
+            partition,
+            unread,
+            located,
+            reads,
+            bytes_ahead,
+            reads_aborts,
+        }
     }
 
-    pub async fn next(&mut self) -> Result<Option<(Extent, Bytes)>, Trouble> {
-        let Context { bucket, broker, config, .. } = self.context;
+    /// For extents that have not been compacted.
+    pub fn with_aborts(self) -> Self {
+        Self { reads_aborts: true, ..self }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Read>, Trouble> {
+        let Context { broker, config, .. } = self.context;
         while broker.is_sealing_behind() {
             sleep(config.interval / 10).await;
         }
@@ -57,14 +80,13 @@ impl<'a> Reader<'a> {
             && self.reads.len() < MOST_READS
             && self.bytes_ahead <= most_bytes
         {
-            let extent = self.locate_next().await?;
+            let (from, extent) = (self.unread.start, self.locate_next().await?);
             self.bytes_ahead += extent.bytes;
-            self.reads.push_back(
-                async move { Ok((extent, read_extent(*bucket, &extent).await?)) }.boxed(),
-            );
+            let aborts = self.reads_aborts.then_some(from..extent.end);
+            self.reads.push_back(read(self.context, self.history, extent, aborts).boxed());
         }
         let next = self.reads.next().await.transpose()?;
-        if let Some((extent, _)) = &next {
+        if let Some(Read { extent, .. }) = &next {
             self.bytes_ahead -= extent.bytes;
             self.context.stats().read_bytes += u64::from(extent.place.length);
         }
@@ -80,6 +102,23 @@ impl<'a> Reader<'a> {
         self.unread.start = extent.end;
         Ok(extent)
     }
+}
+
+async fn read(
+    context: &Context<'_>,
+    history: &History,
+    extent: Extent,
+    aborts_of: Option<Range<Offset>>,
+) -> Result<Read, ReadFailure> {
+    let (batches, mut aborts) = (read_extent(context.bucket, &extent).await?, Vec::new());
+    let has_transactions = weir_types::batches(&batches).any(|it| it.is_transactional());
+    if let Some(offsets) = aborts_of.filter(|_| has_transactions) {
+        for list in find_aborts(history, &context.pages, extent.partition, &offsets).await? {
+            let listed = read_aborts(context.bucket, &list).await?;
+            aborts.extend(listed.into_iter().filter(|it| it.touches(&offsets)));
+        }
+    }
+    Ok(Read { extent, batches, aborts })
 }
 
 /// Fails unless the extent is the one that has the first offset from `from` on.

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use weir_catalog::Catalog;
@@ -18,13 +17,13 @@ use weir_cleaner::{Check, Filter, Outcome, Round, Survey};
 use weir_index::{
     Attempt, BucketError, Extent, History, ObjectKey, Prefix, PrefixName, ReadFailure, Table,
 };
-use weir_types::{Offset, PartitionId, Timestamp};
+use weir_types::{Generation, Offset, PartitionId, Timestamp};
 
 use super::backlog::{Backlogs, policy_of};
 use super::context::{Context, Trouble};
-use super::holes::pass_any_hole;
 use super::job::Job;
-use super::reader::{Reader, check_follows};
+use super::reader::{Read, Reader, check_follows};
+use super::stable::stable_end;
 use super::writer::{MALFORMED, Writer};
 use crate::maintenance::find;
 
@@ -232,29 +231,33 @@ impl<'a> Run<'a> {
     }
 
     /// Also returns the first of the extents that it has read.
-    async fn survey(
-        &self,
-        old: &Prefix,
-        round: Round,
-    ) -> Result<(Filter, Vec<(Extent, Bytes)>), Trouble> {
+    async fn survey(&self, old: &Prefix, round: Round) -> Result<(Filter, Vec<Read>), Trouble> {
         let (partition, old_bytes, began) = (old.partition, old.bytes(), Instant::now());
-        let mut reader = self.reader(partition, round.dirty_from.max(round.start)..round.limit);
+        let dirty = round.dirty_from.max(round.start)..round.limit;
+        let mut reader = self.reader(partition, dirty).with_aborts();
         let (mut survey, mut kept, mut bytes) = (Survey::new(round), Vec::new(), 0);
-        while let Some((extent, batches)) = reader.next().await? {
-            let is_done = survey.read(&batches, extent.arrival)?.is_break();
-            bytes += batches.len() + size_of::<Extent>();
+        let stable_end = || stable_end(self.context.bucket, self.catalog, partition);
+        while let Some(mut read) = reader.next().await? {
+            let (Extent { end, arrival, .. }, aborts) =
+                (read.extent, std::mem::take(&mut read.aborts));
+            let is_done = survey.read(&read.batches, arrival, aborts)?.is_break();
+            bytes += read.batches.len() + size_of::<Read>();
             if bytes <= self.memory_bytes / SHARE_FOR_EXTENTS {
-                kept.push((extent, batches));
+                kept.push(read);
             }
             if began.elapsed() > USUAL_SURVEY && bytes as u64 > old_bytes {
                 survey.close();
             }
-            let bucket = self.context.bucket;
-            if is_done
-                || !pass_any_hole(bucket, self.catalog, partition, extent.end, &mut survey).await?
-            {
+            if is_done {
                 break;
             }
+            if survey.is_waiting() && self.catalog.past_holes(partition, end) > end {
+                survey.pass(stable_end().await?);
+            }
+        }
+        // A checkpoint can be large, and only a restore leaves a marker out where there is no hole.
+        if survey.is_stuck() && self.catalog.generation() > Generation(0) {
+            survey.pass(stable_end().await?);
         }
         Ok((survey.finish(), kept))
     }
@@ -264,7 +267,7 @@ impl<'a> Run<'a> {
         old: &Prefix,
         start: Offset,
         mut filter: Filter,
-        surveyed: Vec<(Extent, Bytes)>,
+        surveyed: Vec<Read>,
         shared: &mut Option<Writer<'a>>,
     ) -> Result<(Table, Check), Trouble> {
         let (context, partition) = (self.context, old.partition);
@@ -275,12 +278,12 @@ impl<'a> Run<'a> {
             revision: old.revision,
             attempt: Attempt(u64::from_le_bytes(context.draw())),
         };
-        let rest = surveyed.last().map_or(old.end.max(start), |(last, _)| last.end)..filter.end();
+        let rest = surveyed.last().map_or(old.end.max(start), |last| last.extent.end)..filter.end();
         let (mut compacted, mut rest) =
             (self.reader(partition, start..old.end), self.reader(partition, rest));
         let mut reached = start;
         let (mut surveyed, mut own) = (surveyed.into_iter(), Writer::new(context, name));
-        while let Some((extent, batches)) =
+        while let Some(Read { extent, batches, .. }) =
             match compacted.next().await?.or_else(|| surveyed.next()) {
                 None => rest.next().await?,
                 next => next,
@@ -342,7 +345,7 @@ impl<'a> Run<'a> {
         let offsets = self.catalog.start(prefix.partition).unwrap_or_default()..prefix.end;
         let mut reader =
             Reader::new(self.context, (self.catalog, history), prefix.partition, offsets);
-        while let Some((_, batches)) = reader.next().await? {
+        while let Some(Read { batches, .. }) = reader.next().await? {
             check.read(&batches)?;
         }
         Ok((prefix, check.finish()?))

@@ -41,7 +41,7 @@ fn compact(batches: &[u8]) -> Result<Vec<u8>, CleanError> {
         memory_bytes: 1 << 10,
         secret: [0; _],
     });
-    let _ = survey.read(batches, None)?;
+    let _ = survey.read(batches, None, Vec::new())?;
     let mut filter = survey.finish();
     let full: Vec<_> = filter.clean(batches, None)?.collect::<Result<_, _>>()?;
     let (last, mut check) = filter.finish()?;
