@@ -47,6 +47,7 @@ struct Group {
     past_retention_at: Option<Instant>,
     /// The last on its route that any catalog has given it.
     shard: Option<ShardId>,
+    has_lost_some: bool,
 }
 
 #[derive(Default)]
@@ -124,6 +125,11 @@ impl Offsets {
         }
     }
 
+    /// Whether a disaster has cut its shard's log off.
+    pub fn has_lost_some(&self, group: &str) -> bool {
+        self.groups.get(group).is_some_and(|it| it.has_lost_some)
+    }
+
     pub fn allow_for_a_jump(&mut self) {
         self.clock_jumped_at = Some(Instant::now());
     }
@@ -162,7 +168,7 @@ impl Offsets {
         self.awaiting_seal.clear();
         for (_, group) in self.groups.iter_mut().filter(|(group, _)| is_lost(group)) {
             // Its last commits may be lost, and then it has been idle for longer.
-            group.used_at = None;
+            (group.used_at, group.has_lost_some) = (None, true);
             for committed in group.partitions.values_mut() {
                 (committed.floor, committed.was_acknowledged) = (committed.sealed, false);
             }

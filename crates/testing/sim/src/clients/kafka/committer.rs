@@ -14,6 +14,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::{Client, Connection};
 use crate::clients::admin::is_kept;
+use crate::clients::consumer::check_start;
 use crate::clients::next_turn;
 use crate::plan::OUTSIDERS;
 use crate::world::World;
@@ -73,7 +74,14 @@ async fn fetch_offsets(client: &Client, coordinator: &mut Connection) -> Option<
         for it in topic.partitions {
             (it.error_code == 0).then_some(())?;
             let id = PartitionId::new(catalog.topic(&topic.name)?.id, it.partition_index as u32);
-            found.insert(id, (Offset(it.committed_offset as u64), Some(it.committed_leader_epoch)));
+            let (offset, serial) = (Offset(it.committed_offset as u64), it.committed_leader_epoch);
+            // An offset that a disaster has left below the log start is read as that start.
+            let is_start =
+                serial == -1 && client.world.oracle.borrow().offsets.has_lost_some(GROUP);
+            if is_start {
+                check_start(&client.world, &catalog, id, offset);
+            }
+            found.insert(id, (offset, (!is_start).then_some(serial)));
         }
     }
     client.world.oracle.borrow_mut().offsets.fetched(GROUP, &floors, &found);
