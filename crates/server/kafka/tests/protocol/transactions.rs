@@ -201,8 +201,9 @@ async fn a_transactions_offset_that_goes_backward_is_refused_with_a_code_that_on
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn offsets_that_may_be_late_are_refused_at_once_with_a_code_that_their_client_retries() {
     let fake = Fake::by_hand();
-    let mut client = client(&fake);
     for version in 0..=5 {
+        // KafkaJS is hung up on after the answer.
+        let mut client = client(&fake);
         client.send(&commit(), version).await;
         let refusal = GroupRefusal::Transaction(TransactionRefusal::Unavailable);
         fake.answer(Reply::Group(Ok(GroupReply::Refused(refusal)))).await;
