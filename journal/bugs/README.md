@@ -5,6 +5,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 The key decisions that came from bugs are [dating by the clock](date-by-the-clock-and-expire-late.md), [a restore that guesses nothing](a-restore-guesses-nothing.md), [erasure by revisions](erasure-by-revisions.md) and [a quota that only delays](a-quota-that-only-delays.md).
 [The journal's index](../README.md) has the others.
 
+- [The offsets of two aborted attempts joined the next transaction](the-offsets-of-two-aborted-attempts.md).
 - [An offset that Weir had chosen was out of range](an-offset-that-weir-chose-was-out-of-range.md).
 - [Kafka Streams trusted a store that had outlived its changelog](a-state-store-that-outlived-its-changelog.md).
 - [librdkafka's batch consume never returned](a-batch-consume-that-never-returned.md).

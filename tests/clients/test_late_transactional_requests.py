@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import socket
 import subprocess
 
 import pytest
@@ -18,6 +19,22 @@ from topic import Topic
 
 pytestmark = pytest.mark.weir_only
 NOT_LEADER, OUT_OF_ORDER, STALE_EPOCH = 6, 45, 47
+ABORTS_AND_COMMITS = """
+const { Kafka, logLevel } = require("kafkajs");
+const [broker, topic] = process.argv.slice(1);
+const kafka = new Kafka({ brokers: [broker], logLevel: logLevel.NOTHING, retry: { retries: 10 } });
+(async () => {
+  const producer = kafka.producer({ transactionalId: topic, maxInFlightRequests: 1 });
+  await producer.connect();
+  for (let offset = 1; offset <= 6; offset++) {
+    const transaction = await producer.transaction();
+    await transaction.send({ topic, messages: [{ partition: 0, value: "copy" }] });
+    await transaction.sendOffsets({ consumerGroupId: "copiers", topics: [{ topic, partitions: [{ partition: 0, offset }] }] });
+    await (offset % 2 ? transaction.abort() : transaction.commit());
+  }
+  await producer.disconnect();
+})();
+"""
 
 
 def write_on(link, producer, value, sequence=0):
@@ -216,6 +233,38 @@ def test_late_offsets_of_kafkajs_are_not_committed_with_its_next_transaction(sta
             topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 0}]}]
             stalled.ask("TxnOffsetCommit", 1, GroupId=topic.name, Topics=topics, **producer.own())
         assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))
+
+
+@pytest.mark.parametrize(("greeting", "version", "copies"), [(2, 1, "apart"), (2, 1, "together"), (0, 3, "together")])
+def test_the_offsets_of_two_aborted_attempts_are_not_committed_with_the_next_transaction(start_cluster, greeting, version, copies):
+    """The first two are like KafkaJS, which keeps its connection after a timeout."""
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap) as topic:
+        producer = started(topic.create())
+
+        def add_group():
+            return producer.ask(producer.coordinator, "AddOffsetsToTxn", 1, GroupId=topic.name, **producer.own())
+
+        assert (add_group(), producer.commit_offset(0)) == (0, 0)
+        with wire.Link(producer.coordinator(0)) as stalled, contextlib.suppress(ConnectionError):
+            stalled.ask("ApiVersions", greeting)
+            assert [producer.end(commit=False), add_group(), producer.end(commit=False), add_group()] == [0] * 4
+            topics = [{"Name": topic.name, "Partitions": [{"CommittedOffset": 0}]}]
+            for count in [1, 1] if copies == "apart" else [2]:
+                # So that they leave in one packet.
+                stalled.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+                for _ in range(count):
+                    stalled.send("TxnOffsetCommit", version, GroupId=topic.name, Topics=topics, **producer.own())
+                stalled.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+                for _ in range(count):
+                    stalled.receive()
+        assert (producer.end(commit=True), producer.offset(stable=True)) == (0, (0, -1))
+
+
+def test_kafkajs_commits_offsets_in_the_transaction_after_an_abort(start_cluster):
+    with Topic(start_cluster(brokers=1, shards=1, settings=SETTINGS).bootstrap).create() as topic:
+        environment = os.environ | {"NODE_PATH": str(MODULES)}
+        subprocess.run(["node", "-e", ABORTS_AND_COMMITS, topic.bootstrap, topic.name], env=environment, check=True, timeout=240)
+        assert wait_until(lambda: wire.committed(topic.bootstrap, "copiers", topic.name, 0) == 6, "the last offset")
 
 
 @pytest.mark.parametrize("change", ["election", "move"])

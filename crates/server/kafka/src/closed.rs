@@ -25,6 +25,10 @@ pub enum Closed {
     CoordinatorMoved,
     #[error("a transaction's offsets are overdue, and closing makes librdkafka look for its group")]
     OffsetsOverdue,
+    #[error(
+        "its offsets may be an aborted transaction's, and closing makes KafkaJS show if they are"
+    )]
+    OffsetsMayBeLate,
     #[error("a search by time needs longer, and closing makes librdkafka ask again")]
     SearchUnfinished,
     #[error("its transactional producer has gone on to a newer connection")]
@@ -121,6 +125,7 @@ impl Closed {
             Self::UnacknowledgedProduceFailed
             | Self::CoordinatorMoved
             | Self::OffsetsOverdue
+            | Self::OffsetsMayBeLate
             | Self::SearchUnfinished
             | Self::Replaced
             | Self::EndingMayBeLate

@@ -173,7 +173,7 @@ pub fn transaction(refusal: TransactionRefusal, api: Api, version: i16) -> Code 
 }
 
 /// The offsets may be late, so only their client can ask again. It hears [`transactional_commit`] of this.
-const SEND_OFFSETS_AGAIN: Code = Code::ConcurrentTransactions;
+pub const SEND_OFFSETS_AGAIN: Code = Code::ConcurrentTransactions;
 
 /// Of TxnOffsetCommit, given the code that a plain commit would get. A code that a producer does not
 /// expect ends it for good, where these refusals should only end its transaction.

@@ -75,6 +75,8 @@ pub struct ProducerState {
     pub acknowledged: Acknowledged,
     pub behind_refusals: BehindRefusals,
     pub last_heard: LastHeard,
+    /// Its offsets may be late, and only a new connection can show that they are not: see `last_heard`.
+    pub must_reconnect: Cell<bool>,
     /// The term in which this broker last served it as a transaction's coordinator.
     pub coordinated_in: Cell<Option<(ShardId, Term)>>,
 }
@@ -193,6 +195,7 @@ impl Client {
 
     pub fn take_copy_back(&self, copy: Box<Self>) {
         self.table_bytes_elsewhere.set(copy.unshared_table_bytes());
+        self.producer.must_reconnect.update(|it| it || copy.producer.must_reconnect.get());
         self.admin.awaited.set(copy.admin.awaited.take());
         self.elsewhere.set(Some(copy));
     }

@@ -292,6 +292,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             match self.machine.ending() {
                 Some(Ending::Close) => {
                     let why = self.client.pass.as_ref().and_then(|pass| pass.ending());
+                    let is_in_doubt = self.client.producer.must_reconnect.get();
+                    let why = why.or(is_in_doubt.then_some(Closed::OffsetsMayBeLate));
                     return Poll::Ready(Err(why.unwrap_or(
                         match self.stranded.has_asked_in_vain() {
                             true => Closed::CutOff,
@@ -546,6 +548,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 if self.stranded.has_asked_in_vain() {
                     self.machine.close_when_answered();
                 }
+            }
+            if api == Api::TxnOffsetCommit && self.client.producer.must_reconnect.get() {
+                self.machine.close_when_answered();
             }
             self.liveness.note_answered();
             self.machine.answered(self.response_queue.bytes());

@@ -166,6 +166,11 @@ impl ClientProfile {
         self.0 == Library::KafkaPython
     }
 
+    /// KafkaJS does, so the offsets of several aborted attempts can wait on it. It stops at version 1 of TxnOffsetCommit.
+    pub fn keeps_a_connection_after_a_timeout(self, commit_version: i16) -> bool {
+        self.0 == Library::Unnamed && commit_version == 1
+    }
+
     /// With a transaction's offsets: see `unsent_offsets`.
     pub fn waits_for_a_coordinator_that_is_gone(self) -> bool {
         self.0 == Library::Librdkafka

@@ -1,5 +1,7 @@
 //! TxnOffsetCommit: a group's offsets, which count only once their transaction has committed.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kafka_protocol::messages::offset_commit_request::{
@@ -17,6 +19,7 @@ use super::newest_connections::{Purpose, admit};
 use super::transactor;
 use crate::admin::LOOK_AGAIN_AFTER;
 use crate::call::Call;
+use crate::client::ProducerState;
 use crate::groups::commits::commit_topics;
 use crate::groups::membership::caller;
 use crate::response::Response;
@@ -59,12 +62,14 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
     let caller = (generation >= 0 || !request.member_id.is_empty())
         .then(|| caller(&request.member_id, &request.group_instance_id, generation));
     let (group, user) = (request.group_id.to_string(), call.client.login().to_owned());
-    let offsets = request.topics.iter().flat_map(|it| &it.partitions);
+    let offsets = request.topics.iter().flat_map(|topic| {
+        let name = topic.name.as_str();
+        topic.partitions.iter().map(move |it| (name, it.partition_index, it.committed_offset))
+    });
     // Clients list them in any order.
-    let sum = offsets.fold(0, |sum, it| it.committed_offset.wrapping_add(sum));
-    let (write, last_heard) =
-        ((request.producer_id.0, request.group_id.as_str(), sum), &call.client.producer.last_heard);
-    last_heard.note_arrived(write);
+    let write = (request.producer_id.0, request.group_id.as_str(), BTreeSet::from_iter(offsets));
+    let ProducerState { last_heard, must_reconnect, .. } = &call.client.producer;
+    last_heard.note_request(&write, call.frame.number);
     let head = Commit {
         group,
         user,
@@ -82,8 +87,10 @@ async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRe
         pause = LONGEST_PAUSE.min(2 * pause);
         codes = commit_topics(call, &head, &topics).await;
     }
-    if codes.iter().any(|&it| it != 0) {
-        last_heard.note_refused(write);
+    if call.client.profile.get().keeps_a_connection_after_a_timeout(call.version()) {
+        must_reconnect.update(|it| it || codes.contains(&codes::SEND_OFFSETS_AGAIN.code()));
+    } else if codes.iter().any(|&it| it != 0) {
+        last_heard.note_refused_request(&write, call.client.admin.requests.load(Relaxed));
     }
     codes
 }
