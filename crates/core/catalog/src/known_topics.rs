@@ -14,6 +14,10 @@ impl KnownTopics for Catalog {
         Some(&self.topic_by_id(topic)?.name)
     }
 
+    fn last_name_of(&self, topic: TopicId) -> Option<&str> {
+        Some(&self.stored_topic(topic)?.name)
+    }
+
     fn partition_count(&self, topic: TopicId) -> Option<u32> {
         Some(self.topic_by_id(topic)?.shards.len() as u32)
     }

@@ -23,6 +23,8 @@ pub struct DeletedOffsets {
     pub(crate) owner: Arc<str>,
     /// `Some` if they went because this topic was deleted. They come back, or are purged, with it.
     pub(crate) topic: Option<TopicId>,
+    /// The group had members when that topic's went. Since cluster version 8.
+    pub(crate) had_members: bool,
     /// The log has no clock, so its leader adds this a moment later. A topic's need none.
     pub at: Option<Timestamp>,
     /// Rights that were granted after this do not reach them. It is 0 if unknown.

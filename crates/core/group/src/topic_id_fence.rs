@@ -20,6 +20,11 @@ pub trait KnownTopics {
         None
     }
 
+    /// Also of a topic that is deleted.
+    fn last_name_of(&self, topic: TopicId) -> Option<&str> {
+        self.name_of(topic)
+    }
+
     /// `None` if there is no such topic.
     fn partition_count(&self, topic: TopicId) -> Option<u32>;
 

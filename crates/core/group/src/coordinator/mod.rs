@@ -310,6 +310,7 @@ impl Coordinator {
     ) -> Result<Option<GroupReply>, GroupRefusal> {
         Ok(match request {
             GroupRequest::Join(join) => {
+                self.start_heirs(now, groups, topics, &join)?;
                 self.join(now, groups, topics, ticket, &join)?;
                 None
             }

@@ -3,7 +3,9 @@
 //! A deletion makes members forget their positions: they are relieved of the partitions, are put out, or
 //! restart by themselves. Once the topic is back, they might start at the end wherever their group has no
 //! offset. So each such partition gets its start, before the request that could take it from its member.
-//! So does a new topic that has taken a name which a member holds, or subscribes to.
+//! So does a new topic that has taken a name which a member holds, or subscribes to. And so does one whose name
+//! a member subscribes to only later, if the group was running when it lost the earlier topic: some clients drop
+//! a deleted topic from their subscription, or stop being members until it is back.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,8 +17,8 @@ use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::partitions_of;
 use crate::{
-    Committed, GroupChange, GroupEffect, GroupRefusal, GroupRequest, Groups, KnownTopics,
-    LowerCommits, MemberEpoch, PartitionSet, limits,
+    Committed, GroupChange, GroupEffect, GroupRefusal, GroupRequest, Groups, Join, KnownTopics,
+    LowerCommits, MemberEpoch, PartitionSet, limits, subscription,
 };
 
 impl Coordinator {
@@ -54,6 +56,29 @@ impl Coordinator {
         Ok((bytes > 0).then_some((owner, bytes)))
     }
 
+    /// Gives the group the starts of the topics that this join subscribes to, if their namesakes were deleted under it.
+    pub(super) fn start_heirs(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        join: &Join,
+    ) -> Result<(), GroupRefusal> {
+        let lost = groups.topics_deleted_under(&join.group);
+        let names = BTreeSet::from_iter(lost.filter_map(|it| topics.last_name_of(it)));
+        let Some(protocol) = join.protocols.first().filter(|_| !names.is_empty()) else {
+            return Ok(());
+        };
+        let subscribed = subscription::topics(&protocol.metadata).into_iter().flatten();
+        let subscribed = subscribed.filter_map(|it| names.get(str::from_utf8(it).ok()?));
+        let heirs = subscribed.filter_map(|it| topics.named(it)).filter(|&it| {
+            topics.continues_from(it).is_some() && !groups.has_given_up(&join.group, it)
+        });
+        let all = partitions_of(heirs.collect(), topics).take(limits::MOST_INTERRUPTED);
+        let lacking = Vec::from_iter(all.filter(|it| groups.position(&join.group, *it).is_none()));
+        self.store_starts_in_turn(now, topics, (&join.group, &join.user), &lacking)
+    }
+
     /// A member's commit in these partitions has shown that their topics were created again under it.
     /// Its group begins at the start of their other partitions too.
     pub(super) fn start_the_rest(
@@ -64,18 +89,25 @@ impl Coordinator {
         (group, user): (&str, &str),
         fenced: &BTreeSet<PartitionId>,
     ) -> Result<(), GroupRefusal> {
-        let count = |topic| topics.partition_count(topic).unwrap_or(0);
-        let recreated = BTreeSet::from_iter(fenced.iter().map(|it| it.topic));
-        let partitions: usize = recreated.iter().map(|&it| count(it) as usize).sum();
-        let bytes = partitions.saturating_sub(fenced.len()) * Committed::log_start().weight();
+        let all = partitions_of(fenced.iter().map(|it| it.topic).collect(), topics);
+        let rest = all.filter(|it| !fenced.contains(it) && groups.position(group, *it).is_none());
+        self.store_starts_in_turn(now, topics, (group, user), &Vec::from_iter(rest))
+    }
+
+    fn store_starts_in_turn(
+        &mut self,
+        now: Moment,
+        topics: &dyn KnownTopics,
+        (group, user): (&str, &str),
+        lacking: &[PartitionId],
+    ) -> Result<(), GroupRefusal> {
+        let bytes = lacking.len() * Committed::log_start().weight();
         if bytes > limits::UNPACED_BYTES
             && !self.outbox.metadata_pace.take(now, &user.into(), bytes)
         {
             return Err(GroupRefusal::Busy);
         }
-        let all = partitions_of(recreated, topics);
-        let rest = all.filter(|it| !fenced.contains(it) && groups.position(group, *it).is_none());
-        self.store_starts(topics, (group, user), &Vec::from_iter(rest));
+        self.store_starts(topics, (group, user), lacking);
         Ok(())
     }
 

@@ -13,12 +13,13 @@ impl Format for DeletedOffsets {
     type Proto = proto::DeletedOffsets;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { id, group, owner, topic, at, catalog_version, offsets } = self;
+        let Self { id, group, owner, topic, had_members, at, catalog_version, offsets } = self;
         proto::DeletedOffsets {
             id: id.to_proto(),
             group: group.to_string(),
             owner: owner.to_string(),
             topic: topic.to_proto(),
+            had_members: *had_members,
             at_ms: at.to_proto(),
             catalog_version: catalog_version.to_proto(),
             offsets: Some(offsets::to_proto(
@@ -36,6 +37,7 @@ impl Format for DeletedOffsets {
             group: proto.group.into(),
             owner: proto.owner.into(),
             topic: live(proto.topic)?,
+            had_members: proto.had_members,
             at: live(proto.at_ms)?,
             catalog_version: live(proto.catalog_version)?,
             offsets: offsets.into(),

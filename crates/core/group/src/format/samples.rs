@@ -363,6 +363,16 @@ fn rewinds_and_ignored_commits_are_read_as_they_were_written() {
 }
 
 #[test]
+fn offsets_that_went_from_under_members_keep_their_encoding() {
+    let mut groups = groups();
+    groups.note_members_of_deleted_topics();
+    groups.set_topics_aside(|_| true);
+    assert!(groups.topics_deleted_under("billing").next().is_some());
+    check_sample("group/deleted-under-members", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
 fn the_room_for_deleted_topics_keeps_its_encoding() {
     let groups = Groups { reserves_for_deleted_topics: true, ..Groups::default() };
     check_sample("group/reserving-for-deleted-topics", &groups);

@@ -44,6 +44,8 @@ pub struct Groups {
     pub(crate) keeps_deleted_topics: bool,
     /// Since cluster version 7, the offsets that are set aside keep their room.
     pub(crate) reserves_for_deleted_topics: bool,
+    /// Since cluster version 8, they say whether their group had members.
+    pub(crate) notes_members_of_deleted_topics: bool,
     /// The most room that they have had. Their limit falls when a broker takes on more replicas,
     /// and a member that is refused for that ends with a fatal error.
     pub(crate) kept_room: usize,

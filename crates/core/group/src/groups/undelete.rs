@@ -65,6 +65,25 @@ impl Groups {
         self.reserves_for_deleted_topics = true;
     }
 
+    /// For good, once the log is at cluster version 8.
+    pub fn note_members_of_deleted_topics(&mut self) {
+        self.notes_members_of_deleted_topics = true;
+    }
+
+    /// The deleted topics in which the group had offsets, while it also had members.
+    pub(crate) fn topics_deleted_under(&self, name: &str) -> impl Iterator<Item = TopicId> {
+        let aside = self.deleted.set_aside(name, TopicId(0));
+        aside.filter(|it| it.had_members).filter_map(|it| it.topic)
+    }
+
+    /// Whether a client has deleted some of the group's offsets in the topic, as far as that can be undone.
+    pub(crate) fn has_given_up(&self, name: &str, topic: TopicId) -> bool {
+        self.deleted.of_group(name, None..=None).any(|it| {
+            let first = it.offsets.partition_point(|(id, _)| id.topic < topic);
+            it.offsets.get(first).is_some_and(|(id, _)| id.topic == topic)
+        })
+    }
+
     /// What the user's offsets in deleted topics take of its room, and what the other users' take of theirs.
     pub(crate) fn reserved_for_deleted_topics(&self, user: &str) -> (usize, usize) {
         let aside = Some(&self.deleted.aside_weights).filter(|_| self.reserves_for_deleted_topics);
@@ -127,7 +146,10 @@ impl Groups {
         catalog_version: CatalogVersion,
         delete: impl FnOnce(&mut Self) -> Result<GroupOutcome, GroupRefusal>,
     ) -> Result<GroupOutcome, GroupRefusal> {
-        let Group { owner, offsets, .. } = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let group @ Group { owner, offsets, .. } =
+            self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let had_members =
+            self.notes_members_of_deleted_topics && topic.is_some() && group.member_count() > 0;
         let mut taken: Vec<_> = match partitions {
             Some(some) => {
                 some.iter().filter_map(|id| Some((*id, offsets.get(id)?.clone()))).collect()
@@ -144,6 +166,7 @@ impl Groups {
                 group,
                 owner,
                 topic,
+                had_members,
                 at: None,
                 catalog_version,
                 offsets: taken.into(),

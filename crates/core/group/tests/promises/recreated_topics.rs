@@ -569,3 +569,48 @@ fn a_member_that_subscribes_after_a_recreation_is_given_no_start() {
     converge(&mut stage, [&mut member]);
     assert_eq!((member.owned.contains(recreated), stage.committed(recreated)), (true, None));
 }
+
+/// The group has committed in `SCANS`, which is then deleted. Returns its member, unless that had left.
+fn lose_scans(was_running: bool) -> (Stage, Option<Caller>) {
+    let mut stage = continuing_at(900);
+    stage.groups.note_members_of_deleted_topics();
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    stage.ask(commit(Some(&member), &[(SCANS, 70)]));
+    if !was_running {
+        stage.ask(leave(&member));
+    }
+    stage.topics.kept = Some(SCANS.topic);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.groups.set_topics_aside(|_| true);
+    (stage, was_running.then_some(member))
+}
+
+#[test]
+fn a_group_whose_member_lapsed_while_its_topic_was_absent_begins_at_the_start_of_the_next() {
+    for (was_running, start) in [(true, Some(900)), (false, None)] {
+        let (mut stage, _) = lose_scans(was_running);
+        stage.wait(2 * SESSION);
+        stage.fail_over();
+        let recreated = stage.topics.create("scans");
+        take(&mut stage, newcomer(), &["scans"]);
+        assert_eq!(stage.committed(recreated), start);
+    }
+}
+
+#[test]
+fn so_does_one_that_dropped_the_name_from_its_subscription_until_its_offsets_there_are_deleted() {
+    let (mut stage, member) = lose_scans(true);
+    let elsewhere = |it: &Caller| Join { protocols: offering(&["range"], "routes"), ..again(it) };
+    let member = take(&mut stage, elsewhere(&member.unwrap()), &["routes"]);
+    let recreated = stage.topics.create("scans");
+    let member = take(&mut stage, elsewhere(&member), &["routes"]);
+    assert_eq!(stage.committed(recreated), None, "it does not read that topic yet");
+    let member = take(&mut stage, again(&member), &["scans"]);
+    assert_eq!(stage.committed(recreated), Some(900));
+
+    stage.ask(leave(&member));
+    let partitions = vec![("scans".into(), recreated)];
+    stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions, once: None });
+    take(&mut stage, newcomer(), &["scans"]);
+    assert_eq!(stage.committed(recreated), None);
+}

@@ -59,6 +59,9 @@ impl Ledger {
         if self.is_at_version_7 {
             self.groups.reserve_room_for_deleted_topics();
         }
+        if self.is_at_version_8 {
+            self.groups.note_members_of_deleted_topics();
+        }
         match assignment.amends {
             None => self.unarchived = unarchived,
             Some(amendment) => {
