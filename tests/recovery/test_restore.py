@@ -716,3 +716,51 @@ def test_what_is_read_from_the_old_cluster_makes_a_transaction_whole_that_a_rest
     lacking = [line for line in old_from[noted["stable"]].splitlines() if line not in kept]
     weir("produce", topic.name, "--from-json", at, input="\n".join(lacking))
     assert weir("consume", topic.name, at).split() == ["plain", "debit", "credit"]
+
+
+def test_the_rescue_leaves_each_key_of_a_compacted_topic_with_its_latest_value(start_cluster, tmp_path):
+    """It runs the commands of docs/disasters.md. The old cluster is read before it is restored from."""
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    at = f"--dir={cluster.dir}"
+    runbook = (ROOT / "docs/disasters.md").read_text().split("## A cluster that was restored from")[1]
+
+    def run_the_command_after(words, partition, first=None):
+        command = re.search(re.escape(words) + "[^`]*`([^`]+)`", runbook)[1]
+        names = {"weir": f"{WEIR}", "TOPIC": f"parcels {at}", "N": str(partition), "FROM": first}
+        (tmp_path / str(partition)).mkdir(exist_ok=True)
+        subprocess.run(re.sub(r"\w+", lambda it: names.get(it[0], it[0]), command), shell=True, check=True, cwd=tmp_path / str(partition))
+
+    def table():
+        return {it["key"]: it["value"] for it in map(json.loads, weir("consume", "parcels", "--json", at).splitlines())}
+
+    def described():
+        return json.loads(weir("topic", "describe", "parcels", "--json", at))["partitions"]
+
+    weir("topic", "create", "parcels", "--partitions=1", "--set=cleanup.policy=compact", at)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "transactional.id": "hub", "transaction.timeout.ms": 900_000})
+    producer.init_transactions(120)
+    producer.begin_transaction()
+    for key in "QM1", "QM2":
+        producer.produce("parcels", key=key, value="sorted")
+    assert producer.flush(120) == 0
+    weir("produce", "parcels", "--key-separator=:", at, input="QM2:loaded\nQM3:loaded\nQM3:delivered")
+    wait_until(lambda: cluster.verify()["records"] == 5, "the seal")
+    cluster.bucket.set_faults(odd_answer_rate=1, odd_answer="bare_not_found", odd_answers_to="PUT ")
+    producer.commit_transaction(120)
+    weir("topic", "alter", "parcels", "--partitions=2", at)
+    weir("produce", "parcels", "--partition=1", "--key-separator=:", at, input="QM4:sorted")
+    wait_until(lambda: described()[0]["stable"] == 6, "the marker")
+    before = table()
+    for partition, first in enumerate(["0", "start"]):
+        run_the_command_after("Then read each partition", partition, first)
+    kill_at_once(*cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+
+    (noted,) = described()
+    assert noted["stable"] == 0
+    weir("resume", at)
+    weir("topic", "alter", "parcels", "--partitions=2", at)
+    wait_until(lambda: described()[0]["stable"] >= noted["end"], "the transaction to end")
+    for partition in 0, 1:
+        run_the_command_after("If the topic is compacted", partition)
+    assert table() == before == {"QM1": "sorted", "QM2": "loaded", "QM3": "delivered", "QM4": "sorted"}
