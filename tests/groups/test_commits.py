@@ -371,7 +371,7 @@ def test_a_group_that_a_restore_takes_back_behind_a_trim_skips_nothing(start_clu
     assert read_as_the_group(cluster, 1) == ["unread"]
 
 
-def repeat_a_commit_whose_answer_is_late(cluster):
+def repeat_a_commit_whose_answer_is_late(cluster, coordinator_dies):
     request = groups.commit("billing", "scans", [(0, 3, "")])
 
     def is_in_force():
@@ -386,10 +386,14 @@ def repeat_a_commit_whose_answer_is_late(cluster):
 
     with contextlib.ExitStack() as links:
         wait_until(is_in_force, "the first commit")
+        if coordinator_dies:
+            former = cluster.leader()
+            former.kill()
+            former.restart()
         wait_until(is_confirmed, "its repeat")
 
 
-@pytest.mark.parametrize("by", ["a rewind", "a lower commit", "a repeated commit"])
+@pytest.mark.parametrize("by", ["a rewind", "a lower commit", "a repeated commit", "a repeat at the next coordinator"])
 def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by):
     def run(line, **options):
         return weir(*line.split(), f"--dir={cluster.dir}", **options)
@@ -401,9 +405,9 @@ def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by)
     run("group alter billing --allow-rewind")
     if by == "a rewind":
         run("group rewind billing --to 3")
-    elif by == "a repeated commit":
+    elif "repeat" in by:
         cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
-        repeat_a_commit_whose_answer_is_late(cluster)
+        repeat_a_commit_whose_answer_is_late(cluster, coordinator_dies="coordinator" in by)
     else:
         with contextlib.closing(Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "billing"})) as outsider:
             outsider.commit(offsets=[TopicPartition("scans", 0, 3)], asynchronous=False)
@@ -411,3 +415,21 @@ def test_a_restore_keeps_a_rewind_that_has_just_been_answered(start_cluster, by)
     restores.lose_every_disk_and_restore(cluster)
     group = json.loads(run("group describe billing --json"))
     assert group["allows_rewind"] and [it["committed"] for it in group["partitions"]] == [3]
+
+
+def test_no_rewind_succeeds_while_the_bucket_is_down_however_often_it_is_repeated(start_cluster):
+    def run(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    cluster = start_cluster(brokers=1, shards=1, settings=restores.QUICK)
+    run("topic create scans --partitions 1")
+    run("produce scans", input="scan\n" * 10)
+    run("group advance billing --topic scans --to 8")
+    cluster.bucket.set_faults(down=True)
+    wait_until(lambda: not cluster.status()["brokers"][0]["reaches_bucket"], "the outage to be known")
+    for _ in range(2):
+        assert "a restore may still undo it" in run("group rewind billing --to 3", succeeds=False)
+    assert wire.commit(cluster.bootstrap, "billing", "scans", 0, 4) == 0, "a consumer cannot go on from there"
+    cluster.bucket.set_faults()
+    wait_until(lambda: cluster.status()["brokers"][0]["reaches_bucket"], "the bucket")
+    run("group rewind billing --to 4")

@@ -37,6 +37,7 @@ mod frames;
 mod gaps;
 mod kept_checkpoints;
 mod ledger;
+mod lowered_groups;
 mod packing;
 mod producers;
 mod proposal_queue;

@@ -25,6 +25,7 @@ use crate::first_offsets::FirstOffsets;
 use crate::kept_checkpoints::KeptCheckpoints;
 use crate::ledger::partition::{Span, Spans};
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
+use crate::lowered_groups::LoweredGroups;
 use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
     AppendOutcome, Bounds, Census, Clock, Departure, Disaster, LedgerCopy, MoveStage,
@@ -43,6 +44,7 @@ pub struct Shard {
     pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
     pub(crate) last_transactional_write: LogIndex,
     first_offsets: FirstOffsets,
+    lowered_groups: LoweredGroups,
     repartitioned: CatalogVersion,
 }
 
@@ -159,6 +161,7 @@ impl Shard {
             last_aborts: FxHashMap::default(),
             last_transactional_write: at,
             first_offsets: FirstOffsets::default(),
+            lowered_groups: LoweredGroups::default(),
         })
     }
 
@@ -237,6 +240,7 @@ impl Shard {
                     self.open.commit_bytes += entry.data.len() as u64;
                 }
                 self.first_offsets.note(&change, &self.ledger.groups, self.open.from);
+                self.lowered_groups.note(&change, &self.ledger.groups, self.open.from);
                 Applied::Group(self.ledger.change_groups(&change))
             }
             Decoded::Command(ShardCommand::Freeze) => {
@@ -364,6 +368,7 @@ impl Shard {
             aborted,
         });
         self.first_offsets.forget_before(self.sealed_through());
+        self.lowered_groups.forget_before(self.sealed_through());
         Applied::Cut(to.index)
     }
 
@@ -599,6 +604,11 @@ impl Shard {
     /// committed is safe, since the catalog lists it until it is sealed.
     pub fn may_lose_place(&self, group: &str, partition: PartitionId) -> bool {
         self.first_offsets.may_lose_place(self.groups(), self.sealed_through(), (group, partition))
+    }
+
+    /// Whether an outsider has taken the group back, and the log is not sealed that far at this cut.
+    pub fn is_lowered_after(&self, group: &str, cut: LogIndex) -> bool {
+        self.lowered_groups.is_lowered_after(group, cut)
     }
 
     pub fn unsealed(&self) -> &VecDeque<Range> {

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
 //! | participant | [`Parts`] | [`Gate`] |
-//! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`], [`Locator`] |
+//! | either, for disasters | [`Fallbacks`], with each commit's `proof` | [`Settler`], [`Inquests`], [`Locator`], [`Trims`] |
 //! | an input's shard, for trims | [`Readers`] | |
 //!
 //! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
@@ -59,6 +59,7 @@ mod proof;
 mod readers;
 mod request;
 mod state;
+mod trims;
 
 pub use change::{Change, Changes, Outcome};
 pub use coordinator::{Asker, Coordinator, Read};
@@ -75,3 +76,4 @@ pub use proof::{Outputs, Proof};
 pub use readers::Readers;
 pub use request::*;
 pub use state::{Partitions, Transactions};
+pub use trims::Trims;

@@ -1,10 +1,9 @@
 //! What clients ask about transactions, and what they are told. Kafka's codes are chosen at the wire.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_group::{Committed, GroupReply, Groups};
+use weir_group::Groups;
 use weir_types::{
     Decision, LogEnd, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
     TransactionRefusal, Transactor,
@@ -88,32 +87,6 @@ impl InDoubt {
                 .extend(part.offsets.keys().map(|&id| (group.name().into(), id, stored(id))));
         }
         Self { ids: state.ids_in_doubt().map(String::from).collect(), safe_offsets }
-    }
-}
-
-impl Transactions {
-    /// The offsets below these starts that a group may have to read again. One that has not reached a
-    /// start needs nothing there, unless a disaster may have taken it back from there.
-    pub fn still_needed(
-        &self,
-        groups: &Groups,
-        ends: &[LogEnd],
-        starts: &BTreeMap<PartitionId, Offset>,
-    ) -> GroupReply {
-        let mut needed = groups.holds(starts);
-        for (group, id, safe) in InDoubt::of(self, groups, ends, true).safe_offsets {
-            let (Some(start), safe) = (starts.get(&id), safe.unwrap_or_default()) else { continue };
-            let parts = self.parts.of(&Participant::Group(group.as_str().into()));
-            let mut known =
-                parts.filter_map(|it| it.offsets.get(&id)).chain(groups.committed(&group, id));
-            if safe < *needed.get(&id).unwrap_or(start)
-                && (groups.holds_trims(&group) || known.any(|it| it.offset >= *start))
-            {
-                needed.insert(id, safe);
-            }
-        }
-        let at = |offset| Some(Committed { offset, ..Committed::default() });
-        GroupReply::Offsets(needed.into_iter().map(|(id, offset)| (id, at(offset))).collect())
     }
 }
 

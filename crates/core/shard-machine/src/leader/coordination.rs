@@ -16,6 +16,7 @@ use weir_machine::output::Output;
 use weir_machine::{GroupRoom, Refusal, Reply};
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
+use weir_transaction::Trims;
 use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use super::first_commits::FirstCommits;
@@ -43,6 +44,7 @@ pub(crate) struct Coordination {
     lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
     first_commits: FirstCommits,
+    trims: Trims,
     keep_house_at: Moment,
     /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
     pub paced_until: Moment,
@@ -70,6 +72,7 @@ impl Coordination {
             lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
             first_commits: FirstCommits::new(turn, (id, incarnation), term),
+            trims: Trims::default(),
             keep_house_at: turn.now,
             paced_until: turn.now,
             slowed_until: turn.now,
@@ -100,7 +103,8 @@ impl Coordination {
         }
         if let GroupRequest::StillNeeded(starts) = &call.request {
             let (state, ends) = (shard.transactions(), turn.catalog.log_ends());
-            return self.reply(ticket, state.still_needed(shard.groups(), ends, starts));
+            let needed = self.trims.still_needed(state, shard.groups(), ends, starts);
+            return self.reply(ticket, needed);
         }
         if let GroupRequest::Commit(commit) = &call.request
             && let Err(why) = self.admit(turn, shard, inputs, (ticket, commit))
@@ -115,7 +119,7 @@ impl Coordination {
         {
             self.deletions.insert(ticket);
         }
-        self.lowerings.asked(ticket, &call.request);
+        self.lowerings.asked(turn, shard, ticket, &call.request);
         self.coordinator.set_version(turn.out.version);
         self.coordinator.request(
             turn.now,
@@ -243,7 +247,7 @@ impl Coordination {
                     self.deletions.remove(&ticket);
                     self.transactional_commits.answered(ticket);
                     self.first_commits.answered(ticket);
-                    let reply = self.lowerings.answer(turn.catalog, shard, ticket, reply);
+                    let reply = self.lowerings.answer(turn, shard, ticket, reply);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
                 // A restored cluster deletes nothing until it is resumed.

@@ -1,35 +1,41 @@
-//! The groups that an outsider has taken back, until the bucket has that.
+//! Has an outsider's commit wait for the bucket while an earlier one that took its group back is not there yet.
 //!
 //! Such a commit is confirmed only once it is sealed. Its repeat lowers nothing, so it would be confirmed at once.
+//! A later commit waits too, but not through an outage, which would stop a consumer that has only gone on reading.
 //!
-//! Invariant: until that seal, this leader answers each outsider's commit in the group as one that lowers it.
+//! Invariant: until that seal, every leader answers a repeat as a commit that lowers the group.
 
 use std::collections::BTreeMap;
 
-use weir_catalog::Catalog;
-use weir_group::{GroupReply, GroupRequest};
+use weir_group::{GroupReply, GroupRequest, KnownTopics};
 use weir_shard::Shard;
-use weir_types::{Incarnation, LogIndex, ShardId, Ticket};
+use weir_types::{Incarnation, ShardId, Ticket};
+
+use crate::turn::Turn;
 
 pub(super) struct Lowerings {
     shard: ShardId,
     incarnation: Incarnation,
-    /// The group of each outsider's commit that is unanswered.
+    /// The group of each outsider's commit that is unanswered, and may have to wait.
     asked: BTreeMap<Ticket, String>,
-    /// How far the log must be sealed for each group.
-    unsealed: BTreeMap<String, LogIndex>,
-    prune_at: usize,
 }
 
 impl Lowerings {
     pub fn new(shard: ShardId, incarnation: Incarnation) -> Self {
-        Self { shard, incarnation, asked: BTreeMap::new(), unsealed: BTreeMap::new(), prune_at: 0 }
+        Self { shard, incarnation, asked: BTreeMap::new() }
     }
 
-    pub fn asked(&mut self, ticket: Ticket, request: &GroupRequest) {
-        if let GroupRequest::Commit(commit) = request
-            && commit.caller.is_none()
+    pub fn asked(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, request: &GroupRequest) {
+        let GroupRequest::Commit(commit) = request else { return };
+        let goes_on = || {
+            commit.offsets.iter().any(|(id, new)| {
+                let old = shard.groups().committed(&commit.group, *id).cloned();
+                old.is_none_or(|it| it.as_read(turn.catalog.log_start(*id)).offset < new.offset)
+            })
+        };
+        if commit.caller.is_none()
             && commit.transactor.is_none()
+            && (turn.view.is_archiving() || !goes_on())
         {
             self.asked.insert(ticket, commit.group.clone());
         }
@@ -37,25 +43,17 @@ impl Lowerings {
 
     pub fn answer(
         &mut self,
-        catalog: &Catalog,
+        turn: &Turn,
         shard: &Shard,
         ticket: Ticket,
         reply: GroupReply,
     ) -> GroupReply {
         let Some(group) = self.asked.remove(&ticket) else { return reply };
-        let sealed = catalog.sealed_through(self.shard, self.incarnation);
-        let is_unsealed = |through: &LogIndex| sealed.is_some_and(|it| it < *through);
+        let sealed = turn.catalog.sealed_through(self.shard, self.incarnation);
         match reply {
-            GroupReply::Lowered(_) => {
-                if self.unsealed.len() >= self.prune_at {
-                    let exists = |name: &str| shard.groups().offsets(name).next().is_some();
-                    self.unsealed.retain(|name, it| is_unsealed(it) && exists(name));
-                    self.prune_at = 2 * self.unsealed.len();
-                }
-                self.unsealed.insert(group, shard.seal_of_the_present());
-                reply
-            }
-            GroupReply::Each(results) if self.unsealed.get(&group).is_some_and(is_unsealed) => {
+            GroupReply::Each(results)
+                if sealed.is_some_and(|it| shard.is_lowered_after(&group, it)) =>
+            {
                 GroupReply::Lowered(results)
             }
             reply => reply,

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use weir_group::{Charge, Committed, Groups};
+use weir_group::{Charge, Committed, GroupReply, Groups};
 use weir_transaction::*;
 use weir_types::*;
 
@@ -138,4 +138,33 @@ fn a_later_producers_commit_does_not_leave_the_group_past_an_earlier_ones_lost_o
         groups.committed("copiers", KEPT).unwrap().offset.0
     });
     assert_eq!(left_at, [0; 3]);
+}
+
+#[test]
+fn a_trim_past_a_group_waits_for_what_that_has_copied_but_not_for_its_backlog() {
+    let here = Shard { looks: Cell::new(0) };
+    let (mut state, mut groups, mut trims) =
+        (Transactions::default(), Groups::default(), Trims::default());
+    let (instance, at) = (ProducerEpoch::default(), (Timestamp(1), 1 << 20));
+    // The group commits every ten records, and stays below the trim. Two more settlements make a commit safe.
+    let needed = [10, 20, 30].map(|offset| {
+        let key =
+            TransactionKey { id: "copier".into(), number: TransactionNumber(offset), instance };
+        let participants = vec![Participant::Group("copiers".into())];
+        state.apply(&Change::Settle, at, &mut groups, &here);
+        state.apply(&Change::Begin(key.clone(), participants.clone()), at, &mut groups, &here);
+        let offsets = [(KEPT, Committed { offset: Offset(offset), ..Committed::default() })];
+        let (charge, lower) = Default::default();
+        state.hold_offsets(("copiers", instance), &charge, lower, &offsets, &groups);
+        let marker = Marker { key, decision: Decision::Commit, participants, proof: None };
+        state.apply(&Change::Mark(marker), at, &mut groups, &here);
+        let mut needed_below =
+            |start| match trims.still_needed(&state, &groups, &[], &[(KEPT, Offset(start))].into())
+            {
+                GroupReply::Offsets(all) => Some(all.first()?.1.as_ref()?.offset.0),
+                other => panic!("{other:?}"),
+            };
+        [100, 200, offset].map(&mut needed_below)
+    });
+    assert_eq!(needed, [[Some(0); 3], [Some(0); 3], [None, Some(100), Some(10)]]);
 }

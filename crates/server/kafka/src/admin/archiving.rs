@@ -2,6 +2,7 @@
 //!
 //! It is in force already, and must work without the bucket too. So nothing waits for a bucket that is known
 //! to be down, unless a broker lacks a revocation. Any other wait that runs out is answered with REQUEST_TIMED_OUT.
+//! So is a commit that takes a group back while the bucket is down.
 //!
 //! Invariant: only the answer waits. The requests behind it are carried out meanwhile.
 
@@ -72,9 +73,12 @@ async fn awaited_by<B: Backend>(call: &Call<'_, B>, usual_end: Instant) -> Await
         goals.push((goal(version), until));
     }
     let shards = call.client.admin.has_deleted_in.take();
-    if !shards.is_empty() && call.view().is_archiving() {
+    let is_a_commit = call.frame.api == Api::OffsetCommit;
+    if !shards.is_empty() && (is_a_commit || call.view().is_archiving()) {
+        let until = if call.view().is_archiving() { usual_end } else { Instant::now() };
         let seals = join_all(shards.into_iter().map(|it| ask_to_seal(call, it, usual_end))).await;
-        goals.extend(seals.into_iter().map(|it| (it, usual_end)));
+        let goal = |it| if is_a_commit { Goal::Lowered(Box::new(it)) } else { it };
+        goals.extend(seals.into_iter().map(|it| (goal(it), until)));
     }
     goals.shrink_to_fit();
     Awaited(goals)

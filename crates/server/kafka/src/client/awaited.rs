@@ -31,6 +31,8 @@ pub enum Goal {
     Sealed(ShardId, Incarnation, LogIndex),
     /// The shard's next leader seals at once, but nobody here knows how far.
     Unknown,
+    /// A group that a disaster takes forward skips records in silence, so no outage confirms a lower commit.
+    Lowered(Box<Goal>),
 }
 
 impl Awaited {
@@ -39,23 +41,29 @@ impl Awaited {
         // A wait can run out just before the brokers call an outage one. It has then seen the outage itself.
         let has_run_out = self.0.iter().all(|&(_, until)| Instant::now() >= until);
         let is_down = !view.is_archiving() || (has_run_out && view.own.fitness.bucket.is_silent);
+        let lacking = self.0.iter().filter(|(goal, _)| goal.is_lacking(view, is_down));
+        match lacking.map(|&(_, until)| until).max() {
+            None => Some(End::Confirmed),
+            Some(until) => (Instant::now() >= until).then_some(End::TimedOut),
+        }
+    }
+}
+
+impl Goal {
+    fn is_lacking(&self, view: &View, is_down: bool) -> bool {
         let lacks = |version| view.catalog.archive_end().through < version;
-        let is_lacking = |goal: &Goal| match *goal {
-            Goal::Revoked(version) if is_down => {
+        match *self {
+            Self::Lowered(ref sealed) => sealed.is_lacking(view, false),
+            Self::Revoked(version) if is_down => {
                 let mut brokers = view.catalog.brokers().keys();
                 lacks(version) && brokers.any(|&it| view.catalog_version(it) < version)
             }
             _ if is_down => false,
-            Goal::Archived(version) | Goal::Revoked(version) => lacks(version),
-            Goal::Sealed(shard, incarnation, index) => {
+            Self::Archived(version) | Self::Revoked(version) => lacks(version),
+            Self::Sealed(shard, incarnation, index) => {
                 view.catalog.sealed_through(shard, incarnation).is_some_and(|it| it < index)
             }
-            Goal::Unknown => true,
-        };
-        let lacking = self.0.iter().filter(|(goal, _)| is_lacking(goal));
-        match lacking.map(|&(_, until)| until).max() {
-            None => Some(End::Confirmed),
-            Some(until) => (Instant::now() >= until).then_some(End::TimedOut),
+            Self::Unknown => true,
         }
     }
 }

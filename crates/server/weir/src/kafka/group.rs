@@ -368,6 +368,9 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
             Direction::Forward => client.place(name, &topics, &after).await?,
             Direction::Back => client.rewind(name, &topics, &before, &after).await?,
         }
+    } else if !dry_run && direction == Direction::Back {
+        // It may be run again because the bucket lacked it.
+        client.rewind(name, &topics, &before, &wanted).await?;
     }
     if json {
         let entry = |(it, to): (&Partition, _)| json!({"topic": it.topic, "partition": it.index, "from": before.get(it), "to": to});

@@ -24,7 +24,7 @@ use crate::{Client, Offsets, Partition, Topic};
 /// From this version a commit names its topics by their ids.
 const TOPIC_IDS_FROM: i16 = 10;
 /// The metadata by which Weir knows an offset that follows its partition's start.
-const LOG_START: &str = "weir:log-start";
+pub(crate) const LOG_START: &str = "weir:log-start";
 
 impl Client {
     pub async fn committed(&self, group: &str) -> Result<Offsets> {

@@ -8,6 +8,7 @@ use kafka_protocol::ResponseError;
 use serde::Serialize;
 
 use crate::admin::changes::is_outdated;
+use crate::admin::commits::LOG_START;
 use crate::admin::topics::{BROKER, GROUP};
 use crate::refusal::{Final, Refusal, check};
 use crate::{Client, Offsets, Topic};
@@ -81,21 +82,24 @@ impl Client {
             let last_change = self.check_rewind(group, to).await;
             let now = self.committed(group).await?;
             let is_at = |offsets: &Offsets| to.keys().all(|it| now.get(it) == offsets.get(it));
-            if is_at(to) {
-                return Ok(());
-            }
-            let field = Bytes::copy_from_slice(&last_change?.to_be_bytes());
-            ensure!(
-                is_at(from),
-                Final(format!("{group} has moved meanwhile; stop all its consumers"))
-            );
-            let sent = self.commit_once(group, topics, to, "", [(REWIND_TAG, field)].into()).await;
-            let has_timed_out = |it: &anyhow::Error| {
-                it.downcast_ref()
-                    .is_some_and(|it: &Refusal| it.code == ResponseError::RequestTimedOut)
+            let (sent, unconfirmed) = if is_at(to) {
+                // An earlier try may have made it. A repeat is answered once the bucket has that.
+                let sent = self.commit_once(group, topics, to, LOG_START, [].into()).await;
+                (sent, Some(ResponseError::UnknownMemberId))
+            } else {
+                let field = [(REWIND_TAG, Bytes::copy_from_slice(&last_change?.to_be_bytes()))];
+                ensure!(
+                    is_at(from),
+                    Final(format!("{group} has moved meanwhile; stop all its consumers"))
+                );
+                (self.commit_once(group, topics, to, "", field.into()).await, None)
             };
+            let code =
+                sent.as_ref().err().and_then(|it| it.downcast_ref()).map(|it: &Refusal| it.code);
             ensure!(
-                !sent.as_ref().is_err_and(has_timed_out),
+                code.is_none_or(
+                    |it| it != ResponseError::RequestTimedOut && Some(it) != unconfirmed
+                ),
                 Final("the rewind is in force, but a restore may still undo it".into())
             );
             may_have_acted |= sent.as_ref().is_err_and(leaves_doubt);
