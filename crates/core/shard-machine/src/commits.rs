@@ -27,8 +27,8 @@ use weir_types::{
     BootId, Moment, Offset, PartitionId, ProducerEpoch, ShardId, Ticket, assert_ascending, timing,
 };
 
-/// Long enough for a change of leader. The member's heartbeats wait behind its commit.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// Long enough for a change of leader. The member's heartbeats wait behind its commit, or its read of offsets.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
 assert_ascending!(timing::ELECTION_MAX, LONGEST_WAIT, clients::HEARTBEAT_SLACK);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A leader that is well answers sooner.

@@ -947,6 +947,30 @@ async fn a_marker_is_not_logged_again_and_again_while_its_partition_is_between_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_groups_offsets_are_given_however_soon_after_a_commit_they_are_asked_for() {
+    let broker = &mut two_shards().await;
+    let mut producer = Producer::start(broker, "biller", Classic).await;
+    for turns in 1..15 {
+        producer.write(broker, SCANS).await;
+        producer.write(broker, PARCELS).await;
+        producer.commit_offset(broker, turns).await;
+        let (transactor, decision) = (producer.me.clone(), Committing);
+        let end = TransactionRequest::End { transactor, decision, fresh: None };
+        broker.tell(Request::Transaction(shard_of(broker, "biller"), end));
+        for _ in 0..turns {
+            broker.turn().await;
+        }
+        let is_committed = broker.unheard_reply().is_some();
+        let ask =
+            GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller: None };
+        let GroupReply::Offsets(all) = ask_group(broker, ask).await else { panic!("no offsets") };
+        let offset = all.first().and_then(|it| it.1.as_ref()).map(|it| it.offset);
+        assert!(!is_committed || offset == Some(Offset(turns)), "an old offset: {offset:?}");
+        broker.unheard_reply();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_is_refused_if_its_open_transactions_do_not_fit_in_the_target() {
     let broker = &mut Broker::found_with(128 * CAPACITY).await;
     broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;

@@ -18,6 +18,7 @@ mod assignment_proposer;
 mod coordination;
 mod deleted_topics;
 mod first_commits;
+mod held_reads;
 mod lowerings;
 mod mover;
 pub(crate) mod producers;
@@ -42,6 +43,7 @@ use weir_types::{Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, 
 use self::assignment_proposer::AssignmentProposer;
 use self::coordination::{Coordination, can_read};
 use self::deleted_topics::EndReporter;
+use self::held_reads::HeldReads;
 use self::mover::Mover;
 use self::producers::ProducerKeeper;
 use self::read_index::ReadIndexQueue;
@@ -81,6 +83,7 @@ pub(crate) struct ShardLeader {
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
     end_reporter: EndReporter,
+    held_reads: HeldReads,
     is_seal_overdue: bool,
     is_archive_overdue: bool,
     sealer_resumes_at: Moment,
@@ -112,6 +115,7 @@ impl ShardLeader {
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard)
                 .succeeding(turn.view.shard(id)),
             end_reporter: EndReporter::default(),
+            held_reads: HeldReads::default(),
             is_seal_overdue: false,
             is_archive_overdue: false,
             sealer_resumes_at: Moment::NEVER,
@@ -150,7 +154,10 @@ impl ShardLeader {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(range.to.index);
             }
-            Applied::Transactions(outcomes) => self.transactions.applied(now, outcomes),
+            Applied::Transactions(outcomes) => {
+                self.transactions.applied(now, outcomes);
+                self.held_reads.transactions_changed();
+            }
             Applied::Nothing => {}
         }
     }
@@ -258,6 +265,7 @@ impl ShardLeader {
             .ask_at()
             .min(self.sealer_resumes_at)
             .min(self.coordination.next_wake())
+            .min(self.held_reads.next_wake())
             .min(self.reads.next_wake())
     }
 
@@ -305,6 +313,9 @@ impl ShardLeader {
         turn.out.transfer(BucketJob::AbandonUploads(self.id));
         self.coordination.abdicate(turn.out);
         self.transactions.abdicate(turn.out);
+        for ticket in self.held_reads.into_tickets() {
+            turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
+        }
         for reader in self.read_index.abdicate() {
             match reader {
                 Reader::Records(_) | Reader::Ends(..) => {}
@@ -321,6 +332,7 @@ impl ShardLeader {
     }
 
     fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
+        let mut group_reads = Vec::new();
         for reader in self.read_index.take_confirmed(replica) {
             match reader {
                 Reader::Records(ticket) => self.reads.confirmed(turn.now, ticket),
@@ -331,17 +343,28 @@ impl ShardLeader {
                         Body::Ends(answer_ends(*request, shard, turn.catalog)),
                     );
                 }
-                Reader::Group(ticket, call)
-                    if !can_read(&call.request, turn.catalog, shard)
-                        || self.coordination.owes_starts(&call.request, turn.catalog, shard)
-                        || self.transactions.holds_back(&call.request, shard) =>
-                {
-                    turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
-                }
                 Reader::Group(ticket, call) => {
-                    let inputs = &mut self.transactions.inputs;
-                    self.coordination.request(turn, shard, inputs, ticket, *call);
+                    match self.transactions.commits_awaited_by(&call.request, shard) {
+                        none if none.is_empty() => group_reads.push((ticket, *call)),
+                        awaited => self.held_reads.hold(turn.now, ticket, *call, awaited),
+                    }
                 }
+            }
+        }
+        for read in self.held_reads.take_due(turn.now, shard) {
+            if read.awaited.is_empty() {
+                group_reads.push((read.ticket, read.call));
+            } else {
+                turn.out.reply(read.ticket, Reply::Group(Err(Refusal::CatchingUp)));
+            }
+        }
+        for (ticket, call) in group_reads {
+            if !can_read(&call.request, turn.catalog, shard)
+                || self.coordination.owes_starts(&call.request, turn.catalog, shard)
+            {
+                turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
+            } else {
+                self.coordination.request(turn, shard, &mut self.transactions.inputs, ticket, call);
             }
         }
     }

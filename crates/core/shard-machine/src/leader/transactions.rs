@@ -195,17 +195,19 @@ impl TransactionLead {
         withdrawn
     }
 
-    /// Whether it asks for an offset that is committed, but still waits for its transaction's partitions.
-    pub fn holds_back(&self, request: &GroupRequest, shard: &Shard) -> bool {
+    /// The transactions that have committed an offset which it asks for, but still wait for their partitions.
+    pub fn commits_awaited_by(&self, request: &GroupRequest, shard: &Shard) -> Vec<TransactionKey> {
         let (group, among) = match request {
             GroupRequest::FetchOffsets { group, partitions, .. } => (group, partitions.as_deref()),
             GroupRequest::FetchOffsetsAfter { group, .. } => (group, None),
-            _ => return false,
+            _ => return Vec::new(),
         };
         let parts = shard.transactions().parts.of(&Participant::Group(group.as_str().into()));
-        let mut committed = parts.filter(|it| self.gate.expects_commit(&it.key));
-        committed
-            .any(|part| among.is_none_or(|all| all.iter().any(|it| part.offsets.contains_key(it))))
+        let committed = parts.filter(|it| self.gate.expects_commit(&it.key));
+        let asked = committed.filter(|part| {
+            among.is_none_or(|all| all.iter().any(|it| part.offsets.contains_key(it)))
+        });
+        asked.map(|part| part.key.clone()).collect()
     }
 
     /// Call before anything else in a turn.
