@@ -31,7 +31,7 @@ a connection that a coordinator served in an earlier term is closed if it brings
 
 An answer of over 16 MiB cannot follow a probe, since its first byte is not 0. Its connection is closed after the change is made. Only a very wide CreateTopics or DeleteAcls has such an answer.
 
-Produces and classic heartbeats are exempt. The admin port's orders are not covered.
+Produces and classic heartbeats are exempt. The admin port was left out at first, and the independent tester of the record showed a late order there. It now sends the first byte of its answer ahead of every POST.
 
 ## The cost
 

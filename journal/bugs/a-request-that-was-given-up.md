@@ -10,6 +10,7 @@
 - A rewind was undone, or a group's later commits were deleted.
 - A committed transaction's offsets replaced the next one's.
 - A running producer or member was fenced.
+- On the admin port, a late `weir drain` overruled the `--undo` that followed it.
 
 **Cause.** TCP delivers what a closed socket has left, and the end of the stream only after that. The broker took the copy for a prompt request.
 

@@ -3,6 +3,8 @@
 No proxy takes part. The client's own kernel sends the request again, as it does after a cut.
 """
 
+import contextlib
+import json
 import socket
 import ssl
 import struct
@@ -11,8 +13,9 @@ import time
 
 import pytest
 
-from cluster import SMALL_LOG, Cluster, wait_until, weir
+from cluster import SMALL_LOG, Cluster, http, wait_until, weir
 from kits import any_request as wire
+from raw_kafka import connect
 
 TCP_MD5SIG = 14
 
@@ -148,3 +151,23 @@ def test_a_late_leave_puts_out_no_member(broker):
         deliver_late(link, lambda it: it.send("ConsumerGroupHeartbeat", 1, **member, MemberEpoch=-1), join)
     (group,) = wire.ask(broker, "ConsumerGroupDescribe", 0, GroupIds=["tracking"])["Groups"]
     assert [it["MemberId"] for it in group["Members"]] == ["ann"]
+
+
+@pytest.mark.parametrize("gives_up", [True, False], ids=["gone", "waiting"])
+def test_an_order_to_the_admin_port_is_carried_out_only_if_its_caller_still_waits(start_cluster, gives_up):
+    cluster = start_cluster(brokers=4, shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    admin, body = cluster.brokers[0].admin, json.dumps({"broker": 3})
+    order = f"POST /v1/drain HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+    with connect(admin.removeprefix("http://")) as link:
+        # The order and the end of its stream arrive together.
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, gives_up)
+        link.sendall(order.encode())
+        if gives_up:
+            link.shutdown(socket.SHUT_WR)
+        answer = b""
+        with contextlib.suppress(ConnectionError), link.makefile("rb") as stream:
+            answer = stream.read()
+    assert gives_up or answer.startswith(b"HTTP/1.1 200")
+    time.sleep(1)
+    assert json.loads(http(f"{admin}/v1/status?current"))["brokers"][3]["draining"] != gives_up

@@ -5,8 +5,10 @@
 mod audited;
 mod hosts;
 mod login;
+mod probed;
 
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -25,6 +27,7 @@ use tokio_rustls::LazyConfigAcceptor;
 pub(crate) use self::hosts::Hosts;
 pub use self::login::send_signed;
 pub(crate) use self::login::{Logins, Stranger};
+use self::probed::Probed;
 use crate::connections::descriptors;
 use crate::peers::Encryption;
 use crate::security::ClientTls;
@@ -94,7 +97,7 @@ pub(crate) async fn serve(
 
 /// Probes and commands send no password, and go on using plain HTTP on the same port.
 async fn answer(stream: TcpStream, routes: Router, tls: Tls) -> anyhow::Result<()> {
-    let (address, mut first_byte) = (stream.peer_addr()?, [0]);
+    let (address, socket, mut first_byte) = (stream.peer_addr()?, stream.as_raw_fd(), [0]);
     timeout(HEAD_WITHIN, stream.peek(&mut first_byte)).await??;
     let has_tls = first_byte == [TLS_HANDSHAKE];
     let mut from = Visitor::new(address, stream.local_addr()?.ip(), has_tls);
@@ -106,6 +109,7 @@ async fn answer(stream: TcpStream, routes: Router, tls: Tls) -> anyhow::Result<(
         }
         false => Socket::Plain(Tcp::new(stream)),
     };
+    let stream = timeout(HEAD_WITHIN, Probed::new(stream, socket)).await??;
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(ConnectInfo(from));
