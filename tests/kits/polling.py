@@ -6,7 +6,7 @@ from confluent_kafka import Consumer, Message
 
 
 def poll_many(consumer: Consumer, most: int, seconds: float) -> list[Message]:
-    """As `Consumer.consume`, which can block for good in a topic with transactions while leaders change."""
+    """As `Consumer.consume`."""
     messages: list[Message] = []
     deadline = time.monotonic() + seconds
     while len(messages) < most and (left := deadline - time.monotonic()) > 0:
