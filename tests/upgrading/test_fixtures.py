@@ -47,7 +47,7 @@ def move_to_this_build(cluster):
 
 
 def finish(cluster, **options):
-    cluster.wait_for_all(lambda seen: all(it["knows_version"] > OLDEST_VERSION for it in seen["brokers"]), "the registrations")
+    cluster.wait_for_all(lambda seen: all(it["knows_version"] == version_of(FIXTURES[-1]) for it in seen["brokers"]), "the registrations")
     return weir("upgrade", "finish", "--json", f"--dir={cluster.dir}", **options)
 
 

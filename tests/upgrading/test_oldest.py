@@ -16,7 +16,7 @@ from cluster import ROOT, SMALL_LOG, WEIR, Cluster, wait_until, weir
 from fixture import FOR_EVER, SETTINGS, unpack
 from kits import older_clusters
 from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, status_of, troubles_of
-from kits.previous_release import COMMIT, PREVIOUS, VERSION_4, needs_previous, needs_version_4
+from kits.previous_release import PREVIOUS, VERSION_4, VERSION_7_COMMIT, each_supported_release, needs_previous, needs_version_4, needs_version_7
 from survivors import follow_the_advice, replace_disks
 from traffic import TextTopic, Topic
 
@@ -36,9 +36,9 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-@needs_previous
-def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
-    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG | {"seal.interval": "1s"})
+@each_supported_release
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, release):
+    cluster = start_cluster(binary=release, settings=SMALL_LOG | {"seal.interval": "1s"})
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
     cluster.wait_sealed()
@@ -46,7 +46,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     with topic.writing(per_second=500):
         for broker in cluster.brokers:
             roll(cluster, topic, broker, WEIR)
-        roll(cluster, topic, cluster.brokers[0], PREVIOUS)
+        roll(cluster, topic, cluster.brokers[0], release)
         # The old build can also make sense of what only new ones can give it.
         cluster.brokers[0].kill()
         cluster.brokers[0].wipe()
@@ -89,27 +89,27 @@ def last_words(broker):
     return Path(broker.log).read_text().splitlines()[-1]
 
 
-@needs_previous
-def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_does(start_cluster):
-    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG)
+@each_supported_release
+def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_does(start_cluster, release):
+    cluster = start_cluster(binary=release, settings=SMALL_LOG)
     for broker in cluster.brokers:
         replace(broker, WEIR)
         cluster.wait_in_sync()
-    cluster.wait_for_all(lambda seen: all(it["knows_version"] > 6 for it in seen["brokers"]), "the new builds")
+    cluster.wait_for_all(lambda seen: all(it["knows_version"] > seen["cluster_version"] for it in seen["brokers"]), "the new builds")
     weir("upgrade", "finish", f"--dir={cluster.dir}")
     broker = cluster.brokers[2]
     broker.kill(signal.SIGTERM)
     broker.wipe()
-    replace(broker, PREVIOUS)
+    replace(broker, release)
     assert "start this broker on a newer build" in last_words(broker)
     replace(broker, WEIR)
     cluster.wait_in_sync()
 
 
-@needs_previous
-def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_changes_nothing(start_cluster):
+@each_supported_release
+def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_changes_nothing(start_cluster, release):
     """The bucket still has a history that it can read, and that lacks the latest records."""
-    cluster = start_cluster(binary=PREVIOUS, brokers=1, shards=1, settings=QUICK_SEALS)
+    cluster = start_cluster(binary=release, brokers=1, shards=1, settings=QUICK_SEALS)
     topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
     topic.write(10)
     cluster.wait_sealed()
@@ -122,14 +122,14 @@ def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_chang
 
     objects, restore = set(cluster.bucket.dir.rglob("*")), ["restore", "--accept-data-loss", "--brokers=1"]
     for command in ["verify"], [*restore, "--original"], [*restore, "--skip-missing", "--era=1"]:
-        old = subprocess.run([PREVIOUS, *command, f"--config={cluster.dir}/broker-0.toml"], capture_output=True, text=True)
+        old = subprocess.run([release, *command, f"--config={cluster.dir}/broker-0.toml"], capture_output=True, text=True)
         assert old.returncode != 0 and "use a newer one" in old.stdout + old.stderr, old
     assert set(cluster.bucket.dir.rglob("*")) == objects, "the previous release has changed the bucket"
 
 
-@needs_previous
+@needs_version_7
 def test_the_fixtures_of_the_previous_release_have_not_changed():
-    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", COMMIT, "fixtures"]
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", VERSION_7_COMMIT, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
 
 
