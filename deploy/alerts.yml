@@ -3,6 +3,15 @@
 groups:
   - name: weir
     rules:
+      # Every other page needs a series that only a live broker has.
+      - alert: WeirClusterIsDown
+        expr: absent(weir_ready{job="weir"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No broker serves clients, or none can be scraped.
+          runbook: A lost majority
+
       - alert: WeirShardHasNoLeader
         expr: max by (shard) (weir_shard_has_leader) == 0
         for: 30s

@@ -648,3 +648,5 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Guesses were unlimited where their user had logged in](guesses-at-a-known-address.md).
 - [Secured brokers sent the names of groups in the clear](brokers-that-talked-in-the-clear.md).
 - [The bucket's key and the records could be read by other local users](secrets-that-local-users-could-read.md).
+- [No alert paged when every broker was down](no-page-for-a-dead-cluster.md).
+- [The chart wrote a setting twice](a-chart-that-wrote-a-key-twice.md).

@@ -5,6 +5,7 @@ tests:
   - name: a busy, healthy cluster raises nothing, although its log would fill soon without sealing
     interval: 15s
     input_series:
+      - &ready {series: 'weir_ready{job="weir", instance="z"}', values: 1x400}
       - {series: 'up{job="weir", instance="a"}', values: 1x200}
       - {series: 'weir_shard_has_leader{instance="a", shard="0"}', values: 1x20 0 1x180}
       - {series: 'weir_shard_until_full_seconds{shard="0"}', values: 250x200}
@@ -31,6 +32,7 @@ tests:
   - name: something else fills a disk
     interval: 15s
     input_series:
+      - *ready
       - {series: 'weir_log_capacity_bytes{instance="a"}', values: 64e9x200}
       - {series: 'weir_log_attainable_bytes{instance="a"}', values: 64e9x20 2e9x180}
     promql_expr_test:
@@ -42,6 +44,7 @@ tests:
   - name: the bucket goes down, and the log fills
     interval: 15s
     input_series:
+      - *ready
       - {series: 'weir_shard_until_full_seconds{shard="0"}', values: 390-15x26 0x100}
       - {series: 'weir_shard_unsealed_age_seconds{shard="0"}', values: 0+15x126}
       - {series: 'weir_shard_fullness_ratio{shard="0"}', values: 0+0.033x26 0.88x100}
@@ -66,6 +69,7 @@ tests:
   - name: a broker that is cut off sees no leader, but the others do
     interval: 15s
     input_series:
+      - *ready
       - {series: 'up{job="weir", instance="c"}', values: 0x100}
       - {series: 'weir_shard_has_leader{instance="a", shard="0"}', values: 1x100}
       - {series: 'weir_shard_has_leader{instance="b", shard="0"}', values: 0x100}
@@ -80,6 +84,7 @@ tests:
   - name: a sick cluster, restored and never resumed
     interval: 15s
     input_series:
+      - *ready
       - {series: 'weir_shard_has_leader{instance="a", shard="0"}', values: 0x200}
       - {series: weir_elections_total, values: 0+1x200}
       - {series: weir_writable, values: 0x200}
@@ -98,6 +103,7 @@ tests:
   - name: clients are turned away, the bucket drags, and nobody renews the certificate
     interval: 15s
     input_series:
+      - *ready
       - {series: weir_certificate_expiry_timestamp_seconds, values: 23400x200}
       - {series: 'weir_connections{instance="a", state="serving"}', values: 900x200}
       - {series: 'weir_connections_limit{instance="a"}', values: 1000x200}
@@ -119,3 +125,15 @@ tests:
           - {labels: '{alertname="WeirLoginsFail"}', value: 1}
           - {labels: '{alertname="WeirRequestsDenied"}', value: 1}
           - {labels: '{alertname="WeirBucketIsSlow"}', value: 1}
+
+  - name: every broker is down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="weir", instance="a"}', values: 1x20 0x180}
+      - {series: 'weir_ready{job="weir", instance="a"}', values: 1x20 stale}
+    promql_expr_test:
+      - expr: *ever
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="WeirBrokerDown"}', value: 1}
+          - {labels: '{alertname="WeirClusterIsDown"}', value: 1}

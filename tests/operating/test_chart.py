@@ -58,6 +58,23 @@ def test_settings_keep_their_types(tmp_path):
     assert "secret_file" in found["auth"]
 
 
+def test_a_setting_under_its_documented_name_replaces_a_default(tmp_path):
+    (tmp_path / "values.yaml").write_text(yaml.safe_dump({"settings": {"log.capacity": "100GB", "kafka.listen": "[::]:9092"}}))
+    found = tomllib.loads(named("ConfigMap", "weir", f"--values={tmp_path}/values.yaml")["data"]["broker.toml"])
+    assert (found["log"]["capacity"], found["kafka"]["listen"]) == ("100GB", "[::]:9092")
+
+
+@pytest.mark.parametrize("name", ["bucket.secret_key", r"bucket\.secret_key"])
+def test_the_buckets_key_is_only_in_a_secret(name):
+    flag = f"--set=settings.{name}=hidden-key"
+    assert [it["kind"] for it in render(flag) if "hidden-key" in json.dumps(it)] == ["Secret"]
+    assert named("Secret", "weir-bucket-key", flag)["stringData"] == {"secret-key": "hidden-key"}
+    pod = named("StatefulSet", "weir", flag)["spec"]["template"]["spec"]
+    for container in pod["initContainers"] + pod["containers"]:
+        (variable,) = (it for it in container["env"] if it["name"] == "WEIR_BUCKET_SECRET_KEY")
+        assert variable["valueFrom"] == {"secretKeyRef": {"name": "weir-bucket-key", "key": "secret-key"}}
+
+
 def test_haproxy_takes_the_fronts_configuration_and_it_has_the_port_that_each_broker_advertises(tmp_path):
     text = named("ConfigMap", "weir-front", "--set=brokers=12")["data"]["haproxy.cfg"]
     (tmp_path / "haproxy.cfg").write_text(text.replace("init-addr libc,", "init-addr ").replace("parse-resolv-conf", "nameserver it 127.0.0.1:53"))
@@ -76,14 +93,7 @@ def test_the_alert_rules_are_installed_where_the_prometheus_operator_is():
 
 
 @pytest.mark.parametrize(
-    ("value", "cause"),
-    [
-        ("image=", "image"),
-        ("settings.bucket.name=", "bucket/name"),
-        ("brokers=2", "three and more"),
-        ("replicas=3", "replicas"),
-        ("settings.bucket.secret_key=hidden", "would be readable in a ConfigMap"),
-    ],
+    ("value", "cause"), [("image=", "image"), ("settings.bucket.name=", "bucket/name"), ("brokers=2", "three and more"), ("replicas=3", "replicas")]
 )
 def test_a_wrong_value_is_refused_by_its_name(value, cause):
     assert cause in output_of("helm", "template", "weir", CHART, *REQUIRED, f"--set={value}", succeeds=False)

@@ -9,15 +9,20 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{- /* One line for each setting. Helm's toToml would write 4 as 4.0, and a value in JSON is one in TOML too. */}}
-{{- define "weir.settingLines" }}
+{{- /* Puts each setting `into` a dict, under its name in docs/settings.md. A name with dots wins over a nested default. */}}
+{{- define "weir.flatten" }}
 {{- range $key, $value := .settings }}
-{{- if kindIs "map" $value }}{{ include "weir.settingLines" (dict "prefix" (print $.prefix $key ".") "settings" $value) }}
-{{- else if eq (print $.prefix $key) "bucket.secret_key" }}
-{{- fail "settings.bucket.secret_key would be readable in a ConfigMap; put it in a Secret as WEIR_BUCKET_SECRET_KEY, and name that in envFrom" }}
-{{- else }}{{ $.prefix }}{{ $key }} = {{ toJson $value }}{{ "\n" }}
+{{- if kindIs "map" $value }}{{ include "weir.flatten" (dict "prefix" (print $.prefix $key ".") "settings" $value "into" $.into) }}
+{{- else }}{{ $_ := set $.into (print $.prefix $key) $value }}
 {{- end }}
 {{- end }}
+{{- end }}
+
+{{- /* It goes into a Secret, since far more may read a ConfigMap. */}}
+{{- define "weir.bucketKey" }}
+{{- $given := dict }}
+{{- include "weir.flatten" (dict "prefix" "" "settings" .Values.settings "into" $given) }}
+{{- get $given "bucket.secret_key" }}
 {{- end }}
 
 {{- define "weir.settings" }}
@@ -32,7 +37,10 @@ securityContext:
   "auth" (dict "secret_file" "/etc/weir/secrets/secret" "admin_password_file" "/etc/weir/secrets/admin-password")
   "tls" (dict "certificate" "/etc/weir/secrets/certificate.pem" "key" "/etc/weir/secrets/key.pem") }}
 {{- if .Values.front.enabled }}{{ $_ := set $own "listeners" (dict "front" (dict "listen" "0.0.0.0:9093")) }}{{ end }}
-{{- include "weir.settingLines" (dict "prefix" "" "settings" (mergeOverwrite $own (deepCopy .Values.settings))) }}
+{{- $all := dict }}
+{{- range list $own .Values.settings }}{{ include "weir.flatten" (dict "prefix" "" "settings" . "into" $all) }}{{ end }}
+{{- /* Helm's toToml would write 4 as 4.0, and a value in JSON is one in TOML too. */}}
+{{- range $key, $value := omit $all "bucket.secret_key" }}{{ $key }} = {{ toJson $value }}{{ "\n" }}{{ end }}
 {{- end }}
 
 {{- define "weir.config" -}}
@@ -59,6 +67,11 @@ env:
   - {name: WEIR_KAFKA_ADVERTISE, value: "{{ $host }}:9092"}
   - {name: WEIR_PEER_ADVERTISE, value: "{{ $host }}:9117"}
   - {name: WEIR_ADMIN_ADVERTISE, value: "{{ $host }}:9142"}
+  {{- if include "weir.bucketKey" . }}
+  - name: WEIR_BUCKET_SECRET_KEY
+    valueFrom:
+      secretKeyRef: {name: {{ .Release.Name }}-bucket-key, key: secret-key}
+  {{- end }}
   # For commands that are run in the pod.
   - {name: WEIR_AUTH_SECRET_FILE, value: /etc/weir/secrets/secret}
   - {name: WEIR_BOOTSTRAP, value: $(WEIR_KAFKA_ADVERTISE)}

@@ -8,6 +8,15 @@ data:
     {{- include "weir.settings" . | trim | nindent 4 }}
   # Not in the pods' template, or adding a broker would restart all the others.
   brokers: {{ .Values.brokers | quote }}
+{{- with include "weir.bucketKey" . }}
+---
+apiVersion: v1
+kind: Secret
+metadata:
+  name: {{ $.Release.Name }}-bucket-key
+stringData:
+  secret-key: {{ quote . }}
+{{- end }}
 ---
 apiVersion: v1
 kind: ServiceAccount
@@ -56,7 +65,7 @@ spec:
       labels: {app: {{ .Release.Name }}}
       annotations:
         # So that a change of the settings restarts the brokers.
-        checksum/settings: {{ include "weir.settings" . | sha256sum | quote }}
+        checksum/settings: {{ print (include "weir.settings" .) (include "weir.bucketKey" .) | sha256sum | quote }}
     spec:
       serviceAccountName: {{ .Release.Name }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
