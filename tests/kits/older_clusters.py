@@ -11,6 +11,8 @@ from kits.previous_release import PREVIOUS, VERSION_4
 # The archive has a snapshot after this many changes at the latest, and every log long before.
 MOST_TURNS = 4500
 
+NEWEST = 8
+
 
 def roll(cluster: Cluster, binary: str | None) -> None:
     assert binary, "scripts/test builds that release"
@@ -22,7 +24,7 @@ def roll(cluster: Cluster, binary: str | None) -> None:
         cluster.wait_in_sync()
 
 
-def finish(cluster: Cluster, version: int) -> None:
+def finish(cluster: Cluster, version: int = NEWEST) -> None:
     cluster.wait_for_all(lambda seen: all(it["knows_version"] == version for it in seen["brokers"]), "the registrations")
     weir("upgrade", "finish", f"--dir={cluster.dir}", executable=cluster.binary)
     cluster.wait_for_all(lambda seen: seen["cluster_version"] == version, f"version {version}")

@@ -160,7 +160,7 @@ def test_streams_and_connect_restore_from_topics_that_are_compacted_after_an_upg
 
         work(1)
         roll(cluster, str(WEIR))
-        finish(cluster, 8)
+        finish(cluster)
         work(2)
         tables = [it for it in weir.admin.list_topics(timeout=60).topics if "compact" in weir.settings_of(it)["cleanup.policy"]]
         (changelog,) = [it for it in tables if it.endswith("-changelog")]

@@ -830,7 +830,7 @@ def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster)
     assert "cannot link topics" in pair.link.command("run", succeeds=False)
     roll(pair.target, str(WEIR))
     assert "weir upgrade finish" in pair.link.command("run", succeeds=False)
-    finish(pair.target, 8)
+    finish(pair.target)
     pair.copy()
     assert pair.has_a_copy()
 

@@ -114,14 +114,15 @@ def test_the_previous_release_refuses_the_bucket_of_a_finished_upgrade_and_chang
     topic.write(10)
     cluster.wait_sealed()
     older_clusters.roll(cluster, WEIR)
-    older_clusters.finish(cluster, 8)
+    older_clusters.finish(cluster)
     topic.write(10)
     wait_until(lambda: cluster.verify()["records"] == 20, "the seal")
     broker.kill()
     broker.wipe()
 
     objects, restore = set(cluster.bucket.dir.rglob("*")), ["restore", "--accept-data-loss", "--brokers=1"]
-    for command in ["verify"], [*restore, "--original"], [*restore, "--skip-missing", "--era=1"]:
+    of_a_copy = ["--skip-missing", "--era=1", *["--sole-writer"] * (release != PREVIOUS)]
+    for command in ["verify"], [*restore, "--original"], [*restore, *of_a_copy]:
         old = subprocess.run([release, *command, f"--config={cluster.dir}/broker-0.toml"], capture_output=True, text=True)
         assert old.returncode != 0 and "use a newer one" in old.stdout + old.stderr, old
     assert set(cluster.bucket.dir.rglob("*")) == objects, "the previous release has changed the bucket"

@@ -91,7 +91,7 @@ def test_the_previous_releases_transactions_are_regrouped_and_restored_from_a_co
     older_clusters.roll(cluster, WEIR)
     sealed = cluster.bucket.files()
     assert not cluster.bucket.files("*.topic-*")
-    older_clusters.finish(cluster, 7)
+    older_clusters.finish(cluster)
     wait_until(lambda: steps(cluster), "a step of regrouping")
     check()
     cluster.wait_sealed()
