@@ -639,6 +639,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A link's status and promotion passed what they had not checked](a-status-that-checked-less.md).
 - [A link gave back a right that was revoked on Weir](a-link-gave-rights-back.md).
 - [A leader that had missed a promotion refused a producer for good](a-final-refusal-after-a-promotion.md).
+- [A link refused certificates and properties that Kafka's tools take](files-that-kafkas-tools-take.md).
 - [A link kept addresses, and gave every call ten seconds](a-link-that-kept-addresses.md).
 - [Two brokers took one producer's batches](two-brokers-took-one-producers-batches.md).
 - [A request that its client had given up undid what came later](a-request-that-was-given-up.md).

@@ -12,6 +12,13 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
 };
+use x509_cert::Certificate;
+use x509_cert::der::oid::ObjectIdentifier;
+use x509_cert::der::{Decode, Encode};
+use x509_cert::ext::pkix::name::GeneralName;
+use x509_cert::ext::pkix::{ExtendedKeyUsage, NameConstraints, SubjectAltName};
+
+const SERVER_AUTH: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.6.1.5.5.7.3.1");
 
 /// How a client uses TLS.
 pub struct Trust {
@@ -64,20 +71,37 @@ fn cryptography() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-/// As for Java, a certificate that has no alternative names goes by its common name.
+/// As for Java, a certificate that has no alternative names for DNS goes by its common name.
 fn has_only_the_common_name(shown: &CertificateDer, name: &ServerName) -> bool {
-    use x509_cert::der::Decode;
-    use x509_cert::ext::pkix::SubjectAltName;
-    let Ok(certificate) = x509_cert::Certificate::from_der(shown) else { return false };
+    let Ok(certificate) = Certificate::from_der(shown) else { return false };
     let signed = certificate.tbs_certificate();
     let common_name = signed.subject().common_name().ok().flatten();
-    matches!((name, signed.get_extension::<SubjectAltName>()), (ServerName::DnsName(_), Ok(None)))
+    let Ok(others) = signed.get_extension::<SubjectAltName>() else { return false };
+    matches!(name, ServerName::DnsName(_))
+        && !others.iter().flat_map(|it| &it.1.0).any(|it| matches!(it, GeneralName::DnsName(_)))
         && common_name.is_some_and(|it| it.value().eq_ignore_ascii_case(&name.to_str()))
 }
 
-/// The Web's rules, with Java's for names, and one more exception. `openssl req -x509` marks a self-signed certificate as an
-/// authority's, and by those rules an authority is no server. Java and OpenSSL accept it if it is
-/// itself trusted, and so does this.
+/// Whether `issuer` has signed `shown` itself, and neither has a limit that a server must be checked against.
+fn is_signed_for_a_server(shown: &CertificateDer, issuer: &CertificateDer) -> Option<bool> {
+    let (own, issuers) = (Certificate::from_der(shown).ok()?, Certificate::from_der(issuer).ok()?);
+    let (signed, issuers) = (own.tbs_certificate(), issuers.tbs_certificate());
+    let uses = signed.get_extension::<ExtendedKeyUsage>().ok()?;
+    if signed.issuer() != issuers.subject()
+        || issuers.get_extension::<NameConstraints>().ok()?.is_some()
+        || uses.is_some_and(|(_, it)| !it.0.contains(&SERVER_AUTH))
+    {
+        return Some(false);
+    }
+    let (key, message) = (webpki::EndEntityCert::try_from(issuer).ok()?, signed.to_der().ok()?);
+    let signature = own.signature().as_bytes()?;
+    let mut algorithms = cryptography().signature_verification_algorithms.all.iter();
+    Some(algorithms.any(|&it| key.verify_signature(it, &message, signature).is_ok()))
+}
+
+/// The Web's rules, with Java's for names, and two exceptions that Java makes. A certificate that is itself trusted needs
+/// no issuer. And `openssl req -x509` marks every certificate as an authority's, which by those rules is no server. Such
+/// a one is accepted if a trusted one has signed it.
 #[derive(Debug)]
 struct Verifier {
     web: Arc<WebPkiServerVerifier>,
@@ -105,12 +129,25 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let verdict = match self.web.verify_server_cert(shown, chain, name, ocsp, now) {
-            // Its dates have been checked by then, and its names have not.
+            // For both, its dates have been checked by then, and its names have not.
+            Err(Error::InvalidCertificate(CertificateError::UnknownIssuer))
+                if self.trusted.contains(shown) =>
+            {
+                verify_server_name(&shown.try_into()?, name)
+                    .map(|()| ServerCertVerified::assertion())
+            }
             Err(Error::InvalidCertificate(CertificateError::Other(why)))
                 if why.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity) =>
             {
-                if !self.trusted.contains(shown) {
-                    return Err(CertificateError::UnknownIssuer.into());
+                let vouches = |it| it == shown || is_signed_for_a_server(shown, it) == Some(true);
+                if !self.trusted.iter().any(vouches) {
+                    // The library follows no chain from an authority's certificate.
+                    let why = if chain.is_empty() {
+                        CertificateError::UnknownIssuer
+                    } else {
+                        CertificateError::Other(why)
+                    };
+                    return Err(why.into());
                 }
                 verify_server_name(&shown.try_into()?, name)
                     .map(|()| ServerCertVerified::assertion())
@@ -161,6 +198,34 @@ mod tests {
     const CERTIFICATES: &[u8] = include_bytes!("../tests/self_signed.pem");
     const A_DAY_OF_THEIR_LIFE: Duration = Duration::from_secs(1_798_920_000);
     const A_YEAR: Duration = Duration::from_secs(366 * 86_400);
+
+    /// An authority, and three that it has signed for `localhost`: as openssl does by default, a usual one, and one with
+    /// only an IP address beside its common name. The last is signed by another authority of the same name.
+    const SIGNED: &[u8] = include_bytes!("../tests/signed.pem");
+
+    #[test]
+    fn certificates_are_accepted_as_java_accepts_them() {
+        let all: Vec<_> = CertificateDer::pem_slice_iter(SIGNED).flatten().collect();
+        let accepts = |trusted: usize, shown: usize, name: &str| {
+            let (name, now) = (
+                name.try_into().unwrap(),
+                UnixTime::since_unix_epoch(A_DAY_OF_THEIR_LIFE + A_YEAR),
+            );
+            let verifier = Verifier::new(vec![all[trusted].clone()]).unwrap();
+            verifier.verify_server_cert(&all[shown], &[], &name, &[], now).is_ok()
+        };
+        for (trusted, shown) in [(0, 1), (2, 2), (0, 3)] {
+            assert!(
+                accepts(trusted, shown, "localhost") && !accepts(trusted, shown, "elsewhere"),
+                "{shown}"
+            );
+        }
+        assert!(
+            !accepts(0, 4, "localhost")
+                && !accepts(2, 1, "localhost")
+                && !accepts(2, 3, "localhost")
+        );
+    }
 
     #[test]
     fn a_self_signed_certificate_is_accepted_if_trusted_for_its_names_and_within_its_dates() {

@@ -18,11 +18,17 @@ use crate::key_stores::Store;
 /// `${env:NAME}` or `${file:PATH:KEY}`, of Kafka's config providers.
 static REFERENCE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\$\{([\w.-]+):(?:([^}]*):)?([^}:]*)\}").expect("it is valid"));
-/// An option of a JAAS entry, in either quotes or in none.
+/// An option of a JAAS entry, in either quotes or in none. A comment matches too, so that nothing within it does.
 static OPTION: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(\w+)\s*=\s*(?:"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|([^\s;"']+))"#)
+    Regex::new(r#"(?s:/\*.*?\*/)|//.*|(\w+)\s*=\s*(?:"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|([^\s;"']+))"#)
         .expect("it is valid")
 });
+/// A line's name and its value, still with their escapes.
+static PROPERTY: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^((?:[^\\=:\s]|\\.)*)\s*[=:]?\s*(.*)").expect("it is valid"));
+/// Kafka's tools pass over a listener's name before an address.
+static PROTOCOL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"[\w.-]*://").expect("it is valid"));
 
 #[derive(Default)]
 struct Properties(HashMap<String, String>);
@@ -38,7 +44,7 @@ impl Endpoint {
         let (dialer, listed) = read().with_context(|| format!("in --from-config {shown}"))?;
         let bootstrap = from.map(String::from).or(listed).filter(|it| !it.trim().is_empty());
         let bootstrap = bootstrap.context("say where the source is, with --from HOST:PORT")?;
-        Ok(Self { dialer, bootstrap, patience })
+        Ok(Self { dialer, bootstrap: PROTOCOL.replace_all(&bootstrap, "").into(), patience })
     }
 }
 
@@ -49,17 +55,30 @@ impl Properties {
         Self::parse(&bytes)
     }
 
+    /// As `java.util.Properties` does.
     fn parse(bytes: &[u8]) -> Result<Self> {
         // Java reads these files as Latin-1, but people write them in UTF-8.
-        let escape = |it: u16| {
-            if it < 128 { String::from(it as u8 as char) } else { format!("\\u{it:04x}") }
-        };
-        let text = str::from_utf8(bytes).map(|it| String::from_iter(it.encode_utf16().map(escape)));
-        // Without the space, the library panics on a file that is only the start of a byte order mark.
-        let spaced = [&b" "[..], text.as_ref().map_or(bytes, |it| it.as_bytes())].concat();
-        let read = java_properties::read(&spaced[..]);
-        read.map(Self)
-            .map_err(|it| anyhow!("line {} is not a property", it.line_number().unwrap_or(0)))
+        let latin_1 = |_| bytes.iter().map(|&it| char::from(it)).collect();
+        let text = str::from_utf8(bytes).map_or_else(latin_1, String::from).replace("\r\n", "\n");
+        let (mut all, mut lines) =
+            (HashMap::new(), (1..).zip(text.split(['\n', '\r']).map(str::trim_ascii_start)));
+        while let Some((number, line)) = lines.next() {
+            if line.is_empty() || line.starts_with(['#', '!']) {
+                continue;
+            }
+            let mut line = line.to_owned();
+            while (line.len() - line.trim_end_matches('\\').len()) % 2 == 1 {
+                line.pop();
+                line += lines.next().map_or("", |(_, next)| next);
+            }
+            let parts = PROPERTY.captures(&line).expect("every line matches");
+            let (name, value) =
+                (decoded(&parts[1]).zip(decoded(&parts[2]))).with_context(|| {
+                    format!("line {number} has a bad \\u escape; write a backslash as two")
+                })?;
+            all.insert(name, value);
+        }
+        Ok(Self(all))
     }
 
     /// Trimmed, as Kafka has it, and with its references filled in.
@@ -119,7 +138,10 @@ impl Properties {
         })?;
         let entry = self.get("sasl.jaas.config")?.unwrap_or_default();
         let option = |name: &str| {
-            let found = OPTION.captures_iter(&entry).find(|it| &it[1] == name);
+            let named = OPTION
+                .captures_iter(&entry)
+                .filter(|it| it.get(1).is_some_and(|it| it.as_str() == name));
+            let found = named.last();
             let value = found
                 .and_then(|it| it.iter().skip(2).flatten().next())
                 .map(|it| unescaped(it.as_str()));
@@ -180,6 +202,29 @@ impl Properties {
     }
 }
 
+/// Without the escapes of a properties file.
+fn decoded(escaped: &str) -> Option<String> {
+    let (mut characters, mut units) = (escaped.chars(), Vec::new());
+    while let Some(mut character) = characters.next() {
+        if character == '\\' {
+            character = match characters.next()? {
+                'u' => {
+                    let mut digit = || Some(characters.next()?.to_digit(16)? as u16);
+                    units.push((0..4).try_fold(0, |unit, _| Some(unit << 4 | digit()?))?);
+                    continue;
+                }
+                't' => '\t',
+                'n' => '\n',
+                'r' => '\r',
+                'f' => '\x0c',
+                other => other,
+            };
+        }
+        units.extend_from_slice(character.encode_utf16(&mut [0; 2]));
+    }
+    String::from_utf16(&units).ok()
+}
+
 fn unescaped(quoted: &str) -> String {
     let mut characters = quoted.chars();
     let next =
@@ -215,6 +260,15 @@ mod tests {
                 format!("{entry} username=\"van\" password=\"grüße${{no:provider}}\";"),
                 "grüße${no:provider}",
             ),
+            (format!("# from C:\\users\\\n{entry} username=van password=pencil; \\"), "pencil"),
+            (
+                format!("{entry} username=van password='/*\\ud83d\\ude00' /* password=old */;"),
+                "/*\u{1f600}",
+            ),
+            (
+                format!("{entry} /* username=old */ username=van password=pencil; // password=old"),
+                "pencil",
+            ),
             ("sasl.username=van\nsasl.password=pencil".into(), "pencil"),
             (
                 format!(
@@ -226,6 +280,13 @@ mod tests {
         ] {
             assert_eq!(login(&lines).unwrap(), ("van".into(), password.into()), "{lines}");
         }
+    }
+
+    #[test]
+    fn a_protocol_before_an_address_is_passed_over() {
+        let source =
+            Endpoint::of_source(Some("SASL_SSL://a:1,b:2, SSL://[::1]:3"), None, Duration::ZERO);
+        assert_eq!(source.unwrap().bootstrap, "a:1,b:2, [::1]:3");
     }
 
     #[test]
