@@ -10,7 +10,7 @@ import threading
 import time
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, Producer
+from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from clients.proxy import Proxy
@@ -53,6 +53,11 @@ class Pair:
 
     def advance(self, group, offset):
         self.at_source("group", "advance", group, "--topic=scans", "--partition=0", f"--to={offset}")
+
+    def commit(self, group, offset):
+        """Unlike an advance, a client's own commit stays where it is when the start passes it."""
+        with contextlib.closing(Consumer(self.there.settings | {"group.id": group})) as consumer:
+            consumer.commit(offsets=[TopicPartition("scans", 0, offset)], asynchronous=False)
 
 
 @pytest.fixture
@@ -506,7 +511,7 @@ def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_i
     pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
     assert "deleted the offsets 10 to 49 before they were copied, and no group" in pair.link.why_stopped("scans")
     pair.advance("billing", 50)
-    pair.advance("audit", 30)
+    pair.commit("audit", 30)
     assert "before the group audit" in pair.link.why_stopped("scans")
     assert "has stopped" in pair.link.command("promote", succeeds=False) and pair.link.command("status", "--check", succeeds=False)
     with pair.link.running():
