@@ -1,6 +1,6 @@
 # A link's status and promotion passed what they had not checked
 
-**Found by** the independent testers of links and of outside services.
+**Found by** the independent testers of links, of outside services and of applications.
 
 **Cause.** The status, the dry run and the promotion each had checks of their own, and what could not be compared was at most a note. They now share `link/differences.rs`, in which every failure to compare is a difference.
 
@@ -13,6 +13,9 @@
 | Giving up one source ended the links of all others. | It refuses if the topics, promoted ones included, come from several clusters. The question names the topics. | `test_giving_up_one_source_leaves_the_topics_of_another_linked` |
 | A topic that had ceased to be compacted stopped for a truncation that never was. | An offset with no record counts as compacted, unless it is in a hole. An aborted record there shows a truncation, now in a compacted topic too. | `a_truncated_source_stops_its_partition_even_if_it_has_grown_again` |
 | A setting that Weir refuses took the operator's own value away. | The copy keeps its value, and `max.message.bytes` begins at the most that Weir allows. | `test_what_weir_cannot_take_from_kafka_is_told` |
+| A topic whose name begins with `__` was left behind in silence. | A note names it. | `test_the_status_names_a_topic_that_is_left_out_for_its_name` |
+| A Weir that was restored from a copy was "behind" for ever, and a promotion never ended. | A partition whose source has reached offset 2⁵² stops. | `a_source_that_was_restored_from_a_copy_stops_its_partition` |
+| A dry run passed a group whose id is too long for Weir. | Ids and metadata are held against the broker's limits. | `test_what_weir_cannot_take_from_kafka_is_told` |
 | From a source without topic ids, a namesake's retention emptied the copy. | A linked topic does not expire. Before a change or a trim of such a topic, all its partitions must agree with the source's. | `test_a_source_without_topic_ids_changes_no_copy_of_a_deleted_namesake` |
 
 **Not cured.** A partition that was empty when it was linked does not stop if the source deletes uncopied records that a group has not read. A link without state cannot tell that from a first copy beside a stale group, and a false stop would cost the whole copy. Those records are in neither cluster, and a note now names the group.

@@ -339,6 +339,11 @@ def test_the_status_counts_the_records_of_partitions_that_weir_lacks(pair):
     assert pair.has_a_copy()
 
 
+def test_the_status_names_a_topic_that_is_left_out_for_its_name(pair):
+    pair.there.create("__heartbeats")
+    assert "topic __heartbeats is not copied" in pair.link.command("status")
+
+
 @pytest.mark.parametrize("policy", ["compact", ""])
 def test_a_trim_is_followed_whatever_the_topics_policy_is(unsealed_pair, policy):
     pair = unsealed_pair
@@ -520,6 +525,17 @@ def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_i
         assert len(pair.here.read("scans")[0]) == 10
         pair.advance("audit", 70)
         wait_until(pair.has_a_copy, "the trim to be followed")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it goes on"), reason="an empty copy looks like a first one")
+def test_a_partition_that_was_empty_stops_if_the_source_deletes_uncopied_records(pair):
+    pair.copy()
+    pair.write(100)
+    pair.commit("billing", 10)
+    pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
+    status = pair.link.status()
+    assert "that the group billing had not read" in str(status["notes"])
+    assert status["partitions"][0]["stopped"], "it goes on"
 
 
 def test_a_recreated_source_stops_its_copy_which_is_linked_again_only_with_a_flag(start_cluster):

@@ -192,6 +192,11 @@ def test_what_weir_cannot_take_from_kafka_is_told(start_cluster, tmp_path):
         link.command("status", "--check", succeeds=False)
         assert here.settings_of("scans")["max.message.bytes"] == str(4 << 20)
 
+        assert kafka.committed("g" * 2000, "scans") == {}
+        with contextlib.closing(Consumer(kafka.settings | {"group.id": "g" * 2000})) as member:
+            member.commit(offsets=[TopicPartition("scans", 1, 0)], asynchronous=False)
+        assert "a longer id" in link.command("status")
+
 
 def test_no_topic_is_promoted_while_kafka_cannot_list_some_groups(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, settings=QUICK)

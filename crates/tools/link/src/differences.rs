@@ -194,6 +194,11 @@ impl Check<'_> {
             all.retain(|name, _| !self.accepted.groups.as_ref().is_some_and(|it| it.has(name)));
         }
         notes.extend(behind_the_start(&there, starts));
+        let unfit = there.iter().filter(|(name, it)| !groups::fits(name, it));
+        let unfit = some_of(unfit.map(|(name, _)| format!("{name:.100}"))).map(|names| format!(
+            "these groups have a longer id or longer metadata than Weir takes: {names}. Change that at the source, or \
+             leave them behind with --accept-groups"
+        ));
         let mut ahead = BTreeSet::new();
         for (name, mut further) in here {
             let original = |id: &Partition| Some(there.get(&name)?.get(id)?.offset);
@@ -215,7 +220,7 @@ impl Check<'_> {
             "Weir has deleted records, or its retention would at once, that the source still has and that these groups \
              have not read: {names}. Let them catch up at the source, raise the retention there, or name them in --accept-groups"
         ));
-        Ok(ahead.into_iter().chain(overtaken).collect())
+        Ok([unfit, ahead, overtaken].into_iter().flatten().collect())
     }
 
     fn acls(self) -> Vec<String> {

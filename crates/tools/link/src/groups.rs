@@ -13,6 +13,7 @@ use kafka_protocol::messages::offset_commit_request::{
 };
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use weir_client::{Client, GroupListing, Offsets, Partition, Refusal, by_topic, check};
+use weir_group::limits;
 
 use crate::Notes;
 use crate::cluster::Clusters;
@@ -59,6 +60,12 @@ pub async fn all(client: &Client, linked: &Linked, is_final: bool) -> Result<Vec
         listing,
     };
     Ok(stream::iter(listed).map(read).buffered(GROUPS_AT_ONCE).collect().await)
+}
+
+/// Whether Weir takes its id and its metadata, which Kafka lets be longer.
+pub fn fits(group: &str, commits: &Commits) -> bool {
+    group.len() <= limits::ID_BYTES
+        && commits.values().all(|it| it.metadata.len() <= limits::OFFSET_METADATA_BYTES)
 }
 
 /// Of every group that has any. It fails unless all can be read.

@@ -98,7 +98,8 @@ pub async fn promote(
             bail!("{partition}: {why}");
         }
         if !is_dry_run {
-            for (group, commits) in &first.groups {
+            // The check refuses over the others, unless they are accepted.
+            for (group, commits) in first.groups.iter().filter(|it| groups::fits(it.0, it.1)) {
                 let copied =
                     copy_last_offsets(clusters, &linked, (group, commits), &first.ends, &mut notes);
                 copied.await.with_context(|| format!("group {group}"))?;

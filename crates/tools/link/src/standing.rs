@@ -10,6 +10,9 @@ use weir_client::Partition;
 use crate::batch::WIDEST;
 use crate::copier::Found;
 
+/// Where the offsets of a Weir go on after a restore from a copy. A link would take years to cross that gap.
+const FIRST_OF_A_LATER_ERA: i64 = 1 << 52;
+
 pub struct Facts {
     /// Up to the first open transaction.
     pub source: Range<i64>,
@@ -49,6 +52,10 @@ pub enum Stop {
          those keys with `promote --accept-deleted-keys`"
     )]
     DeletedKeys { count: usize, first: i64 },
+    #[error(
+        "the source's offsets are beyond a link's reach, as after a restore from a copy; move this topic with MirrorMaker"
+    )]
+    OutOfReach,
 }
 
 #[derive(Clone, Serialize)]
@@ -107,6 +114,9 @@ impl Facts {
         let (source, end) = (&self.source, self.weir.end);
         if let Some(hole) = &self.hole {
             return Err(Stop::Hole(hole.clone()));
+        }
+        if source.end >= FIRST_OF_A_LATER_ERA {
+            return Err(Stop::OutOfReach);
         }
         if source.end < end {
             return Err(Stop::Truncated { to: source.end, copied: end });
@@ -169,6 +179,11 @@ mod tests {
             };
             assert_eq!(facts.judge(), Ok(1 << 40));
         }
+    }
+
+    #[test]
+    fn a_source_that_was_restored_from_a_copy_stops_its_partition() {
+        assert_eq!(copied_to_50(0..1 << 52).judge(), Err(Stop::OutOfReach));
     }
 
     #[test]

@@ -147,6 +147,10 @@ impl Topics {
                 Err(error) => drop(notes.insert(format!("topic {name}: {error:#}"))),
             }
         }
+        let unasked = there.topics.keys().filter(|it| selection.0.is_none() && !selection.has(it));
+        notes.extend(unasked.filter(|it| !here.topics.contains_key(*it)).map(|it| {
+            format!("topic {it} is not copied, since its name begins with __; if it is an application's, name it in --topics")
+        }));
         let names = selected(&there, selection).into_iter().map(str::to_owned);
         self.left_out =
             names.filter(|it| !linked.contains_key(it) && !open.contains_key(it)).collect();
