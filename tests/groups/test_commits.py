@@ -433,3 +433,27 @@ def test_no_rewind_succeeds_while_the_bucket_is_down_however_often_it_is_repeate
     cluster.bucket.set_faults()
     wait_until(lambda: cluster.status()["brokers"][0]["reaches_bucket"], "the bucket")
     run("group rewind billing --to 4")
+
+
+@pytest.mark.parametrize("line", ["group rewind billing --topic scans --to 3", "group delete billing", "group delete billing --topic scans"])
+def test_a_restore_keeps_what_a_command_has_confirmed_though_its_coordinator_died(start_cluster, line):
+    cluster = start_cluster(shards=1, settings=restores.QUICK | {"seal.interval": "1s"})
+    cluster.wait_in_sync()
+    at = f"--dir={cluster.dir}"
+    for topic in "scans", "routes":
+        weir("topic", "create", topic, "--partitions=1", at)
+        weir("group", "advance", "billing", f"--topic={topic}", "--to=0", at)
+    weir("produce", "scans", at, input="scan\n" * 10)
+    weir("group", "advance", "billing", "--topic=scans", "--to=8", at)
+    weir("produce", "scans", at, input="behind the commit")
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(latency_ms={"p50": 1000, "p99": 1000})
+    expected, coordinator = 3 if "rewind" in line else -1, cluster.leader()
+    command = Operator(next(it for it in cluster.brokers if it is not coordinator)).begin(line)
+    wait_until(lambda: wire.committed(coordinator.kafka, "billing", "scans", 0) == expected, "it to be in force")
+    coordinator.kill()
+    code, said = finish(command)
+    pause_all([it for it in cluster.brokers if it is not coordinator])
+    restores.lose_every_disk_and_restore(cluster)
+    kept = wire.committed(cluster.brokers[0].kafka, "billing", "scans", 0)
+    assert kept == expected if code == 0 else "a restore may still undo it" in said, said

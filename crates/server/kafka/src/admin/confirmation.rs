@@ -90,7 +90,7 @@ impl Confirmation for DeleteGroupsResponse {
 impl Confirmation for OffsetDeleteResponse {
     fn time_out(&mut self) {
         // A group goes with its last offset.
-        if is_not_found(self.error_code) {
+        if is_not_found(self.error_code) || (self.error_code == 0 && self.topics.is_empty()) {
             self.error_code = Code::RequestTimedOut.code();
         }
         for it in self.topics.iter_mut().flat_map(|topic| &mut topic.partitions) {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
     ApiVersionsRequest, BrokerId, ConsumerGroupDescribeRequest, DeleteGroupsRequest,
     DeleteGroupsResponse, DescribeGroupsRequest, FindCoordinatorRequest, GroupId,
-    ListGroupsRequest, MetadataRequest,
+    ListGroupsRequest, MetadataRequest, OffsetDeleteRequest,
 };
 use kafka_protocol::protocol::Request;
 use serde::Serialize;
@@ -160,9 +160,27 @@ impl Client {
             Ok(true)
         });
         let advice = "the answer was lost, and the outcome is unknown; see `weir group describe`";
-        ensure!(is_answered.await? || is_done().await?, advice);
-        ensure!(!has_timed_out, "the deletion is in force, but a restore may still undo it");
+        if is_answered.await? {
+            return Ok(());
+        }
+        ensure!(is_done().await?, advice);
+        let advice = "the deletion is in force, but a restore may still undo it";
+        ensure!(!has_timed_out && self.wait_for_deletions(group).await.context(advice)?, advice);
         Ok(())
+    }
+
+    /// Whether the bucket has what was deleted of the group. To delete no offsets waits for that too.
+    async fn wait_for_deletions(&self, group: &str) -> Result<bool> {
+        let request = OffsetDeleteRequest::default().with_group_id(group_id(group));
+        self.persist(async |_| {
+            let code = self.call(&self.coordinator(group).await?, &request).await?.error_code;
+            match ResponseError::try_from_code(code) {
+                Some(ResponseError::RequestTimedOut) => Ok(false),
+                Some(ResponseError::GroupIdNotFound) => Ok(true),
+                _ => Ok(check(code).map(|()| true)?),
+            }
+        })
+        .await
     }
 
     pub async fn coordinator(&self, group: &str) -> Result<Broker> {
