@@ -131,5 +131,5 @@ A commit that the hold refuses could give its group starts. That would help only
 | a catalog that is down | The commit goes through after 4 s and asks for a seal, which is recorded once the catalog is back. |
 | an election | The new leader lists again what it needs, and has the older listings forgotten after a seal. |
 | a deleted topic | Its starts are set aside like other offsets. |
-| a deleted group | If a disaster comes before its listing is forgotten, its name gets the starts. A commit that races with the deletion of its own offset is not listed. |
+| a deleted group | Its listings are closed, and [give no start](bugs/a-deleted-group-that-a-listing-brought-back.md) where a later deletion is kept. A commit that races with the deletion of its own offset is not listed. |
 | the upgrade | Version 6 lists nothing. The upgrade is sealed at once. |

@@ -841,6 +841,25 @@ def test_a_copier_at_latest_skips_nothing_though_a_restore_finds_no_trace_of_its
         assert record_or_end(copier).value() == b"first", "input was skipped"
 
 
+@pytest.mark.parametrize("commits_again", [False, True])
+def test_a_group_that_was_deleted_just_after_its_first_commit_gets_a_start_only_if_it_has_lost_another(start_cluster, commits_again):
+    cluster = start_cluster(brokers=1, shards=1, settings=NO_SEAL)
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--bootstrap={cluster.bootstrap}", input="first")
+    commit_in_a_transaction(cluster, "orders", 1)
+    wait_until(lambda: committed(cluster.bootstrap, "copiers", "orders", 0) == 1, "the group's marker")
+    # So that the restore comes before the archive has forgotten the first commit.
+    cluster.bucket.set_faults(latency_ms={"p50": 500, "p99": 500})
+    wait_until(lambda: ask(cluster.bootstrap, "DeleteGroups", 1, GroupsNames=["copiers"])["Results"][0]["ErrorCode"] in (0, 69), "the deletion")
+    if commits_again:
+        cluster.bucket.set_faults()
+        commit_in_a_transaction(cluster, "orders", 0)
+    pause_all(cluster.brokers)
+    lose_every_disk_and_restore(cluster)
+    assert committed(cluster.brokers[0].kafka, "copiers", "orders", 0) == (0 if commits_again else -1)
+
+
 def test_a_restore_gives_no_start_to_a_deleted_group_whose_first_commit_was_sealed(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=ON | {"seal.interval": "300ms"})
     for topic in "orders", "payments":

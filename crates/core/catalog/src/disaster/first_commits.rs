@@ -24,8 +24,15 @@ impl Catalog {
 
     /// `None` if it is not listed.
     pub fn is_first_commit_archived(&self, shard: ShardId, id: FirstCommitId) -> Option<bool> {
-        let (_, listed_at) = self.transactional_inputs.first_commits.get(&shard)?.get(&id)?;
-        Some(*listed_at <= self.archive.through)
+        Some(self.first_commit_listed_at(shard, id)? <= self.archive.through)
+    }
+
+    pub fn first_commit_listed_at(
+        &self,
+        shard: ShardId,
+        id: FirstCommitId,
+    ) -> Option<CatalogVersion> {
+        Some(self.transactional_inputs.first_commits.get(&shard)?.get(&id)?.1)
     }
 
     pub(crate) fn change_first_commits(

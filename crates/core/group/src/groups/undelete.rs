@@ -76,6 +76,17 @@ impl Groups {
         aside.filter(|it| it.had_members).filter_map(|it| it.topic)
     }
 
+    /// Whether a client has deleted that offset, at a leader whose catalog had reached this version.
+    pub fn was_deleted_since(
+        &self,
+        name: &str,
+        partition: PartitionId,
+        since: CatalogVersion,
+    ) -> bool {
+        let mut all = self.deleted.of_group(name, None..=None);
+        all.any(|it| it.catalog_version >= since && it.get(partition).is_some())
+    }
+
     /// Whether a client has deleted some of the group's offsets in the topic, as far as that can be undone.
     pub(crate) fn has_given_up(&self, name: &str, topic: TopicId) -> bool {
         self.deleted.of_group(name, None..=None).any(|it| {

@@ -1,6 +1,6 @@
 //! Joins a shard's group coordinator to its log: proposes its changes, and reports what they did.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub(crate) struct Coordination {
     /// Not yet applied, in the log's order.
     proposed: VecDeque<ChangeId>,
     /// The unanswered requests to delete a group or its offsets.
-    deletions: BTreeSet<Ticket>,
+    deletions: BTreeMap<Ticket, String>,
     lowerings: Lowerings,
     transactional_commits: TransactionalCommits,
     first_commits: FirstCommits,
@@ -68,7 +68,7 @@ impl Coordination {
             effects: Vec::new(),
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
-            deletions: BTreeSet::new(),
+            deletions: BTreeMap::new(),
             lowerings: Lowerings::new(id, incarnation),
             transactional_commits: TransactionalCommits::new(id),
             first_commits: FirstCommits::new(turn, (id, incarnation), term),
@@ -115,9 +115,10 @@ impl Coordination {
             let refusal = GroupReply::Refused(GroupRefusal::NotEmpty);
             return self.effects.push(GroupEffect::Reply(ticket, refusal));
         }
-        if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
+        if let GroupRequest::Delete { group, .. } | GroupRequest::DeleteOffsets { group, .. } =
+            &call.request
         {
-            self.deletions.insert(ticket);
+            self.deletions.insert(ticket, group.clone());
         }
         self.lowerings.asked(turn, shard, ticket, &call.request);
         self.coordinator.set_version(turn.out.version);
@@ -244,7 +245,11 @@ impl Coordination {
         for effect in std::mem::take(&mut self.effects) {
             match effect {
                 GroupEffect::Reply(ticket, reply) => {
-                    self.deletions.remove(&ticket);
+                    if let Some(group) = self.deletions.remove(&ticket)
+                        && !matches!(reply, GroupReply::Refused(_))
+                    {
+                        self.first_commits.close(&group);
+                    }
                     self.transactional_commits.answered(ticket);
                     self.first_commits.answered(ticket);
                     let reply = self.lowerings.answer(turn, shard, ticket, reply);
@@ -323,7 +328,7 @@ impl Coordination {
         }
         for ticket in self.coordinator.unanswered() {
             // Anything else can be asked again. A second deletion would take later commits.
-            let is_deletion = self.deletions.contains(&ticket);
+            let is_deletion = self.deletions.contains_key(&ticket);
             let why = if is_deletion { Refusal::FateUnknown } else { Refusal::NotLeader };
             out.reply(ticket, Reply::Group(Err(why)));
         }

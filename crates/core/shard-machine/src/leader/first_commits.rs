@@ -118,10 +118,15 @@ impl FirstCommits {
             self.unanswered.remove(&ticket).is_some_and(|(_, is_listed)| !is_listed);
     }
 
+    /// Call as its offsets are deleted, so that no later commit rests on a listing from before that.
+    pub fn close(&mut self, group: &str) {
+        self.open.remove(group);
+    }
+
     /// Whether the group must not be asked for its offsets yet.
     pub fn owes_starts(&self, catalog: &Catalog, shard: &Shard, group: &str) -> bool {
         let mut own = self.lost(catalog).filter(|it| it.group == group);
-        own.any(|it| lacking(it, catalog, shard).is_some())
+        own.any(|it| self.lacking(it, catalog, shard).is_some())
     }
 
     /// Returns the partitions in which groups are to be given starts.
@@ -131,7 +136,7 @@ impl FirstCommits {
             self.look_at = turn.now + LOOK_EVERY;
             self.look_at_the_open(turn, shard);
             for listing in Vec::from_iter(self.lost(turn.catalog)) {
-                match lacking(listing, turn.catalog, shard) {
+                match self.lacking(listing, turn.catalog, shard) {
                     Some(lacking) => starts.push(lacking),
                     None => _ = self.started.insert(listing.id),
                 }
@@ -168,6 +173,24 @@ impl FirstCommits {
         let all = catalog.first_commits(self.shard);
         let lost = all.take_while(|it| it.id.0 < self.incarnation.first_term());
         lost.filter(|it| !self.started.contains(&it.id))
+    }
+
+    /// The listing, with only those partitions in which its group has no offset. `None` if there are none.
+    /// An offset that a client has deleted since the listing was made was not lost.
+    fn lacking(
+        &self,
+        listing: &FirstCommit,
+        catalog: &Catalog,
+        shard: &Shard,
+    ) -> Option<FirstCommit> {
+        let (mut lacking, groups) = (listing.clone(), shard.groups());
+        let listed_at = catalog.first_commit_listed_at(self.shard, listing.id)?;
+        lacking.partitions.retain(|&id| {
+            groups.position(&listing.group, id).is_none()
+                && exists(catalog, id)
+                && !groups.was_deleted_since(&listing.group, id, listed_at)
+        });
+        (!lacking.partitions.is_empty() && groups.split().holds(&listing.group)).then_some(lacking)
     }
 
     fn look_at_the_open(&mut self, turn: &Turn, shard: &Shard) {
@@ -214,12 +237,4 @@ fn weigh<'a>(listings: impl Iterator<Item = &'a FirstCommit>) -> Shares {
 
 fn exists(catalog: &Catalog, partition: PartitionId) -> bool {
     !catalog.is_purged(partition.topic)
-}
-
-/// The listing, with only those partitions in which its group has no offset. `None` if there are none.
-fn lacking(listing: &FirstCommit, catalog: &Catalog, shard: &Shard) -> Option<FirstCommit> {
-    let (mut lacking, groups) = (listing.clone(), shard.groups());
-    let lacks = |id| groups.position(&listing.group, id).is_none() && exists(catalog, id);
-    lacking.partitions.retain(|&id| lacks(id));
-    (!lacking.partitions.is_empty() && groups.split().holds(&listing.group)).then_some(lacking)
 }
