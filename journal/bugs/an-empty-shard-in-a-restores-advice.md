@@ -12,6 +12,6 @@
 
 The restore now prints the one time. A shard that has partitions and no timed seal may indeed lack any record of those, so the restore names them beside the time.
 
-**What remains.** A shard whose partitions have been idle for a week still gives a time that is a week old. The bucket cannot show that it took nothing since.
+A shard whose partitions had been idle for a week still gave a time that was a week old, [until it was made to keep up](an-idle-shard-in-a-restores-advice.md).
 
 **Test.** `test_shards_without_a_seal_leave_producers_a_time_from_which_to_send_again`.

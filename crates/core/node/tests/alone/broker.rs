@@ -251,10 +251,14 @@ impl Broker {
         }
     }
 
+    fn wall(&self) -> Timestamp {
+        Timestamp(1 << 40) + (self.now - Moment::START)
+    }
+
     pub async fn turn(&mut self) {
         self.now = self.now + Duration::from_millis(10);
         if self.has_a_clock {
-            self.node.set_wall(self.now, Timestamp(1 << 40) + (self.now - Moment::START));
+            self.node.set_wall(self.now, self.wall());
         }
         let round = self.node.round(self.now);
         self.view = self.node.view.clone();
@@ -331,7 +335,8 @@ impl Broker {
         let denied = self.has_archived && !self.trusts_its_bucket && !job.is_upload();
         let bucket = self.bucket.clone().unwrap_or_else(|| Arc::new(MemoryBucket::new(1)));
         bucket.set_faults(Faults { denied, ..Faults::default() });
-        self.node.post(self.now, owner.done(job.run(&*bucket, Timestamp(0)).await));
+        let wall = if self.has_a_clock { self.wall() } else { Timestamp(0) };
+        self.node.post(self.now, owner.done(job.run(&*bucket, wall).await));
     }
 
     /// The oldest that is held.

@@ -1,6 +1,7 @@
 //! A restore from an archive that ends while a revived catalog is being given back what it lost.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_bucket::MemoryBucket;
 use weir_catalog::{Body, Catalog, Command};
@@ -85,4 +86,24 @@ async fn a_partition_that_its_shards_checkpoint_lacks_is_restored_to_its_sealed_
     let reply = broker.ask(Request::Lookup(vec![(LAST, Lookup::Bounds)])).await;
     let Reply::Found(found) = reply else { panic!("{reply:?}") };
     assert_eq!(found[0].as_ref().unwrap().end, Offset(1), "it ends before its sealed records");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_shard_does_not_leave_a_restore_with_an_old_time_to_send_again_from() {
+    let broker = &mut crate::transactions::two_shards().await;
+    broker.has_a_clock = true;
+    let times = |it: &Broker| Vec::from_iter(catalog_of(it).recorded_until().map(|it| it.1));
+    let idle = async |broker: &mut Broker, minutes| {
+        for _ in 0..minutes {
+            broker.now = broker.now + Duration::from_secs(50);
+            broker.run_and_archive().await;
+        }
+    };
+    idle(broker, 30).await;
+    broker.produce().await.unwrap();
+    idle(broker, 10).await;
+    let caught_up = times(broker);
+    assert!(caught_up[0].is_some() && caught_up[1] >= caught_up[0], "{caught_up:?}");
+    idle(broker, 30).await;
+    assert_eq!(times(broker), caught_up, "an idle cluster goes on sealing");
 }

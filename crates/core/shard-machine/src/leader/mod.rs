@@ -207,6 +207,7 @@ impl ShardLeader {
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
+            self.sealing.keep_up_if_idle(turn, id, shard);
             if self.coordination.take_wish_for_a_seal() {
                 self.sealing.sealer.seal_for_a_client(shard);
             }

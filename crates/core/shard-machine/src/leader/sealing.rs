@@ -20,6 +20,8 @@ use crate::uploader::{LogSpan, Uploader};
 const LOOK_FOR_UPLOADS_EVERY: Duration = Duration::from_secs(10);
 /// Behind so many unsealed ranges, a short disk no longer makes the next one small.
 const RANGES_OF_A_BACKLOG: usize = 8;
+/// An idle shard seals once another's last seal is so much later than its own.
+const MOST_IDLE_LAG: Duration = Duration::from_secs(600);
 
 pub(crate) struct Sealing {
     pub sealer: Sealer,
@@ -32,6 +34,7 @@ pub(crate) struct Sealing {
     missing: Option<Seal>,
     /// How far the last leader had sealed, and for how long the record after that had waited.
     inherited: Option<(LogIndex, Duration)>,
+    compare_seals_at: Moment,
 }
 
 impl Sealing {
@@ -43,13 +46,39 @@ impl Sealing {
             .zip(time_of_day(turn))
             .and_then(|(then, now)| now.0.saturating_sub(then.0).try_into().ok());
         let inherited = waited.map(|it| (shard.sealed_through(), Duration::from_millis(it)));
-        Self { sealer, owner, inherited, failure: None, look_at: None, missing: None }
+        let compare_seals_at = turn.now + MOST_IDLE_LAG / 2;
+        Self {
+            sealer,
+            owner,
+            inherited,
+            compare_seals_at,
+            failure: None,
+            look_at: None,
+            missing: None,
+        }
     }
 
     pub fn succeeding(self, last: Option<&LogReport>) -> Self {
         let inherited =
             last.and_then(|it| Some((it.sealed?, Duration::from_millis(it.unsealed_ms))));
         Self { inherited: inherited.or(self.inherited), ..self }
+    }
+
+    /// A restore has producers send again from the oldest of the shards' last seals. So an idle shard keeps up
+    /// with busy ones, though an idle cluster writes nothing.
+    pub fn keep_up_if_idle(&mut self, turn: &Turn, id: ShardId, shard: &Shard) {
+        if turn.now < self.compare_seals_at {
+            return;
+        }
+        self.compare_seals_at = turn.now + MOST_IDLE_LAG / 2;
+        let own = turn.catalog.recorded_until().find(|it| it.0 == id).and_then(|it| it.1);
+        let newest = turn.catalog.recorded_until().filter_map(|it| it.1).max();
+        if own < newest.map(|it| it - MOST_IDLE_LAG)
+            && shard.seal_of_the_present() == shard.sealed_through()
+            && turn.catalog.is_writable()
+        {
+            self.sealer.cut_soon();
+        }
     }
 
     pub fn cut_if_due(
