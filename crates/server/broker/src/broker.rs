@@ -13,7 +13,7 @@ use weir_archive::{
     CompactionConfig, CompactionStats, MaintenanceConfig, RegroupingConfig, RegroupingStats,
     compact, regroup,
 };
-use weir_bucket::{S3Bucket, Uplink};
+use weir_bucket::{Downlink, S3Bucket, Uplink};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{
     Accounts, BytesByRack, Fairness, Listener, Meters, Security, StaleMetadata, WireConfig,
@@ -154,8 +154,10 @@ impl<'a> Broker<'a> {
         node: NodeHandle,
     ) -> Result<Self> {
         let uplink = Uplink::default();
-        let bucket = Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink));
-        let cold_bucket = Arc::new(S3Bucket::new(&settings.bucket)?);
+        let downlink = Downlink::default();
+        let client = || S3Bucket::new(&settings.bucket).map(|it| it.sharing(&downlink));
+        let bucket = Arc::new(client()?.behind(&uplink));
+        let cold_bucket = Arc::new(client()?);
         let cold_threads = pools.cold.handle().clone();
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
             .with_searches_on(pools.inflating.handle().clone());
@@ -171,7 +173,7 @@ impl<'a> Broker<'a> {
             bucket,
             cold_bucket,
             cold,
-            compaction_bucket: Arc::new(S3Bucket::new(&settings.bucket)?.behind(&uplink)),
+            compaction_bucket: Arc::new(client()?.behind(&uplink)),
             uplink,
             compaction: Arc::default(),
             regrouping: Arc::default(),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use weir_index::{Extent, ObjectKey, ObjectRef, Parts, ReadFailure};
 
-use crate::{Bucket, retry};
+use crate::{Bucket, Turn, retry};
 
 /// Bytes can be damaged on their way, so an object is called corrupt only after this many readings.
 const READINGS: usize = 4;
@@ -13,10 +13,14 @@ const READINGS: usize = 4;
 /// One GET, for a caller that has its own rules for trying again. The bytes are not checked.
 pub async fn read_once(
     bucket: &dyn Bucket,
+    turn: Turn,
     key: ObjectKey,
     range: Range<u64>,
 ) -> Result<Bytes, ReadFailure> {
-    bucket.get(&key.to_string(), Some(range)).await.map_err(|error| ReadFailure::of(key, error))
+    bucket
+        .get_in_turn(turn, &key.to_string(), range)
+        .await
+        .map_err(|error| ReadFailure::of(key, error))
 }
 
 /// An extent's batches, with retries. Consumers are served by `weir-cold` instead.

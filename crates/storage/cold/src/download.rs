@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use weir_bucket::Backoff;
+use weir_bucket::{Backoff, Turn};
 use weir_index::{Extent, ObjectKey, ReadFailure};
 use weir_types::Span;
 
@@ -21,6 +21,7 @@ pub(crate) async fn download(
     shared: &Shared,
     extents: &[Extent],
     reservation: Reservation,
+    mut turn: Turn,
 ) -> Vec<Outcome> {
     let object = extents[0].object;
     let range = extents[0].range().start..extents[extents.len() - 1].range().end;
@@ -28,7 +29,7 @@ pub(crate) async fn download(
     loop {
         let is_last = tries == TRIES;
         let started = Instant::now();
-        let fetched = get_hedged(shared, object, &range).await;
+        let fetched = get_hedged(shared, turn, object, &range).await;
         let took = started.elapsed();
         shared.throttle().note_duration(range.end - range.start, took);
         match fetched {
@@ -47,6 +48,7 @@ pub(crate) async fn download(
             Err(_) => {}
         }
         backoff.pause().await;
+        turn = shared.bucket.turn_to_get().await;
         tries += 1;
         shared.metrics.retries.add(1);
         shared.throttle().charge(Instant::now(), range.end - range.start);
@@ -89,6 +91,7 @@ fn cover(
 /// The loser is dropped before this returns, so one reservation covers whichever wins.
 async fn get_hedged(
     shared: &Shared,
+    turn: Turn,
     object: ObjectKey,
     range: &Range<u64>,
 ) -> Result<Bytes, ReadFailure> {
@@ -101,9 +104,10 @@ async fn get_hedged(
             && shared.throttle().allows_hedge(Instant::now(), bytes)
             && let Some(_room) = shared.reserve(bytes)
         {
+            let turn = shared.bucket.turn_to_get().await;
             shared.metrics.hedges.add(1);
             shared.throttle().charge(Instant::now(), bytes);
-            if let Ok(block) = get(shared, object, range).await {
+            if let Ok(block) = get(shared, turn, object, range).await {
                 return block;
             }
         }
@@ -111,15 +115,20 @@ async fn get_hedged(
     };
     let block = tokio::select! {
         biased;
-        block = get(shared, object, range) => block?,
+        block = get(shared, turn, object, range) => block?,
         block = hedge => block,
     };
     shared.throttle().note_answer(bytes, started.elapsed());
     Ok(block)
 }
 
-async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
+async fn get(
+    shared: &Shared,
+    turn: Turn,
+    object: ObjectKey,
+    range: &Range<u64>,
+) -> Result<Bytes, ReadFailure> {
     shared.metrics.gets.add(1);
     shared.metrics.get_bytes.add(range.end - range.start);
-    shared.read(object, range.clone()).await
+    shared.read_in_turn(turn, object, range.clone()).await
 }

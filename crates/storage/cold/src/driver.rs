@@ -1,12 +1,14 @@
 //! The task that starts what the schedule grants. Ending it ends every download.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{MaybeDone, join_all, maybe_done};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_bucket::{IndexSource, locate, pointers_ahead};
+use weir_bucket::{IndexSource, Turn, locate, pointers_ahead};
 
 use crate::abort_lists::download_list;
 use crate::cache::stored_bytes;
@@ -30,6 +32,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
     let mut lists = JoinSet::new();
     let mut next_tidy = Instant::now();
+    let mut next_turn = MaybeDone::Gone;
     loop {
         // A task counts as running until it has been joined.
         while downloads.try_join_next().is_some() {}
@@ -65,9 +68,17 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         {
             lists.spawn(download_list(shared.clone(), key));
         }
-        while let Some(grant) = next_grant(&shared, now) {
-            downloads.spawn(run_download(shared.clone(), grant));
-        }
+        // A GET is chosen only once the link has room, so a waiting consumer never queues behind reading ahead.
+        let waits_for_the_link = loop {
+            if matches!(next_turn, MaybeDone::Gone) {
+                next_turn = maybe_done(shared.bucket.turn_to_get());
+            }
+            (&mut next_turn).now_or_never();
+            let Some(mut turn) = Pin::new(&mut next_turn).take_output() else { break true };
+            let Some(grant) = next_grant(&shared, now) else { break false };
+            turn.asks_for(stored_bytes(&grant.extents));
+            downloads.spawn(run_download(shared.clone(), grant, turn));
+        };
         let is_short = shared.schedule().is_short_for_reading_ahead();
         shared.throttle().is_short_of_memory = is_short;
 
@@ -78,6 +89,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         tokio::select! {
             biased;
             () = shared.work.notified() => {}
+            () = &mut next_turn, if waits_for_the_link => {}
             Some(_) = downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
             Some(_) = pages.join_next() => {}
@@ -99,8 +111,8 @@ fn next_grant(shared: &Shared, now: Instant) -> Option<Grant> {
     Some(grant)
 }
 
-async fn run_download(shared: Arc<Shared>, grant: Grant) {
-    let outcomes = download(&shared, &grant.extents, grant.reservation).await;
+async fn run_download(shared: Arc<Shared>, grant: Grant, turn: Turn) {
+    let outcomes = download(&shared, &grant.extents, grant.reservation, turn).await;
     shared.throttle().note_ended(stored_bytes(&grant.extents));
     shared.schedule().arrive(Instant::now(), grant.block, outcomes, grant.share);
 }

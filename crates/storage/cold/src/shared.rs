@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
-use weir_bucket::{Bucket, read_once};
+use weir_bucket::{Bucket, Turn, read_once};
 use weir_index::{ObjectKey, ReadFailure};
 
 use crate::ColdConfig;
@@ -28,7 +28,7 @@ use crate::throttle::Throttle;
 const LOCK_TRIES: usize = 1000;
 
 pub(crate) struct Shared {
-    bucket: Arc<dyn Bucket>,
+    pub bucket: Arc<dyn Bucket>,
     pub pages: Pages,
     pub metrics: ColdMetrics,
     /// Wakes the driver.
@@ -110,10 +110,20 @@ impl Shared {
         self.throttle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// One GET, of a block or of pages. The throttle learns how the bucket took it.
+    /// One GET, of a block or of pages, once the link has room for it.
     pub async fn read(&self, object: ObjectKey, range: Range<u64>) -> Result<Bytes, ReadFailure> {
+        self.read_in_turn(self.bucket.turn_to_get().await, object, range).await
+    }
+
+    /// The throttle learns how the bucket took it.
+    pub async fn read_in_turn(
+        &self,
+        turn: Turn,
+        object: ObjectKey,
+        range: Range<u64>,
+    ) -> Result<Bytes, ReadFailure> {
         let began = Instant::now();
-        let outcome = within_timeout(object, read_once(&*self.bucket, object, range)).await;
+        let outcome = within_timeout(object, read_once(&*self.bucket, turn, object, range)).await;
         let rest = self.throttle().note_outcome(outcome.as_ref().err(), began.elapsed());
         if !rest.is_zero() {
             sleep(rest).await;

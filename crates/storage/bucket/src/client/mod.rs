@@ -2,6 +2,7 @@
 
 mod answer;
 mod backoff;
+mod downlink;
 mod memory;
 mod pace;
 mod s3;
@@ -20,6 +21,7 @@ use weir_types::Timestamp;
 
 pub use answer::{Answer, ListingPage, ODD_ANSWERS, Receipt};
 pub use backoff::{Backoff, retry};
+pub use downlink::{Downlink, Turn};
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pacer;
 pub use s3::{BucketConfig, BucketLatencies, S3Bucket};
@@ -47,6 +49,21 @@ pub trait Bucket: Send + Sync {
 
     /// A range that runs past the object's end gives fewer bytes and no error.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
+
+    /// Waits until the link has room for a GET, for a caller that wants to choose the GET only then.
+    async fn turn_to_get(&self) -> Turn {
+        Turn::default()
+    }
+
+    /// Like `get`, which waits for a turn by itself.
+    async fn get_in_turn(
+        &self,
+        _turn: Turn,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, BucketError> {
+        self.get(key, Some(range)).await
+    }
 
     /// The next keys under `prefix` in order, [`LISTING_PAGE`] of them unless there are no more.
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError>;

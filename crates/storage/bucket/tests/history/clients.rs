@@ -276,3 +276,29 @@ async fn a_listing_without_a_last_page_or_a_last_byte_is_an_error() {
         assert!(matches!(listed, Err(BucketError::Unavailable(_))), "{listed:?}");
     }
 }
+
+#[tokio::test]
+async fn clients_that_share_a_downlink_have_only_a_few_long_answers_on_their_way() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    let (config, link) = (BucketConfig { endpoint, ..start().1 }, Downlink::default());
+    let clients = [(); 2].map(|()| S3Bucket::new(&config).unwrap().sharing(&link));
+    let gets = (0..1000).map(|it| clients[it % 2].get("object", Some(0..1 << 20)));
+    // No answer ever ends, so only the window's silences let more GETs go: four in each 100 ms.
+    let accept = async {
+        let (began, mut sockets) = (tokio::time::Instant::now(), Vec::new());
+        while sockets.len() < 41 {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
+            let head = "HTTP/1.1 206 Partial Content\r\ncontent-length: 1048576\r\n\r\n";
+            socket.write_all(head.as_bytes()).await.unwrap();
+            sockets.push(socket);
+        }
+        began.elapsed()
+    };
+    tokio::select! {
+        biased;
+        took = accept => assert!(took >= Duration::from_millis(500), "{took:?}"),
+        _ = futures::future::join_all(gets) => panic!("no answer was to end"),
+    }
+}

@@ -91,7 +91,8 @@ async fn a_topics_small_partitions_come_in_one_get_and_a_large_one_lies_apart() 
     assert_eq!(BTreeSet::from([large.object, first.object, other.object]).len(), 3);
 
     let both = first.range().start..second.range().end;
-    let fetched = read_once(&world.bucket, first.object, both.clone()).await.unwrap();
+    let fetched =
+        read_once(&world.bucket, Default::default(), first.object, both.clone()).await.unwrap();
     for extent in [first, second] {
         let sent = chunk(extent.partition, Offset(0), 0).bytes;
         assert_eq!(extent.batches_in(&fetched, both.start), Ok(sent));

@@ -19,6 +19,7 @@ use super::lean_client::LeanClient;
 use super::request::{Request, Target};
 use super::resolver::Resolver;
 use crate::client::answer::Answer;
+use crate::client::downlink::Turn;
 use crate::client::silence::{LONGEST_SILENCE, no_answer};
 
 /// Left to itself the system waits up to a minute between tries to connect, and would be that late
@@ -104,6 +105,15 @@ impl Http {
     pub async fn receive(
         &self,
         request: &Request,
+        response: Response,
+    ) -> Result<Answer, BucketError> {
+        self.receive_in_turn(Turn::default(), request, response).await
+    }
+
+    pub async fn receive_in_turn(
+        &self,
+        mut turn: Turn,
+        request: &Request,
         mut response: Response,
     ) -> Result<Answer, BucketError> {
         let (status, headers) = (response.status(), std::mem::take(response.headers_mut()));
@@ -111,6 +121,7 @@ impl Http {
             Answer { status, headers, bucket: self.target.name.clone(), ..Answer::default() };
         let longest = head.longest_body(request.range.as_ref());
         let expected = response.content_length().unwrap_or(0).min(longest);
+        turn.is_answered(response.content_length().unwrap_or(longest));
         // A copy, since a slice of the connection's buffer would keep all of that alive.
         let mut body = Vec::with_capacity(expected.min(MOST_RESERVED_BYTES) as usize);
         let read = async {
@@ -118,6 +129,7 @@ impl Http {
                 if (body.len() + chunk.len()) as u64 > longest {
                     return Err(head.refusal("its body has an end"));
                 }
+                turn.has_received(chunk.len() as u64);
                 body.extend_from_slice(&chunk);
             }
             Ok(())

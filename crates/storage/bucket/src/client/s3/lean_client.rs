@@ -5,8 +5,12 @@
 //! knows no proxy, so it is not used behind one.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -18,12 +22,16 @@ use reqwest::{Body, Response};
 use rustls::ClientConfig;
 use rustls::crypto::CryptoProvider;
 use rustls_platform_verifier::Verifier;
+use socket2::SockRef;
+use tokio::time::Instant;
+use tower_service::Service;
 use weir_index::BucketError;
 
 use super::config::{BucketConfig, Variables, misconfigured};
 use super::credentials::root_cause;
 use super::http::{CONNECT_TIMEOUT, USER_AGENT};
 use super::resolver::Resolver;
+use crate::client::downlink::CONNECTION_WINDOW;
 
 /// It stays in the processor's cache on its way from the socket to the block.
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -32,8 +40,10 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 const CONNECTION_BYTES_OF_REQWEST: u64 = 512 << 10;
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const PROBES: u32 = 3;
+/// Within this round trip, a connection's window still lets it carry 50 MB/s.
+const NEAR: Duration = Duration::from_millis(5);
 
-pub(super) struct LeanClient(Client<HttpsConnector<HttpConnector<Resolver>>, String>);
+pub(super) struct LeanClient(Client<HttpsConnector<Connector>, String>);
 
 impl LeanClient {
     /// `None` if the way to `url` leads through a proxy.
@@ -58,7 +68,12 @@ impl LeanClient {
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .http1_read_buf_exact_size(READ_BUFFER_BYTES)
-            .build(connector.https_or_http().enable_http1().wrap_connector(tcp));
+            .build(
+                connector
+                    .https_or_http()
+                    .enable_http1()
+                    .wrap_connector(Connector { tcp, is_near: Arc::default() }),
+            );
         Ok(Some(Self(client)))
     }
 
@@ -74,6 +89,42 @@ impl LeanClient {
                 root_cause(&error)
             ))),
         }
+    }
+}
+
+type Tcp = HttpConnector<Resolver>;
+
+/// Fixes each connection's receive buffer, since the kernel would let one answer fill the link's queue.
+/// A distant bucket needs that growth, so there only the number of answers at once is bounded.
+#[derive(Clone)]
+struct Connector {
+    tcp: Tcp,
+    /// Once it has been. A later connection may be slow only for the queue that this is to prevent.
+    is_near: Arc<AtomicBool>,
+}
+
+impl Service<Uri> for Connector {
+    type Response = <Tcp as Service<Uri>>::Response;
+    type Error = <Tcp as Service<Uri>>::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
+        self.tcp.poll_ready(context)
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let (began, connecting, is_near) =
+            (Instant::now(), self.tcp.call(uri), self.is_near.clone());
+        Box::pin(async move {
+            let stream = connecting.await?;
+            is_near.fetch_or(began.elapsed() < NEAR, Relaxed);
+            if is_near.load(Relaxed) {
+                // Linux doubles it. If it is refused, the connection works as any other does.
+                let _ = SockRef::from(stream.inner())
+                    .set_recv_buffer_size(CONNECTION_WINDOW as usize / 2);
+            }
+            Ok(stream)
+        })
     }
 }
 

@@ -31,6 +31,7 @@ use self::hedge::Hedges;
 use self::http::{Connection, Http};
 use self::request::{Request, checksum};
 use super::answer::{Answer, Ending, Receipt, WHOLE};
+use super::downlink::{Downlink, Line, Turn};
 use super::silence::{SHORTEST_SILENCE, SentAt, no_answer, unless_silent};
 use super::{
     Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer, Uplink,
@@ -38,10 +39,14 @@ use super::{
 
 /// After many deletions S3 gives short or empty pages that are not the last. More than this is a loop.
 const MOST_SHORT_PAGES: usize = 1000;
+/// So short an answer is little more than its head, and waits for no turn. Uploads are confirmed by such.
+const NEGLIGIBLE_BYTES: u64 = 2048;
 
 /// Each has connections of its own, so that uploads need not queue behind cold reads (I10).
 pub struct S3Bucket {
     http: Http,
+    /// `None` if its GETs have no bound.
+    line: Option<Line>,
     hedges: Hedges,
     early_hedges: EarlyHedges,
     counts: Mutex<BucketCounts>,
@@ -67,12 +72,26 @@ impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
         let (hedges, early_hedges, counts, latencies, date, uplink) = Default::default();
-        Ok(Self { http: Http::new(config)?, hedges, early_hedges, counts, latencies, date, uplink })
+        Ok(Self {
+            http: Http::new(config)?,
+            line: None,
+            hedges,
+            early_hedges,
+            counts,
+            latencies,
+            date,
+            uplink,
+        })
     }
 
     /// Its PUTs that have a pace also give way on that link, even once they are hurried.
     pub fn behind(self, uplink: &Uplink) -> Self {
         Self { uplink: uplink.clone(), ..self }
+    }
+
+    /// Its GETs keep within that link's bound, together with those of its other clients.
+    pub fn sharing(self, downlink: &Downlink) -> Self {
+        Self { line: Some(Line::new(downlink)), ..self }
     }
 
     pub fn counts(&self) -> BucketCounts {
@@ -143,6 +162,7 @@ impl S3Bucket {
         &self,
         operation: Operation,
         (request, body): (Request, Bytes),
+        turn: Turn,
         judge: impl FnOnce(Answer) -> Result<T, BucketError>,
     ) -> Result<T, BucketError> {
         let (began, sent) =
@@ -150,7 +170,7 @@ impl S3Bucket {
         let head = timeout(SHORTEST_SILENCE, sent).await.unwrap_or_else(|_| Err(no_answer()));
         self.note_latency(operation, began);
         let judged = async {
-            let answer = self.http.receive(&request, head?).await?;
+            let answer = self.http.receive_in_turn(turn, &request, head?).await?;
             let (date, outcome) = (answer.date(), judge(answer));
             if outcome.as_ref().err().is_none_or(BucketError::is_an_answer) {
                 *self.date.lock().unwrap_or_else(PoisonError::into_inner) = date;
@@ -182,10 +202,31 @@ impl Bucket for S3Bucket {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
-        self.count().gets += 1;
         let range = range.unwrap_or(WHOLE);
+        let turn = match range.end.saturating_sub(range.start) {
+            ..=NEGLIGIBLE_BYTES => Turn::default(),
+            _ => self.turn_to_get().await,
+        };
+        self.get_in_turn(turn, key, range).await
+    }
+
+    async fn turn_to_get(&self) -> Turn {
+        match &self.line {
+            Some(line) => line.turn().await,
+            None => Turn::default(),
+        }
+    }
+
+    async fn get_in_turn(
+        &self,
+        mut turn: Turn,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, BucketError> {
+        self.count().gets += 1;
+        turn.asks_for(range.end.saturating_sub(range.start));
         let request = (self.http.target.get(&self.with_prefix(key), range.clone()), Bytes::new());
-        let bytes = self.ask(|it| &mut it.get, request, |it| it.to_get(&range)).await?;
+        let bytes = self.ask(|it| &mut it.get, request, turn, |it| it.to_get(&range)).await?;
         self.count().get_bytes += bytes.len() as u64;
         Ok(bytes)
     }
@@ -197,8 +238,9 @@ impl Bucket for S3Bucket {
         for _ in 0..MOST_SHORT_PAGES {
             self.count().lists += 1;
             let request = (target.list(&prefix, &start, &token), Bytes::new());
-            let page =
-                self.ask(|it| &mut it.list, request, |it| it.to_list(&prefix, &last)).await?;
+            let page = self
+                .ask(|it| &mut it.list, request, Turn::default(), |it| it.to_list(&prefix, &last))
+                .await?;
             last = page.objects.last().map_or(last, |it| it.key.clone());
             // Consoles and copying tools make an empty object for a folder.
             for Listed { key, size } in page.objects.iter().filter(|it| !it.key.ends_with('/')) {
@@ -221,7 +263,8 @@ impl Bucket for S3Bucket {
             self.count().deletes += 1;
             let keys = Vec::from_iter(batch.iter().map(|key| self.with_prefix(key)));
             let request = self.http.target.delete(&keys);
-            self.ask(|it| &mut it.delete, request, |it| it.to_delete(&keys)).await?;
+            self.ask(|it| &mut it.delete, request, Turn::default(), |it| it.to_delete(&keys))
+                .await?;
         }
         Ok(())
     }
