@@ -100,6 +100,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [Replaying a quiet partition, and taking turns at the index](replaying-a-quiet-partition.md). Three limits that hid each other; why small extents are not rewritten.
 - [Replay at a company's size: more GETs, wider windows and cheaper bytes](replay-at-a-companys-size.md). The cost was walking headers, and not copies.
+- [A window for downloads](a-window-for-downloads.md). Bounding what GETs have on the incoming link, without counting the bucket's latency.
 - [Replay beside the main job](replay-beside-the-main-job.md). The cost was in spreading the leads.
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
 - [Timestamps from the future: one wrong clock stopped deletion](timestamps-from-the-future.md).

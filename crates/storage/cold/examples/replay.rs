@@ -20,7 +20,7 @@ use rustix::time::{ClockId, clock_gettime};
 use sealed::{Sealed, partition};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_bucket::{BucketConfig, S3Bucket};
+use weir_bucket::{BucketConfig, Downlink, S3Bucket};
 use weir_cold::{ColdConfig, ColdReader, ConsumerId, UserId};
 use weir_index::{FANOUT, History};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
@@ -139,7 +139,7 @@ fn measure(
         .enable_all()
         .on_thread_stop(note_cpu)
         .build()?;
-    let bucket = Arc::new(S3Bucket::new(config)?);
+    let bucket = Arc::new(S3Bucket::new(config)?.sharing(&Downlink::default()));
     let limits = ColdConfig::for_process_within(memory, config.bytes_of_a_connection());
     let cold = ColdReader::new(bucket.clone(), cold_threads.handle().clone(), limits);
 

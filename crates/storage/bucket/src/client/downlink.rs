@@ -1,46 +1,54 @@
 //! Bounds the bytes that a broker's GETs have on its incoming link, which produces and appends also take.
 //!
 //! A queue is no longer than what was put into it, so the bound needs to know neither the link's rate nor
-//! whether it is full. It is [`LEAST_WINDOW`], and what has arrived in the last [`QUEUE_TIME`].
+//! whether it is full. It is what the link has lately been seen to deliver in [`QUEUE_TIME`] and a bare round trip,
+//! and at least [`LEAST_WINDOW`].
 //!
 //! A GET counts from its request to its last byte. But most of that time it usually waits for the bucket,
 //! and has nothing on the link. Three facts tell that apart from a wait in the link's queue:
 //!
 //! - The queue keeps its order. So a GET stops counting once a later one is answered, until its own answer comes.
-//! - A queue delivers. So after [`SILENCE`] without a byte, none counts.
+//! - A queue delivers. So after [`SILENCE`] without a byte, none of those that wait counts.
 //! - A bucket that is slow for all needs as many GETs waiting as are answered in that time (Little's law).
-//!   So a GET that ends lends its place to another, for as long as it had to wait, unless the window is full.
+//!   So a GET that is answered lends its place to another, for as long as it had to wait, unless the window is full.
 //!
 //! Invariant: the window never stays shut, whatever becomes of the GETs in it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 /// The most that a connection has on its way, however long its answer is. Its receive buffer sees to that.
-pub(super) const CONNECTION_WINDOW: u64 = 256 << 10;
-const LEAST_WINDOW: u64 = 4 * CONNECTION_WINDOW;
-const QUEUE_TIME: Duration = Duration::from_millis(20);
-const SILENCE: Duration = Duration::from_millis(100);
+pub(super) const CONNECTION_WINDOW: u64 = 64 << 10;
+const LEAST_WINDOW: u64 = 2 * CONNECTION_WINDOW;
+/// A shallow queue holds no more. Beyond it packets are lost, which costs replication far more than a wait.
+const QUEUE_TIME: Duration = Duration::from_millis(5);
+/// The link carries at least the best rate that it has had over the first time, within the second.
+const RATE_OVER: Duration = Duration::from_millis(50);
+const BEST_RATE_FADES_IN: Duration = Duration::from_secs(5);
+const SILENCE: Duration = Duration::from_millis(10);
+/// An answer that takes so long over one window hangs or trickles. It counts again once it has got through that.
+const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 /// Of a GET's wait, at most so many times the quickest is put down to the bucket. If all of it were, the
 /// link's queue would earn a wider window.
 const BUCKETS_SPREAD: u32 = 2;
 
 /// A broker has one, and clones are handles on it.
 #[derive(Clone, Debug, Default)]
-pub struct Downlink(Arc<Shared>);
+pub struct Downlink(Arc<Mutex<Shared>>);
 
 #[derive(Debug, Default)]
 struct Shared {
-    window: Mutex<Window>,
-    has_room: Notify,
+    window: Window,
+    /// The first of each line.
+    waiting: VecDeque<oneshot::Sender<Turn>>,
 }
 
-/// One client's GETs wait here in order. The first of each line competes for room, so no client waits
+/// One client's GETs wait here in order. The lines take turns, so no client waits
 /// behind another's backlog, or for another's threads.
 #[derive(Debug)]
 pub(super) struct Line {
@@ -59,20 +67,38 @@ impl Line {
 
     pub async fn turn(&self) -> Turn {
         let _first = self.order.lock().await;
+        let (sender, mut turn) = oneshot::channel();
+        self.link.shared().waiting.push_back(sender);
         loop {
-            let has_room = self.link.0.has_room.notified();
-            let admitted = self.link.window().admit(Instant::now());
-            match admitted {
-                Ok(get) => return Turn(Some((self.link.clone(), get))),
-                Err(silent_at) => drop(timeout_at(silent_at, has_room).await),
+            self.link.hand_out_turns();
+            // Time alone can make room.
+            let (now, silent_at) = (Instant::now(), self.link.shared().window.silent_at());
+            let look_at = silent_at.filter(|&at| at > now).unwrap_or(now + SILENCE);
+            if let Ok(turn) = timeout_at(look_at, &mut turn).await {
+                return turn.expect("a waiter is dropped only once it has given up");
             }
         }
     }
 }
 
 impl Downlink {
-    fn window(&self) -> MutexGuard<'_, Window> {
-        self.0.window.lock().unwrap_or_else(PoisonError::into_inner)
+    fn hand_out_turns(&self) {
+        loop {
+            let mut shared = self.shared();
+            shared.waiting.retain(|it| !it.is_closed());
+            if shared.waiting.is_empty() {
+                return;
+            }
+            let Some(get) = shared.window.admit(Instant::now()) else { return };
+            let first = shared.waiting.pop_front().expect("one waits");
+            // A turn that is not taken after all is dropped, which needs the lock.
+            drop(shared);
+            drop(first.send(Turn(Some((self.clone(), get)))));
+        }
+    }
+
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -82,9 +108,9 @@ impl Turn {
         self.tell(|window, _, get| window.resize(get, bytes));
     }
 
-    /// The head of the answer has come.
-    pub(super) fn is_answered(&mut self, body_bytes: u64) {
-        self.tell(|window, now, get| window.answer(now, get, body_bytes));
+    /// The head of the answer has come, from a bucket that is this far away.
+    pub(super) fn is_answered(&mut self, body_bytes: u64, round_trip: Duration) {
+        self.tell(|window, now, get| window.answer(now, get, body_bytes, round_trip));
     }
 
     pub(super) fn has_received(&mut self, bytes: u64) {
@@ -93,17 +119,17 @@ impl Turn {
 
     fn tell(&mut self, event: impl FnOnce(&mut Window, Instant, &mut Get)) {
         let Some((link, get)) = &mut self.0 else { return };
-        let (now, mut window) = (Instant::now(), link.window());
-        event(&mut window, now, get);
-        if window.has_room(now) {
-            link.0.has_room.notify_waiters();
+        {
+            let window = &mut link.shared().window;
+            event(window, Instant::now(), get);
         }
+        link.hand_out_turns();
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.tell(|window, now, get| window.end(now, get));
+        self.tell(|window, _, get| window.end(get));
     }
 }
 
@@ -115,11 +141,19 @@ struct Window {
     /// Places, and until when they are lent.
     loans: BinaryHeap<Reverse<(Instant, u64)>>,
     lent: u64,
-    /// When bytes last arrived or a silence was last noted, and the bytes that were recent then.
-    heard: Option<(Instant, f64)>,
+    heard: Option<Heard>,
     /// The shortest wait for an answer since the last silence.
     quickest: Option<Duration>,
+    round_trip: Duration,
     admitted: u64,
+}
+
+/// When bytes last arrived or a silence was last noted, and the bytes a second then.
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    at: Instant,
+    rate: f64,
+    best_rate: f64,
 }
 
 #[derive(Debug)]
@@ -127,25 +161,27 @@ struct Get {
     /// In the order of the requests.
     number: u64,
     asked_at: Instant,
-    /// What it counted as while it waited.
-    place: u64,
-    /// For how long it waited, and the bytes that are still to come.
-    answer: Option<(Duration, u64)>,
+    bytes_to_come: u64,
 }
 
 impl Window {
-    /// If there is no room, gives the time at which a silence would make some.
-    fn admit(&mut self, now: Instant) -> Result<Get, Instant> {
-        let silent_at = self.heard.map_or(now, |(at, _)| at + SILENCE);
-        if silent_at <= now {
-            (self.asked, self.arriving, self.quickest) = Default::default();
+    /// `None` if there is no room.
+    fn admit(&mut self, now: Instant) -> Option<Get> {
+        self.arriving.remove_overdue(now);
+        if self.arriving.of.is_empty() && self.silent_at().is_none_or(|at| at <= now) {
+            (self.asked, self.quickest) = Default::default();
             self.hear(now, 0);
         } else if !self.has_room(now) {
-            return Err(silent_at);
+            return None;
         }
         self.admitted += 1;
-        self.asked.set(self.admitted, CONNECTION_WINDOW);
-        Ok(Get { number: self.admitted, asked_at: now, place: CONNECTION_WINDOW, answer: None })
+        let get = Get { number: self.admitted, asked_at: now, bytes_to_come: u64::MAX };
+        self.asked.begin(now, &get);
+        Some(get)
+    }
+
+    fn silent_at(&self) -> Option<Instant> {
+        self.heard.map(|it| it.at + SILENCE)
     }
 
     fn has_room(&mut self, now: Instant) -> bool {
@@ -156,75 +192,94 @@ impl Window {
             self.lent -= place;
         }
         let waiting_in_the_queue = self.asked.bytes.saturating_sub(self.lent);
-        self.arriving.bytes + waiting_in_the_queue < self.bound(now)
+        self.fits_beside(self.arriving.bytes + waiting_in_the_queue)
     }
 
-    fn bound(&self, now: Instant) -> u64 {
-        LEAST_WINDOW + self.recent_bytes(now) as u64
+    /// Whether one more GET does.
+    fn fits_beside(&self, bytes: u64) -> bool {
+        let best_rate = self.heard.map_or(0.0, |it| it.best_rate);
+        let window = best_rate * (QUEUE_TIME + self.round_trip).as_secs_f64();
+        bytes + CONNECTION_WINDOW <= LEAST_WINDOW.max(window as u64)
     }
 
     fn resize(&mut self, get: &mut Get, bytes: u64) {
-        get.place = bytes.min(CONNECTION_WINDOW);
-        if self.asked.of.contains_key(&get.number) {
-            self.asked.set(get.number, get.place);
-        }
+        get.bytes_to_come = bytes;
+        self.asked.resize(get);
     }
 
-    fn answer(&mut self, now: Instant, get: &mut Get, body_bytes: u64) {
+    fn answer(&mut self, now: Instant, get: &mut Get, body_bytes: u64, round_trip: Duration) {
         let waited = now - get.asked_at;
-        self.quickest = Some(self.quickest.map_or(waited, |it| it.min(waited)));
+        let quickest = *self.quickest.insert(self.quickest.map_or(waited, |it| it.min(waited)));
+        self.round_trip = round_trip.min(quickest);
+        if self.fits_beside(self.arriving.bytes) {
+            let place = CONNECTION_WINDOW.min(get.bytes_to_come);
+            self.loans.push(Reverse((now + waited.min(BUCKETS_SPREAD * quickest), place)));
+            self.lent += place;
+        }
         self.asked.remove_through(get.number);
-        get.answer = Some((waited, body_bytes));
-        self.receive(now, get, 0);
+        get.bytes_to_come = body_bytes;
+        self.arriving.begin(now, get);
+        self.hear(now, 0);
     }
 
     fn receive(&mut self, now: Instant, get: &mut Get, bytes: u64) {
-        let (_, left) = get.answer.as_mut().expect("a body follows its head");
-        *left = left.saturating_sub(bytes);
-        self.arriving.set(get.number, CONNECTION_WINDOW.min(*left));
-        self.hear(now, bytes);
-    }
-
-    fn end(&mut self, now: Instant, get: &Get) {
-        self.asked.remove(get.number);
-        self.arriving.remove(get.number);
-        if let (Some((waited, _)), Some(quickest)) = (get.answer, self.quickest)
-            && self.arriving.bytes + get.place < self.bound(now)
-        {
-            self.loans.push(Reverse((now + waited.min(BUCKETS_SPREAD * quickest), get.place)));
-            self.lent += get.place;
+        let windows_to_come = get.bytes_to_come / CONNECTION_WINDOW;
+        get.bytes_to_come = get.bytes_to_come.saturating_sub(bytes);
+        if get.bytes_to_come / CONNECTION_WINDOW < windows_to_come {
+            self.arriving.begin(now, get);
+        }
+        if self.arriving.resize(get) {
+            self.hear(now, bytes);
         }
     }
 
-    fn hear(&mut self, now: Instant, bytes: u64) {
-        self.heard = Some((now, self.recent_bytes(now) + bytes as f64));
+    fn end(&mut self, get: &Get) {
+        self.asked.remove(get.number);
+        self.arriving.remove(get.number);
     }
 
-    fn recent_bytes(&self, now: Instant) -> f64 {
-        self.heard.map_or(0.0, |(at, bytes)| bytes / (now - at).div_duration_f64(QUEUE_TIME).exp())
+    fn hear(&mut self, now: Instant, bytes: u64) {
+        let last = self.heard.unwrap_or(Heard { at: now, rate: 0.0, best_rate: 0.0 });
+        let faded = |rate: f64, time| rate / (now - last.at).div_duration_f64(time).exp();
+        let rate = faded(last.rate, RATE_OVER) + bytes as f64 / RATE_OVER.as_secs_f64();
+        let best_rate = rate.max(faded(last.best_rate, BEST_RATE_FADES_IN));
+        self.heard = Some(Heard { at: now, rate, best_rate });
     }
 }
 
 /// The bytes that some GETs count as.
 #[derive(Debug, Default)]
 struct Tally {
-    of: BTreeMap<u64, u64>,
+    /// Each with the time from which it has counted.
+    of: BTreeMap<u64, (Instant, u64)>,
     bytes: u64,
 }
 
 impl Tally {
-    fn set(&mut self, number: u64, bytes: u64) {
-        self.bytes = self.bytes + bytes - self.of.insert(number, bytes).unwrap_or(0);
+    fn begin(&mut self, now: Instant, get: &Get) {
+        self.of.entry(get.number).or_insert((now, 0)).0 = now;
+        self.resize(get);
+    }
+
+    /// False if it does not count.
+    fn resize(&mut self, get: &Get) -> bool {
+        let Some((_, bytes)) = self.of.get_mut(&get.number) else { return false };
+        self.bytes -= std::mem::replace(bytes, CONNECTION_WINDOW.min(get.bytes_to_come));
+        self.bytes += *bytes;
+        true
     }
 
     fn remove(&mut self, number: u64) {
-        self.bytes -= self.of.remove(&number).unwrap_or(0);
+        self.bytes -= self.of.remove(&number).map_or(0, |(_, bytes)| bytes);
     }
 
     fn remove_through(&mut self, number: u64) {
-        while let Some(first) = self.of.first_entry().filter(|it| *it.key() <= number) {
-            self.bytes -= first.remove();
-        }
+        self.bytes -= self.of.extract_if(..=number, |_, _| true).map(|(_, it)| it.1).sum::<u64>();
+    }
+
+    fn remove_overdue(&mut self, now: Instant) {
+        let overdue = self.of.extract_if(.., |_, (since, _)| *since + OVERDUE_AFTER <= now);
+        self.bytes -= overdue.map(|(_, it)| it.1).sum::<u64>();
     }
 }
 
@@ -277,7 +332,7 @@ mod tests {
                     let (first, last) = (send(0), send(bytes));
                     if sent == 0 {
                         sleep_until(first).await;
-                        turn.is_answered(size);
+                        turn.is_answered(size, Duration::ZERO);
                     }
                     sleep_until(last).await;
                     turn.has_received(bytes);
@@ -307,7 +362,7 @@ mod tests {
             [QUICK, USUAL, UNEVEN].into_iter().flat_map(|it| SIZES.map(|size| (it, size)))
         {
             let (mb_per_s, queue_ms) = download(20.0, size, latency).await;
-            assert!(mb_per_s > 19.0 && queue_ms < 200, "{size}: {mb_per_s} MB/s, {queue_ms} ms");
+            assert!(mb_per_s > 12.0 && queue_ms < 40, "{size}: {mb_per_s} MB/s, {queue_ms} ms");
         }
     }
 
@@ -318,7 +373,7 @@ mod tests {
         {
             let (mb_per_s, _) = download(300.0, size, latency).await;
             assert!(
-                mb_per_s > if size < 100_000 { 100.0 } else { 250.0 },
+                mb_per_s > if size < 100_000 { 20.0 } else { 150.0 },
                 "{size}: {mb_per_s} MB/s"
             );
         }
@@ -331,11 +386,29 @@ mod tests {
         for number in 0..40 {
             let mut turn = line.turn().await;
             if number < 20 {
-                turn.is_answered(1 << 30);
+                turn.is_answered(1 << 30, Duration::ZERO);
             }
             hung.push(turn);
         }
-        assert_eq!(start.elapsed(), 9 * SILENCE);
+        assert!(start.elapsed() <= 10 * (OVERDUE_AFTER + 2 * SILENCE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_do_answers_that_trickle() {
+        let line = Line::new(&Downlink::default());
+        let trickle = async |_| {
+            let mut turn = line.turn().await;
+            turn.is_answered((1 << 30) - 1, Duration::ZERO);
+            loop {
+                sleep(5 * MS).await;
+                turn.has_received(100);
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join_all((0..4).map(trickle)) => {}
+            turn = timeout(3 * OVERDUE_AFTER, line.turn()) => assert!(turn.is_ok()),
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -348,7 +421,7 @@ mod tests {
         };
         let waiting = async {
             sleep(MS).await;
-            timeout(2 * SILENCE, other.turn()).await
+            timeout(3 * SILENCE, other.turn()).await
         };
         tokio::select! {
             _ = join_all((0..1000).map(hang)) => {}

@@ -284,10 +284,10 @@ async fn clients_that_share_a_downlink_have_only_a_few_long_answers_on_their_way
     let (config, link) = (BucketConfig { endpoint, ..start().1 }, Downlink::default());
     let clients = [(); 2].map(|()| S3Bucket::new(&config).unwrap().sharing(&link));
     let gets = (0..1000).map(|it| clients[it % 2].get("object", Some(0..1 << 20)));
-    // No answer ever ends, so only the window's silences let more GETs go: four in each 100 ms.
+    // No answer ever ends, so more GETs go only as others become overdue: a few at a time.
     let accept = async {
         let (began, mut sockets) = (tokio::time::Instant::now(), Vec::new());
-        while sockets.len() < 41 {
+        while sockets.len() < 9 {
             let (mut socket, _) = listener.accept().await.unwrap();
             assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
             let head = "HTTP/1.1 206 Partial Content\r\ncontent-length: 1048576\r\n\r\n";
@@ -298,7 +298,7 @@ async fn clients_that_share_a_downlink_have_only_a_few_long_answers_on_their_way
     };
     tokio::select! {
         biased;
-        took = accept => assert!(took >= Duration::from_millis(500), "{took:?}"),
+        took = accept => assert!(took >= Duration::from_millis(50), "{took:?}"),
         _ = futures::future::join_all(gets) => panic!("no answer was to end"),
     }
 }

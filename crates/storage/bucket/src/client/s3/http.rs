@@ -121,7 +121,8 @@ impl Http {
             Answer { status, headers, bucket: self.target.name.clone(), ..Answer::default() };
         let longest = head.longest_body(request.range.as_ref());
         let expected = response.content_length().unwrap_or(0).min(longest);
-        turn.is_answered(response.content_length().unwrap_or(longest));
+        let round_trip = self.for_gets.as_ref().map(LeanClient::round_trip).unwrap_or_default();
+        turn.is_answered(response.content_length().unwrap_or(longest), round_trip);
         // A copy, since a slice of the connection's buffer would keep all of that alive.
         let mut body = Vec::with_capacity(expected.min(MOST_RESERVED_BYTES) as usize);
         let read = async {

@@ -4,9 +4,8 @@
 //! This is the library beneath it, with the same trust and timeouts. It follows no redirect, and
 //! knows no proxy, so it is not used behind one.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -40,10 +39,11 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 const CONNECTION_BYTES_OF_REQWEST: u64 = 512 << 10;
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const PROBES: u32 = 3;
-/// Within this round trip, a connection's window still lets it carry 50 MB/s.
+/// Within this round trip, a connection's window still lets it carry 13 MB/s.
 const NEAR: Duration = Duration::from_millis(5);
+const HANDSHAKES_KEPT: usize = 8;
 
-pub(super) struct LeanClient(Client<HttpsConnector<Connector>, String>);
+pub(super) struct LeanClient(Client<HttpsConnector<Connector>, String>, Handshakes);
 
 impl LeanClient {
     /// `None` if the way to `url` leads through a proxy.
@@ -65,6 +65,7 @@ impl LeanClient {
         // It is the system's own verifier, though rustls calls any but its own dangerous.
         let tls = tls.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+        let handshakes = Handshakes::default();
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .http1_read_buf_exact_size(READ_BUFFER_BYTES)
@@ -72,9 +73,14 @@ impl LeanClient {
                 connector
                     .https_or_http()
                     .enable_http1()
-                    .wrap_connector(Connector { tcp, is_near: Arc::default() }),
+                    .wrap_connector(Connector { tcp, handshakes: handshakes.clone() }),
             );
-        Ok(Some(Self(client)))
+        Ok(Some(Self(client, handshakes)))
+    }
+
+    /// To the bucket's servers, without their time to answer.
+    pub fn round_trip(&self) -> Duration {
+        self.1.quickest()
     }
 
     /// Returns once the head of the answer has come.
@@ -99,8 +105,27 @@ type Tcp = HttpConnector<Resolver>;
 #[derive(Clone)]
 struct Connector {
     tcp: Tcp,
-    /// Once it has been. A later connection may be slow only for the queue that this is to prevent.
-    is_near: Arc<AtomicBool>,
+    handshakes: Handshakes,
+}
+
+/// How long the last few connections took to open. Clones share it.
+#[derive(Clone, Default)]
+struct Handshakes(Arc<Mutex<VecDeque<Duration>>>);
+
+impl Handshakes {
+    fn note(&self, took: Duration) {
+        let mut times = self.times();
+        times.push_front(took);
+        times.truncate(HANDSHAKES_KEPT);
+    }
+
+    fn quickest(&self) -> Duration {
+        self.times().iter().copied().min().unwrap_or_default()
+    }
+
+    fn times(&self) -> MutexGuard<'_, VecDeque<Duration>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Service<Uri> for Connector {
@@ -113,12 +138,12 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let (began, connecting, is_near) =
-            (Instant::now(), self.tcp.call(uri), self.is_near.clone());
+        let (began, connecting, handshakes) =
+            (Instant::now(), self.tcp.call(uri), self.handshakes.clone());
         Box::pin(async move {
             let stream = connecting.await?;
-            is_near.fetch_or(began.elapsed() < NEAR, Relaxed);
-            if is_near.load(Relaxed) {
+            handshakes.note(began.elapsed());
+            if handshakes.quickest() < NEAR {
                 // Linux doubles it. If it is refused, the connection works as any other does.
                 let _ = SockRef::from(stream.inner())
                     .set_recv_buffer_size(CONNECTION_WINDOW as usize / 2);
