@@ -49,7 +49,7 @@ pub use interface::shard_event::{ShardEvent, ShardNews};
 pub use interface::subscription::{QuietPartition, Subscription};
 pub use interface::traffic::Traffic;
 pub use interface::view::{
-    AccessRules, BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View,
+    AccessRules, BrokerReport, Displaced, GroupRoom, Holding, Leader, LogReport, OwnState, View,
 };
 pub use memory::ShardMemory;
 pub use metrics::sample::{LedShard, ProducerTableSize, Sample, TransactionReport};

@@ -53,13 +53,13 @@ pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 pub use weir_machine::links::Links;
 pub use weir_machine::{
     AccessRules, Address, Advice, Answers, AnyMachine, BlockingJob, BrokerReport, BucketJob,
-    BucketReport, BucketStanding, Candidate, ClusterTime, CopyEnd, Done, Envelope, Event, Fetch,
-    FetchPace, FetchPartition, Fetched, Flush, FlushId, Found, GroupRoom, Health, Holding,
-    Isolation, Leader, LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof, NodeConfig,
-    NodeMetrics, Outbox, OwnState, PeerMessage, PlanRefusal, PlanRules, ProducerTableSize, Proofs,
-    QuietPartition, Remedy, Reply, Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory,
-    ShardNews, Stakes, Subscription, Traffic, TransactionReport, Transfer, TrialReport, View,
-    WriteTimes, job, moves,
+    BucketReport, BucketStanding, Candidate, ClusterTime, CopyEnd, Displaced, Done, Envelope,
+    Event, Fetch, FetchPace, FetchPartition, Fetched, Flush, FlushId, Found, GroupRoom, Health,
+    Holding, Isolation, Leader, LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof,
+    NodeConfig, NodeMetrics, Outbox, OwnState, PeerMessage, PlanRefusal, PlanRules,
+    ProducerTableSize, Proofs, QuietPartition, Remedy, Reply, Request, RevivalPlan, RouterId,
+    Sample, ShardEvent, ShardMemory, ShardNews, Stakes, Subscription, Traffic, TransactionReport,
+    Transfer, TrialReport, View, WriteTimes, job, moves,
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{

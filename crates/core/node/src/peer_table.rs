@@ -11,7 +11,7 @@ use weir_machine::links::{Breaks, Cuts, Links};
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId, timing};
 
 use crate::returns::Returns;
-use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
+use crate::{BrokerReport, BucketStanding, Displaced, Health, Leader, LogReport};
 
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
 const LINGERS_FOR: Duration = Duration::from_secs(9);
@@ -25,6 +25,7 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
+    pub displaced: BTreeSet<Displaced>,
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
@@ -63,6 +64,7 @@ impl PeerTable {
         }
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
+        self.settle_displacements(from);
         if heartbeat.broker.ready {
             self.returns.note_ready(now, from);
         } else {
@@ -93,6 +95,15 @@ impl PeerTable {
                 // A script may be waiting for "nothing is unsealed" before it destroys the disks.
                 let headline = |r: &LogReport| (r.leader, r.term, r.unsealed_bytes == 0);
                 self.has_news |= headline(known) != headline(&report);
+                if let LogId::Shard(shard, _) = log {
+                    let deposed = known.leader.filter(|&it| it != from).map(|it| (it, true));
+                    let behind = known.in_sync.iter().filter(|it| !report.in_sync.contains(it));
+                    for (broker, had_led) in behind.map(|&it| (it, false)).chain(deposed) {
+                        if self.brokers.contains_key(&broker) {
+                            self.displaced.insert(Displaced { broker, shard, had_led });
+                        }
+                    }
+                }
                 *known = report;
             }
         }
@@ -107,12 +118,17 @@ impl PeerTable {
 
     fn lose(&mut self, broker: BrokerId) {
         self.has_news |= self.brokers.remove(&broker).is_some();
+        self.settle_displacements(broker);
         self.awaited_by.remove(&broker);
         self.heard_by.remove(&broker);
         self.forget_leader(broker, |_| true);
         for report in self.logs.values_mut() {
             report.in_sync.retain(|&voter| voter != broker);
         }
+    }
+
+    fn settle_displacements(&mut self, broker: BrokerId) {
+        self.has_news |= self.displaced.extract_if(.., |it| it.broker == broker).count() > 0;
     }
 
     pub fn lose_the_silent(&mut self, now: Moment, me: BrokerId) {
@@ -230,6 +246,37 @@ mod tests {
         });
         let in_time = timing::BROKER_DOWN_AFTER / 2..=timing::BROKER_DOWN_AFTER;
         assert!(in_time.contains(&missed_after.unwrap()), "{missed_after:?}");
+    }
+
+    #[test]
+    fn a_deposed_leader_is_displaced_until_it_is_heard_or_missed() {
+        let [me, old, new] = [0, 1, 2].map(BrokerId);
+        let leads = |leader, term| {
+            let report = LogReport {
+                leader: Some(leader),
+                term: weir_types::Term(term),
+                ..LogReport::default()
+            };
+            let leading =
+                [(LogId::Shard(ShardId(0), Incarnation::default()), report)].into_iter().collect();
+            BrokerHeartbeat { leading, ..BrokerHeartbeat::default() }
+        };
+        for is_heard in [true, false] {
+            let mut table = PeerTable::default();
+            table.hear(Moment::START, old, leads(old, 1));
+            for turn in 2..10 {
+                let now = Moment::START + timing::BROKER_HEARTBEAT_EVERY * turn;
+                table.hear(now, new, leads(new, 2));
+                if is_heard && turn == 4 {
+                    table.hear(now, old, BrokerHeartbeat::default());
+                }
+                table.lose_the_silent(now, me);
+                let is_open = if is_heard { turn < 4 } else { table.brokers.contains_key(&old) };
+                let expected = Displaced { broker: old, shard: ShardId(0), had_led: true };
+                assert_eq!(table.displaced.first(), is_open.then_some(&expected), "turn {turn}");
+            }
+            assert!(table.displaced.is_empty());
+        }
     }
 
     #[test]

@@ -25,7 +25,7 @@ use crate::codec::Writer;
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
 use crate::quirks::stranded::{leader_to_try, may_lead};
-use crate::quirks::unheard_coordinators;
+use crate::quirks::{displaced_brokers, unheard_coordinators};
 use crate::response::{Response, finish};
 use crate::{Backend, Closed, Listener, leaders};
 
@@ -65,6 +65,11 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         Some(asked) if may_create => create_missing(call, asked).await,
         _ => BTreeMap::new(),
     };
+    let asks_about = |view: &View, shard| {
+        let is_there = |it| find(view, it).is_some_and(|topic| topic.shards.contains(&shard));
+        asked.as_ref().is_none_or(|asked| asked.iter().any(is_there))
+    };
+    displaced_brokers::wait_until_heard_or_missed(call, asks_about).await;
 
     let view = call.view();
     let me = call.wire.config.me;

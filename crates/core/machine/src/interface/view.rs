@@ -52,12 +52,23 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
+    pub displaced: BTreeSet<Displaced>,
     /// The leaders that a peer hears, and that are silent to this broker. They are only for
     /// directing clients, who may well reach them.
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
     pub time: ClusterTime,
     pub own: OwnState,
+}
+
+/// A broker that is up, but has not been heard since another said that it has lost its place in a shard.
+/// It is about to say so itself, or to be missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Displaced {
+    pub broker: BrokerId,
+    pub shard: ShardId,
+    /// Otherwise it was a follower, and in sync.
+    pub had_led: bool,
 }
 
 /// What this broker's shards need to know of the broker as a whole.

@@ -75,6 +75,7 @@ impl Node {
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
+            displaced: self.peer_table.displaced.clone(),
             hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
             time: self.clocks.time(),

@@ -4,6 +4,7 @@
 //! | module | client | what it would do |
 //! |---|---|---|
 //! | `awaited_coordinators` | librdkafka | drop one coordinator after another, if it learns of each only after a fetch's wait |
+//! | `displaced_brokers` | librdkafka | reorder records, if told of a silent leader's successor while that leader is still listed |
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `held_commits` | librdkafka | fail a commit as soon as the partition's shard has paused for a second |
@@ -20,6 +21,7 @@
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod awaited_coordinators;
+pub mod displaced_brokers;
 pub mod gaps;
 pub mod hang_ups;
 pub mod held_commits;

@@ -188,6 +188,11 @@ impl ClientProfile {
         }
     }
 
+    /// When a partition has left that broker: see `displaced_brokers`.
+    pub fn overtakes_its_requests_at_a_listed_broker(self) -> bool {
+        self.is_librdkafka()
+    }
+
     /// Even if a leader refuses its connections: see `stale_metadata`.
     pub fn reads_metadata_seldom(self) -> bool {
         self.0 == Library::FranzGo

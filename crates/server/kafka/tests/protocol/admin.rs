@@ -255,6 +255,29 @@ async fn only_franz_go_waits_for_a_dead_leaders_successor_and_not_for_long() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafka_hears_of_a_silent_leaders_successor_only_in_an_answer_that_leaves_it_out() {
+    for (software, topics, had_led, listed) in [
+        ("librdkafka", None, true, 2),
+        ("librdkafka", Some(Vec::new()), true, 3),
+        ("librdkafka", None, false, 3),
+        ("sarama", None, true, 3),
+    ] {
+        let (fake, broker) = (Fake::new(), BrokerId(0));
+        fake.move_leaders(Some(BrokerId(1)), Term(2));
+        let shard = fake.edit(|view| *view.catalog.shards().keys().next().unwrap());
+        fake.edit(|view| view.displaced.insert(weir_node::Displaced { broker, shard, had_led }));
+        let config = WireConfig { me: BrokerId(2), ..WireConfig::default() };
+        let mut client = Client::on(&Wire::new(fake.clone(), config));
+        let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+        client.call(&greeting, 3).await;
+        client.send(&MetadataRequest::default().with_topics(topics), 12).await;
+        sleep(Duration::from_secs(1)).await;
+        fake.edit(|view| (view.brokers.remove(&broker), view.displaced.clear()));
+        assert_eq!(client.receive::<MetadataResponse>().await.brokers.len(), listed, "{software}");
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
     let fake = Fake::new();
     fake.edit(|view| view.brokers.remove(&BrokerId(0)));

@@ -113,6 +113,7 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
+                displaced: Default::default(),
                 hearsay: Default::default(),
                 own: Default::default(),
             })),
