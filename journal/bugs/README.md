@@ -654,3 +654,6 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [The bucket's key and the records could be read by other local users](secrets-that-local-users-could-read.md).
 - [No alert paged when every broker was down](no-page-for-a-dead-cluster.md).
 - [The chart wrote a setting twice](a-chart-that-wrote-a-key-twice.md).
+- [Downloads stalled acknowledgements](downloads-that-stalled-acknowledgements.md).
+- [A frozen leader reordered librdkafka's records](a-successor-beside-a-listed-leader.md).
+- [The help for a silent leader's clients stalled those of healthy ones](help-that-stalled-healthy-partitions.md).

@@ -1,5 +1,7 @@
 # Bringing clients back from a silent machine
 
+What was built here has been [deleted again](help-that-stalled-healthy-partitions.md), and the reordering [has been fixed](a-successor-beside-a-listed-leader.md).
+
 **The problem.** A leader that is frozen or off is replaced in half a second, but it closes no connection. Its clients wait out their own timeouts: 30 s for Java, and 60 s for librdkafka.
 Only the surviving brokers can speak to them, and a response can only concern what was asked.
 

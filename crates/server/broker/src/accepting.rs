@@ -34,7 +34,7 @@ use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connections::counts::{ConnectionCounts, Counted};
 use crate::connections::lost::{ConnectionNotes, Ends};
 use crate::connections::slots::{ConnectionSlots, Login};
-use crate::connections::{descriptors, silent_leaders, silent_peers};
+use crate::connections::{descriptors, silent_peers};
 use crate::last_heard::LastHeard;
 use crate::node_handle::NodeHandle;
 use crate::security::{Certified, ClientTls};
@@ -114,7 +114,6 @@ impl Acceptor {
         if ports.iter().any(|port| port.listener.methods.certificate) {
             tokio::spawn(acceptor.clone().hang_up_on_revoked_certificates());
         }
-        tokio::spawn(silent_leaders::watch(acceptor.node.clone()));
         tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }

@@ -165,11 +165,6 @@ impl Backend for NodeClient {
         self.shared.node.probed.borrow().get(&silent).copied().unwrap_or(Probed::NotYet)
     }
 
-    fn silent_leader_is_replaced(&self, in_a_zone: bool) -> impl Future<Output = ()> + 'static {
-        let replaced = &self.shared.node.silent_leader_replaced[usize::from(in_a_zone)];
-        crate::connections::silent_leaders::next_replacement(replaced.subscribe())
-    }
-
     fn received(&self, not_before: Option<Instant>) -> Received {
         self.pauses.received(self.view().catalog.version(), not_before)
     }

@@ -33,8 +33,6 @@ pub(crate) struct NodeHandle {
     pub fetches: weir_bucket::Uplink,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
-    /// The second is for clients whose zone is known, and so counts stand-ins too.
-    pub silent_leader_replaced: [watch::Sender<()>; 2],
     /// Whether the port of `[kafka]` listens.
     pub listens: watch::Sender<bool>,
     mailboxes: Arc<Mailboxes>,
@@ -67,8 +65,7 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, congestion, probed, silent_leader_replaced, listens, mailboxes) =
-            Default::default();
+        let (versions, congestion, probed, listens, mailboxes) = Default::default();
         let this = Self {
             me,
             clock,
@@ -77,7 +74,6 @@ impl NodeHandle {
             congestion,
             fetches: Default::default(),
             probed,
-            silent_leader_replaced,
             listens,
             mailboxes,
         };

@@ -99,12 +99,6 @@ pub trait Backend: 'static {
         Probed::Running
     }
 
-    /// Ends when a leader has next gone silent, and the view names its successors.
-    /// A client that is in a zone takes any replica there for a leader.
-    fn silent_leader_is_replaced(&self, _in_a_zone: bool) -> impl Future<Output = ()> + 'static {
-        std::future::pending()
-    }
-
     /// For a request that is found now, in a socket that this thread was waiting on. It is known
     /// not to have come before the given time.
     fn received(&self, _not_before: Option<Instant>) -> Received {

@@ -41,8 +41,6 @@ pub enum Closed {
     EndingMayBeLate,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
-    #[error("another broker has gone silent, and closing makes the client ask who leads now")]
-    LeaderWentSilent,
     #[error(
         "the client sat on memory, with requests or unread responses, and its user had no more"
     )]
@@ -130,7 +128,6 @@ impl Closed {
             | Self::Replaced
             | Self::EndingMayBeLate
             | Self::CutOff
-            | Self::LeaderWentSilent
             | Self::Behind => "sent_elsewhere",
         }
     }

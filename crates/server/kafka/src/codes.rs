@@ -209,8 +209,6 @@ pub enum Unfit {
     BadAcks,
     /// Its timestamps are too far from a clock that may itself be wrong.
     ClockInDoubt,
-    /// See `quirks::silent_leaders`.
-    LeaderWentSilent,
     BehindARefusal,
     NoTransactions,
     TransactionalId(Code),
@@ -230,7 +228,7 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
-        Unfit::ClockInDoubt | Unfit::LeaderWentSilent => (Code::NotLeaderOrFollower, None),
+        Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
         Unfit::BehindARefusal => (BEHIND_A_REFUSAL.0, Some(BEHIND_A_REFUSAL.1.into())),
         Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
         Unfit::TransactionalId(code) => (code, None),

@@ -257,7 +257,7 @@ impl Client {
     }
 
     #[inline]
-    pub fn may_have_stand_ins(&self, wire: &Wire<impl Backend>) -> bool {
+    fn may_have_stand_ins(&self, wire: &Wire<impl Backend>) -> bool {
         self.whereabouts(|it| it.zone.is_some() && it.may_have_stand_ins(&wire.backend.view()))
     }
 

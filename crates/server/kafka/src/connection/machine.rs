@@ -238,12 +238,6 @@ impl<R> ConnectionMachine<R> {
         self.queued_others == 0
     }
 
-    pub fn has_only_fetches(&self) -> bool {
-        self.held.is_none()
-            && self.is_all_sent()
-            && self.queue.iter().all(|it| it.kind.api() == Api::Fetch)
-    }
-
     pub fn has_unanswered_change(&self) -> bool {
         self.queue.iter().any(|it| it.kind.api().changes_something())
     }

@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
 use weir_types::prefetch_whole;
 
@@ -47,7 +47,6 @@ use crate::dispatch::Running;
 use crate::dispatch::routing::route;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
-use crate::quirks::silent_leaders::SilentLeaders;
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::quirks::unsent_offsets::UnsentOffsets;
 use crate::transactions::newest_connections::Purpose;
@@ -59,7 +58,6 @@ use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
 use response_queue::ResponseQueue;
 
-const CLIENT_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 const TCP_ENDS_WITHIN: Duration = Duration::from_millis(100);
 
 /// One reads it and one begins it. Those need no look at the clock.
@@ -94,7 +92,6 @@ struct Connection<'a, B: Backend, S> {
     liveness: Liveness,
     belongs_here: &'a dyn Fn(ThreadWish) -> bool,
     stranded: Stranded,
-    silent_leaders: SilentLeaders,
     unsent_offsets: UnsentOffsets,
     old_rules: OldRules,
     /// Requests are timed by this, which spares them a look at the clock.
@@ -146,7 +143,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             liveness,
             belongs_here,
             stranded: Stranded::default(),
-            silent_leaders: SilentLeaders::default(),
             unsent_offsets: UnsentOffsets::default(),
             old_rules: OldRules::default(),
             turn_began: Instant::now(),
@@ -186,9 +182,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             })
             .await;
             self.note_how_it_ends(&pause).await;
-            if matches!(pause, Err(Closed::LeaderWentSilent)) {
-                Box::pin(self.end_without_a_reset()).await;
-            }
             match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
@@ -198,16 +191,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Pause::HungUp => return Ok(false),
             }
         }
-    }
-
-    /// To close a socket with requests unread resets it. The client could then lose acknowledgements that
-    /// it has yet to read, and would store those batches again.
-    async fn end_without_a_reset(&mut self) {
-        let discard = async {
-            self.stream.shutdown().await?;
-            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await
-        };
-        let _ = tokio::time::timeout(CLIENT_CLOSES_WITHIN, discard).await;
     }
 
     /// What another thread needs.
@@ -269,13 +252,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 return Poll::Pending;
             }
         }
-        if self.silent_leaders.poll(cx) {
-            // A fetch may wait for seconds, and loses nothing without its answer.
-            if self.machine.has_only_fetches() {
-                return Poll::Ready(Err(Closed::LeaderWentSilent));
-            }
-            self.machine.close_when_answered();
-        }
         let (began, turn) = (self.turn_began, self.wire.config.turn);
         let turn_is_over = || began.elapsed() >= turn;
         for round in 0.. {
@@ -294,12 +270,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                     let why = self.client.pass.as_ref().and_then(|pass| pass.ending());
                     let is_in_doubt = self.client.producer.must_reconnect.get();
                     let why = why.or(is_in_doubt.then_some(Closed::OffsetsMayBeLate));
-                    return Poll::Ready(Err(why.unwrap_or(
-                        match self.stranded.has_asked_in_vain() {
-                            true => Closed::CutOff,
-                            false => Closed::LeaderWentSilent,
-                        },
-                    )));
+                    return Poll::Ready(Err(why.unwrap_or(Closed::CutOff)));
                 }
                 Some(Ending::Move) => {
                     self.note_unread();
@@ -401,7 +372,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
             let bytes = frame.bytes.len();
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
-            let mut checking =
+            let checking =
                 Checking::decode(frame, &view, &self.wire.spare_lists).map_err(malformed)?;
             self.wants_acks = checking.wants_acks();
             let patience = || {
@@ -412,12 +383,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             };
             self.throttled =
                 self.client.account().throttle_produce(self.wire.thread, bytes, patience);
-            let is_last =
-                self.silent_leaders.refuses_a_produce(self.turn_began) && checking.send_elsewhere();
             self.check(checking, turn_is_over)?;
-            if is_last {
-                self.machine.close_when_answered();
-            }
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
@@ -536,13 +502,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             self.wire.meters.tally().answered(api, self.turn_began - *came_at);
             let profile = self.client.profile.get();
-            self.silent_leaders.note_answered(
-                &self.wire.backend,
-                api,
-                profile,
-                || self.client.may_have_stand_ins(self.wire),
-                self.turn_began,
-            );
             if matches!(api, Api::Metadata | Api::FindCoordinator) {
                 self.stranded.was_told_who_leads(should_leave(self.wire, profile));
                 if self.stranded.has_asked_in_vain() {

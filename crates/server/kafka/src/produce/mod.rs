@@ -219,19 +219,6 @@ impl Checking {
         self.request.frame.bytes.len() + self.request.lists.parts.len() * PART_OVERHEAD + growth
     }
 
-    /// Refuses every batch, so that the client asks who leads. False if it would never hear of that, or
-    /// is in a transaction, whose abort a refusal can make librdkafka wait for without end.
-    #[cold]
-    pub fn send_elsewhere(&mut self) -> bool {
-        if !self.wants_acks() || self.request.transactional.is_some() {
-            return false;
-        }
-        let parts = &mut self.request.lists.parts;
-        parts.iter_mut().for_each(|part| part.validity = Err(Unfit::LeaderWentSilent));
-        self.checked = parts.len();
-        true
-    }
-
     /// It must wait, and so gives the thread's buffer back.
     pub fn keep(&mut self) {
         let frame = &mut self.request.frame;

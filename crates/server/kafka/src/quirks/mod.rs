@@ -11,7 +11,6 @@
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
 //! | `last_commits` | aiokafka | never join again, if it is put out while it holds a partition that no longer exists |
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
-//! | `silent_leaders` | librdkafka, franz-go, kafka-python, aiokafka | wait out its timeout at a leader that is frozen or off |
 //! | `stale_metadata` | franz-go | wait up to 5 s for a partition whose leader has stopped |
 //! | `state_stores` | Kafka Streams | count input twice, if it trusted a store whose changelog has lost its end |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
@@ -30,7 +29,6 @@ pub mod last_commits;
 pub mod pipelining;
 pub mod profile;
 pub mod reconnecting;
-pub mod silent_leaders;
 pub mod stale_metadata;
 pub mod state_stores;
 pub mod stranded;

@@ -5,8 +5,6 @@
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, InitProducerIdRequest};
 use weir_types::Pipelining;
 
-use crate::api::Api;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClientProfile(Library);
 
@@ -174,18 +172,6 @@ impl ClientProfile {
     /// With a transaction's offsets: see `unsent_offsets`.
     pub fn waits_for_a_coordinator_that_is_gone(self) -> bool {
         self.0 == Library::Librdkafka
-    }
-
-    /// By another broker, on a connection that it uses for such requests: see `silent_leaders`.
-    #[inline]
-    pub fn can_be_led_from_a_silent_leader(self, api: Api) -> bool {
-        match api {
-            Api::Produce => matches!(self.0, Library::Librdkafka | Library::FranzGo),
-            Api::Fetch => {
-                self.is_librdkafka() || matches!(self.0, Library::KafkaPython | Library::GreetsInV0)
-            }
-            _ => false,
-        }
     }
 
     /// When a partition has left that broker: see `displaced_brokers`.
