@@ -1,26 +1,33 @@
-"""Clients leave a broker that is frozen, and so closes no connection, without waiting out their timeouts."""
+"""A broker is frozen, and so closes no connection. Its clients leave it in good order, and those of the others go on."""
 
 import contextlib
-import math
+import itertools
 import re
 import time
 
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
-import raw_kafka
 from cluster import SMALL_LOG, http, wait_until
+from kits import any_request
 from kits import record_requests as wire
 from kits.front import Front
-from stock import LIBRDKAFKA, each_client
-from topic import PARTITIONS, Topic, records_of
+from stock import each_client
+from topic import Topic, records_of
 
 pytestmark = pytest.mark.weir_only
+
+# librdkafka leaves a frozen broker once Metadata leaves that out. It may ask the frozen one, and then waits for its timeout.
+INQUISITIVE = {"topic.metadata.refresh.interval.ms": 300, "socket.timeout.ms": 15_000}
 
 
 def wait_until_leads_are_home(cluster):
     cluster.wait_in_sync()
     cluster.wait_for_all(lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the leads")
+
+
+def positions(consumer, partitions):
+    return [it.offset for it in consumer.position([TopicPartition("scans", it) for it in partitions])]
 
 
 def hang_ups(broker):
@@ -29,74 +36,85 @@ def hang_ups(broker):
     return sum(map(int, counts))
 
 
-def test_librdkafka_reads_past_a_frozen_leader_and_an_idle_client_keeps_its_connection(start_cluster):
-    def write_and_read(value):
-        producer, read = Producer({"bootstrap.servers": survivor.kafka}), set()
-        for partition in range(PARTITIONS):
-            producer.produce(topic.name, value, partition=partition)
-        assert producer.flush(100) == 0
+def test_the_clients_of_healthy_leaders_are_left_alone_while_another_broker_is_frozen(start_cluster):
+    def write_and_read():
+        for partition in healthy:
+            producer.produce("scans", b"a scan", partition=partition, on_delivery=lambda error, _: outcomes.append(error))
+        producer.poll(0.02)
+        consumer.consume(100, 0.02)
 
-        def has_read_all():
-            read.update((it.partition(), it.value()) for it in consumer.consume(10, 0.1))
-            return read == {(partition, value) for partition in range(PARTITIONS)}
-
-        wait_until(has_read_all, "the reader")
+    def has_a_broker_gone():
+        write_and_read()
+        return all(len(any_request.ask(it.kafka, "Metadata", 1, Topics=[])["Brokers"]) == 2 for it in survivors)
 
     cluster = start_cluster(settings=SMALL_LOG)
     wait_until_leads_are_home(cluster)
-    survivor, frozen, _ = cluster.brokers
-    with Topic(cluster.bootstrap).create() as topic, raw_kafka.connect(survivor.kafka) as idle:
-        # By itself it would wait for longer than the test does.
-        settings = {"bootstrap.servers": cluster.bootstrap, "group.id": topic.group, "socket.timeout.ms": 300_000}
-        with contextlib.closing(Consumer(settings | {"enable.auto.commit": False})) as consumer:
-            consumer.assign([TopicPartition(topic.name, it, 0) for it in range(PARTITIONS)])
-            write_and_read(b"before")
-            frozen.pause()
-            wait_until(lambda: hang_ups(survivor), "a hang-up")
-            write_and_read(b"after")
+    frozen, *survivors = cluster.brokers
+    wire.create_topic(cluster.bootstrap, "scans", 6)
+    with wire.Connection(frozen.kafka) as asking:
+        healthy = [partition for partition, leader in asking.leaders("scans").items() if leader != frozen.kafka]
+    outcomes, settings = [], {"bootstrap.servers": survivors[0].kafka}
+    producer = Producer(settings)
+    with contextlib.closing(Consumer(settings | {"group.id": "none", "enable.auto.commit": False})) as consumer:
+        consumer.assign([TopicPartition("scans", it, 0) for it in healthy])
+        wait_until(lambda: write_and_read() or all(it > 0 for it in positions(consumer, healthy)), "the reader", every=0)
+        frozen.pause()
+        try:
+            wait_until(has_a_broker_gone, "the frozen broker to be missed", every=0)
+            for _ in range(50):
+                write_and_read()
+            assert [hang_ups(it) for it in survivors] == [0, 0]
+        finally:
             frozen.resume()
-        idle.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            idle.recv(1)
+        assert producer.flush(100) == 0
+    assert outcomes and not any(outcomes)
 
 
 @pytest.mark.parametrize("idempotent", [False, True])
 def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_cluster, idempotent):
-    """Without idempotence it may send a partition's newest records to the successor before it retries those at the frozen leader."""
+    """It reads Metadata so often that it does so in the second between the leader's replacement and its being missed."""
 
     def stream_until_acknowledged():
         def stream():
-            producer.tell(topic.new_records(20))
-            return wanted <= {it["key"] for it in producer.events("acked")}
+            serial = next(serials)
+            for number, producer in enumerate(producers):
+                for partition in range(6):
+                    producer.produce("scans", f"{number} {serial}", partition=partition, on_delivery=lambda *it: heard.append(it))
+                producer.poll(0)
+            return len({(it.partition(), it.value().split()[0]) for _, it in heard if int(it.value().split()[1]) > began}) == 24
 
-        producer.tell(topic.new_records(40))
-        wanted = set(topic.given)
-        wait_until(stream, "acknowledgements before the client's own timeout", seconds=55, every=0.05)
+        began = next(serials)
+        wait_until(stream, "acknowledgements", seconds=120, every=0.05)
 
     cluster = start_cluster(settings=SMALL_LOG)
     wait_until_leads_are_home(cluster)
-    with Topic(cluster.bootstrap).create() as topic:
-        producer = topic.start(LIBRDKAFKA, "produce", flush=False, idempotent=idempotent)
+    wire.create_topic(cluster.bootstrap, "scans", 6)
+    settings = {"bootstrap.servers": cluster.bootstrap, "enable.idempotence": idempotent, "max.in.flight": 1} | INQUISITIVE
+    producers, serials, heard = [Producer(settings) for _ in range(4)], itertools.count(), []
+    stream_until_acknowledged()
+    with wire.Connection(cluster.brokers[0].kafka) as asking:
+        leaders = asking.leaders("scans")
+    frozen = cluster.brokers[1]
+    frozen.pause()
+    try:
         stream_until_acknowledged()
-        partitions = topic.observer.admin.list_topics(topic.name, timeout=60).topics[topic.name].partitions
-        acked_before = {it["key"] for it in producer.events("acked")}
-        cluster.brokers[1].pause()
-        stream_until_acknowledged()
-        producer.finish()
-        cluster.brokers[1].kill()
-        assert not producer.events("failed")
-        topic.acks = producer.events("acked")
-        stored = topic.check_stored(LIBRDKAFKA, repeats_allowed=not idempotent)
-        firsts = list(dict.fromkeys((it.partition, int(it.key[1:])) for it in stored))
+        assert not any(it.flush(100) for it in producers)
+    finally:
+        frozen.kill()
+    assert not any(error for error, _ in heard)
+    with contextlib.closing(Consumer({"bootstrap.servers": cluster.brokers[0].kafka, "group.id": "none", "enable.auto.commit": False})) as consumer:
+        consumer.assign([TopicPartition("scans", it, 0) for it in range(6)])
+        stored, acked = [], {(it.partition(), it.value()) for _, it in heard}
 
-        def place(first):
-            partition, serial = first
-            may_be_overtaken = not idempotent and partitions[partition].leader == 1 and f"k{serial}" not in acked_before
-            return partition, math.inf if may_be_overtaken else serial
+        def has_read_all():
+            stored.extend((it.partition(), it.value()) for it in consumer.consume(10_000, 0.1) if not it.error())
+            return acked <= set(stored)
 
-        assert firsts == sorted(firsts, key=place)
-        healthy = [it.key for it in stored if partitions[it.partition].leader != 1]
-        assert healthy and len(healthy) == len(set(healthy)), "a leader that stayed has a record twice"
+        wait_until(has_read_all, "the reader")
+    for partition, number in itertools.product(range(6), range(4)):
+        serials_stored = [int(value.split()[1]) for where, value in stored if (where, int(value.split()[0])) == (partition, number)]
+        may_repeat = not idempotent and leaders[partition] == frozen.kafka
+        assert (list(dict.fromkeys(serials_stored)) if may_repeat else serials_stored) == sorted(set(serials_stored))
 
 
 def test_librdkafka_streams_past_a_frozen_follower_that_it_takes_for_a_leader(start_cluster):
@@ -108,7 +126,7 @@ def test_librdkafka_streams_past_a_frozen_follower_that_it_takes_for_a_leader(st
             return len({it.partition() for error, it in heard if not error and it.timestamp()[1] > began}) == 24
 
         heard, began = [], time.time() * 1000
-        wait_until(stream, "acknowledgements before the client's own timeout", seconds=100)
+        wait_until(stream, "acknowledgements", seconds=100)
 
     def named_but_leading_nothing():
         leaders = {it["leader"] for it in cluster.brokers[0].status()["shards"]}
@@ -122,9 +140,7 @@ def test_librdkafka_streams_past_a_frozen_follower_that_it_takes_for_a_leader(st
     cluster.wait_in_sync()
     wire.create_topic(cluster.bootstrap, "scans", 24)
     rack, frozen = wait_until(named_but_leading_nothing, "the leads to be gathered")
-    # By itself it would wait for longer than the test does.
-    patient = {"socket.timeout.ms": 300_000, "request.timeout.ms": 300_000, "enable.idempotence": False}
-    producer = Producer({"bootstrap.servers": cluster.bootstrap, "client.id": f"zone=rack-{rack}"} | patient)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "client.id": f"zone=rack-{rack}"} | INQUISITIVE)
     try:
         stream_until_acknowledged()
         frozen.pause()
