@@ -14,7 +14,7 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic, check_topic_name};
 use weir_node::View;
-use weir_types::timing::ELECTION_MAX;
+use weir_types::timing::{BROKER_DOWN_AFTER, ELECTION_MAX};
 use weir_types::{BrokerId, ShardId, Term};
 
 use crate::accounts::Ticket;
@@ -65,11 +65,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         Some(asked) if may_create => create_missing(call, asked).await,
         _ => BTreeMap::new(),
     };
-    let asks_about = |view: &View, shard| {
-        let is_there = |it| find(view, it).is_some_and(|topic| topic.shards.contains(&shard));
-        asked.as_ref().is_none_or(|asked| asked.iter().any(is_there))
-    };
-    displaced_brokers::wait_until_heard_or_missed(call, asks_about).await;
+    wait_for_the_displaced(call, asked.as_deref()).await;
 
     let view = call.view();
     let me = call.wire.config.me;
@@ -138,6 +134,28 @@ async fn wait_for_elections<B: Backend>(call: &Call<'_, B>) {
     };
     if call.client.profile.get().reads_metadata_seldom() {
         let _ = timeout(ELECTION_MAX, elections).await;
+    }
+}
+
+/// No other wait may come between this and the answer.
+async fn wait_for_the_displaced<B: Backend>(
+    call: &Call<'_, B>,
+    asked: Option<&[MetadataRequestTopic]>,
+) {
+    let is_in_doubt = |view: &View| {
+        let asks_about = |shard| {
+            let is_there = |it| find(view, it).is_some_and(|topic| topic.shards.contains(&shard));
+            asked.is_none_or(|asked| asked.iter().any(is_there))
+        };
+        call.client.whereabouts(|client| displaced_brokers::is_in_doubt(view, client, asks_about))
+    };
+    let settled = async {
+        while is_in_doubt(&call.view()) {
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+    };
+    if call.client.profile.get().overtakes_its_requests_at_a_listed_broker() {
+        let _ = timeout(BROKER_DOWN_AFTER, settled).await;
     }
 }
 
