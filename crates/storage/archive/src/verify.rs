@@ -103,6 +103,9 @@ pub struct Plan {
     /// For the scope, once there is a catalog to look them up in.
     topics: Vec<String>,
     cluster: Option<ClusterId>,
+    /// A restore begins another, perhaps from other objects under the same keys.
+    #[serde(default)]
+    generation: Generation,
     checked: Checked,
     /// While the bucket is being listed for those: its position, and what was found before that.
     strays: Option<(String, Strays)>,
@@ -216,6 +219,10 @@ impl Verification {
             let plan = &mut *lock(&self.plan);
             if *plan.cluster.get_or_insert(catalog.cluster()) != catalog.cluster() {
                 return Err("the saved progress is of another cluster; name another file".into());
+            }
+            if plan.generation != catalog.generation() {
+                plan.generation = catalog.generation();
+                (plan.checked, plan.strays) = Default::default();
             }
             let id = |name| {
                 let unknown = || format!("the archive has no topic {name}; see `weir topic list`");

@@ -283,3 +283,18 @@ async fn a_check_that_is_stopped_again_and_again_goes_on_through_folds_and_forge
     let (report, whole) = (run(&Verification::new(plan, 2), bucket).await, verify(bucket).await);
     assert_eq!((report.counts.records, report.problems), (whole.counts.records, vec![]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_check_does_not_go_on_from_before_a_restore() {
+    let (old, _) = sealed(3).await;
+    let before = Verification::new(Plan::default(), 2);
+    assert!(run(&before, &old.bucket).await.is_sound());
+
+    // A backup is put back under the same keys.
+    let damaged = &old.keys(".data")[0];
+    let zeros = vec![0; old.bucket.peek(damaged).unwrap().len()];
+    old.bucket.replace(damaged, Some(zeros.into()));
+    let new = old.restored().await;
+    let report = run(&Verification::new(before.saved(), 2), &new.bucket).await;
+    assert!(report.problems.iter().any(|it| it.contains(damaged)), "{report:?}");
+}
