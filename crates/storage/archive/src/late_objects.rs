@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, read_index, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
-    BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
+    BucketError, Extent, ObjectKey, ObjectRef, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
 };
 use weir_types::{LogIndex, Offset, PartitionId, ShardId, Timestamp};
 
@@ -116,7 +116,7 @@ impl<'a> Recent<'a> {
             let recent = roots.iter().filter(|root| !self.is_older(root.name));
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
-            let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
+            let missing = missing(bucket, objects_of(&roots, &extents)).await?;
             let is_lost = |it: &Extent| {
                 missing.contains(&it.object) || given_up.contains(&(it.partition, it.base))
             };
@@ -218,19 +218,27 @@ pub(crate) fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
     catalog.uncompacted_start(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
+/// Those that hold these extents of these roots.
+pub(crate) fn objects_of(roots: &[Root], extents: &[Extent]) -> Vec<ObjectRef> {
+    let mut keys = BTreeSet::from_iter(extents.iter().map(|it| it.object));
+    let all = roots.iter().flat_map(|root| root.table.objects());
+    all.filter(|it| keys.remove(&it.key)).copied().collect()
+}
+
 pub(crate) async fn missing(
     bucket: &dyn Bucket,
-    keys: BTreeSet<ObjectKey>,
+    objects: Vec<ObjectRef>,
 ) -> Result<BTreeSet<ObjectKey>, ArchiveError> {
-    let look = |key| async move { Ok((!exists(bucket, key).await?).then_some(key)) };
-    let found = stream::iter(keys).map(look).buffer_unordered(PARALLEL_READS);
+    let look = |it: ObjectRef| async move { Ok((!exists(bucket, &it).await?).then_some(it.key)) };
+    let found = stream::iter(objects).map(look).buffer_unordered(PARALLEL_READS);
     found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
-pub(crate) async fn exists(bucket: &dyn Bucket, key: ObjectKey) -> Result<bool, ArchiveError> {
-    let key = key.to_string();
-    match retry(|| bucket.get(&key, Some(0..1))).await {
+/// It asks for the last byte, since a copy that went through files may have only the beginning.
+pub(crate) async fn exists(bucket: &dyn Bucket, object: &ObjectRef) -> Result<bool, ArchiveError> {
+    let (key, size) = (object.key.to_string(), object.size());
+    match retry(|| bucket.get(&key, Some(size - 1..size))).await {
         Err(BucketError::NotFound) => Ok(false),
-        found => Ok(found.map(|_| true)?),
+        found => Ok(!found?.is_empty()),
     }
 }

@@ -113,5 +113,5 @@ async fn is_whole(bucket: &dyn Bucket, prefix: &Prefix) -> Result<bool, ArchiveE
         },
         _ => prefix.table.clone(),
     };
-    Ok(missing(bucket, table.objects().iter().map(|it| it.key).collect()).await?.is_empty())
+    Ok(missing(bucket, table.objects().to_vec()).await?.is_empty())
 }

@@ -21,7 +21,7 @@ use weir_index::{
     open_index, unfold,
 };
 
-use crate::late_objects::{Recent, exists, is_released, missing};
+use crate::late_objects::{Recent, exists, is_released, missing, objects_of};
 use crate::stand_ins::archive_error;
 
 const DATA_READS: usize = 32;
@@ -121,7 +121,7 @@ impl Search<'_> {
         let wanted = self.wanted(extents.iter().copied());
         let is_in_doubt = doubt != Doubt::None || self.oldest.has_revised(object.key);
         let _turn = self.reads.acquire().await;
-        if wanted.is_empty() || !is_in_doubt || exists(self.bucket, object.key).await? {
+        if wanted.is_empty() || !is_in_doubt || exists(self.bucket, object).await? {
             return Ok(false);
         }
         let open = |other, parts, _: &Bytes| {
@@ -202,7 +202,7 @@ impl Search<'_> {
     /// How many wanted offsets of these ranges lie in objects that are missing.
     async fn lacking(&self, ranges: &[Root]) -> Result<u64, ArchiveError> {
         let wanted = self.wanted(ranges.iter().flat_map(|root| root.table.extents()));
-        let missing = missing(self.bucket, wanted.iter().map(|it| it.object).collect()).await?;
+        let missing = missing(self.bucket, objects_of(ranges, &wanted)).await?;
         Ok(wanted
             .iter()
             .filter(|it| missing.contains(&it.object))
