@@ -3,7 +3,7 @@
 //! Invariant: a batch is encoded once, and a retry sends the same bytes. So no record is stored
 //! twice or out of order, whichever broker fails. Only one that is refused as too large is made anew.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +24,7 @@ use crate::{Client, Partition, Record};
 pub struct Producer<'a> {
     client: &'a Client,
     compression: Compression,
+    compresses_to_fit: bool,
     transactional_id: Option<String>,
     first: Sequence,
     sequences: BTreeMap<Partition, Sequence>,
@@ -36,9 +37,10 @@ struct Batch {
     count: usize,
     /// The sum of its records' sizes.
     size: usize,
+    can_shrink: bool,
 }
 
-/// Where each batch was stored. `None` for one that is too large, and can be split.
+/// Where each batch was stored. `None` for one that is too large, and can be split or compressed.
 type Bases = BTreeMap<Partition, Option<i64>>;
 
 impl<'a> Producer<'a> {
@@ -71,7 +73,20 @@ impl<'a> Producer<'a> {
 
     fn starting_at(first: Sequence, client: &'a Client, compression: Compression) -> Self {
         let (sequences, batch_size) = (BTreeMap::new(), usize::MAX);
-        Self { client, compression, transactional_id: None, first, sequences, batch_size }
+        Self {
+            client,
+            compression,
+            compresses_to_fit: false,
+            transactional_id: None,
+            first,
+            sequences,
+            batch_size,
+        }
+    }
+
+    /// For copies of records, which may have fitted where they were first written only because they were compressed.
+    pub fn compressing_to_fit(self, compresses_to_fit: bool) -> Self {
+        Self { compresses_to_fit, ..self }
     }
 
     pub async fn end_transaction(&mut self, commit: bool) -> Result<()> {
@@ -98,18 +113,25 @@ impl<'a> Producer<'a> {
         for (place, (partition, _)) in records.iter().enumerate() {
             unsent.entry(partition).or_default().push_back(place);
         }
-        let mut offsets = vec![0; records.len()];
+        let (mut offsets, mut too_large) = (vec![0; records.len()], BTreeSet::new());
         while !unsent.is_empty() {
             let mut batches = BTreeMap::new();
             for (&partition, places) in &unsent {
-                let records = places.iter().map(|&place| &records[place].1);
-                batches.insert(partition, self.next_batch(partition, records)?);
+                let (most, compression) = match too_large.contains(&places[0]) {
+                    true => (1, Compression::Zstd),
+                    false => (usize::MAX, self.compression),
+                };
+                let records = places.iter().take(most).map(|&place| &records[place].1);
+                batches.insert(partition, self.next_batch(partition, records, compression)?);
             }
             let mut bases = Bases::new();
             self.client.persist(async |_| self.send_rest(&batches, &mut bases).await).await?;
             for (partition, batch) in batches {
                 let Some(base) = bases[partition] else {
-                    self.batch_size = self.batch_size.min(batch.size / 2);
+                    match batch.count {
+                        1 => _ = too_large.insert(unsent[partition][0]),
+                        _ => self.batch_size = self.batch_size.min(batch.size / 2),
+                    }
                     continue;
                 };
                 let places = unsent.get_mut(partition).expect("the batch was made of them");
@@ -127,6 +149,7 @@ impl<'a> Producer<'a> {
         &self,
         partition: &Partition,
         records: impl Iterator<Item = &'r Record>,
+        compression: Compression,
     ) -> Result<Batch> {
         let (mut taken, mut size) = (Vec::new(), 0);
         for record in records {
@@ -137,9 +160,14 @@ impl<'a> Producer<'a> {
             taken.push(record);
         }
         let sequence = *self.sequences.get(partition).unwrap_or(&self.first);
-        let bytes =
-            encode(&taken, sequence, self.compression, self.transactional_id.is_some())?.into();
-        Ok(Batch { bytes, count: taken.len(), size })
+        let bytes = encode(&taken, sequence, compression, self.transactional_id.is_some())?.into();
+        let can_be_compressed = self.compresses_to_fit && compression == Compression::None;
+        Ok(Batch {
+            bytes,
+            count: taken.len(),
+            size,
+            can_shrink: taken.len() > 1 || can_be_compressed,
+        })
     }
 
     async fn send_rest(
@@ -171,7 +199,7 @@ impl<'a> Producer<'a> {
                 for it in topic.partition_responses {
                     let partition = Partition::new(&topic.name, it.index);
                     if it.error_code == ResponseError::MessageTooLarge.code()
-                        && batches.get(&partition).is_some_and(|batch| batch.count > 1)
+                        && batches.get(&partition).is_some_and(|it| it.can_shrink)
                     {
                         answered.insert(partition, None);
                         continue;

@@ -50,7 +50,8 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
     let topic = client.topic_to_write(&args.topic).await?;
     topic.select(args.partition.as_slice())?;
-    let mut producer = Producer::new(&client, args.compression).await?;
+    let mut producer =
+        Producer::new(&client, args.compression).await?.compressing_to_fit(args.from_json);
     if stdin().is_terminal() {
         eprintln!("Type a record on each line. Ctrl-D ends.");
     }
