@@ -446,6 +446,33 @@ def test_produce_writes_small_records_to_a_topic_with_a_low_limit(start_cluster)
     assert weir("consume", "scans", at).split() == lines.split()
 
 
+def test_a_copy_of_a_record_is_compressed_if_only_that_makes_it_fit(start_cluster):
+    at = f"--dir={start_cluster(brokers=1, settings=SMALL_LOG).dir}"
+    weir("topic", "create", "scans", "--partitions=1", "--set=max.message.bytes=65536", at)
+    values = ["first", "x" * 200_000, "next"]
+    weir("produce", "scans", "--from-json", at, input="\n".join(json.dumps({"value": it}) for it in values))
+    assert weir("consume", "scans", at).split() == values
+    noise = json.dumps({"value": os.urandom(100_000).hex()})
+    assert "max.message.bytes" in weir("produce", "scans", "--from-json", at, input=noise, succeeds=False)
+
+
+def test_consume_prints_the_keys_of_a_table_that_were_updated_and_compacted_while_it_ran(start_cluster):
+    quick = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "500ms"}
+    at, keys = f"--dir={start_cluster(brokers=1, settings=quick).dir}", 4000
+    weir("topic", "create", "parcels", "--partitions=1", "--set=cleanup.policy=compact", "--set=max.compaction.lag.ms=1000", at)
+    produce, consume = ([verb, "parcels", "--key-separator=:", at] for verb in ["produce", "consume"])
+    weir(*produce, input="".join(f"{key}:{'a' * 1000}\n" for key in range(keys)))
+    with subprocess.Popen([WEIR, *consume], stdout=subprocess.PIPE, text=True) as dump:
+        # The full pipe holds it back, as a slow copy would.
+        first = dump.stdout.readline()
+        weir(*produce, input="".join(f"{key}:{'b' * 1000}\n" for key in range(keys // 2, keys)))
+        wait_until(lambda: len(weir(*consume).splitlines()) == keys, "a round of compaction", every=1)
+        assert len({line.partition(":")[0] for line in [first, *dump.stdout]}) == keys
+    assert dump.returncode == 0
+    cut_off = subprocess.run([WEIR, *consume, f"--until={keys}"], capture_output=True, text=True, check=True)
+    assert len(cut_off.stdout.splitlines()) == keys // 2 and "some keys may have only later records" in cut_off.stderr
+
+
 # --- `weir consume --follow --group` commits only what it has printed, also if its topic is created again.
 
 

@@ -3,7 +3,8 @@
 //! Invariant: a position moves only past what `poll` has returned, or what holds no record. It is
 //! never used in another topic of the same name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -20,6 +21,8 @@ use crate::{Client, Offsets, Partition, Position, Record, Topic};
 
 const BYTES_OF_A_PARTITION: i32 = 1 << 20;
 const BYTES_OF_A_BROKER: i32 = 8 << 20;
+/// No hole that a disaster leaves is narrower, and no batch reaches so far.
+const HOLE: i64 = 1 << 32;
 const WAIT_MS: i32 = 250;
 const FETCH_BY_TOPIC_ID: i16 = 13;
 
@@ -31,10 +34,19 @@ pub struct Consumer<'a> {
     ends: Offsets,
     /// Offsets that were deleted before they could be read.
     pub missed: i64,
+    /// The partitions that had a gap below their ends. Compaction may have taken a record there for one beyond the end.
+    pub overtaken: BTreeSet<Partition>,
+    follows_compaction: bool,
     is_caught_up: bool,
     always_waits: bool,
     /// Since when no position has moved, though some are short of their ends.
     stalled_since: Option<Instant>,
+}
+
+struct Fetched {
+    batches: Vec<Batch>,
+    /// It is beyond every record for which compaction has removed another from these batches.
+    readable_end: i64,
 }
 
 impl<'a> Consumer<'a> {
@@ -45,6 +57,8 @@ impl<'a> Consumer<'a> {
             positions,
             ends,
             missed: 0,
+            overtaken: BTreeSet::new(),
+            follows_compaction: false,
             is_caught_up: false,
             always_waits: false,
             stalled_since: None,
@@ -54,6 +68,12 @@ impl<'a> Consumer<'a> {
     /// For partitions that have one leader, so that no broker's wait holds up another's backlog.
     pub fn always_waiting(self) -> Self {
         Self { always_waits: true, ..self }
+    }
+
+    /// An end then rises at each gap, as far as the record can lie that has replaced the missing one. So the reader
+    /// gets every key that had a value all along.
+    pub fn following_compaction(self) -> Self {
+        Self { follows_compaction: true, ..self }
     }
 
     /// The next records with their offsets, which may be none. `None` once all ends are reached.
@@ -72,13 +92,22 @@ impl<'a> Consumer<'a> {
             }
             fetched => fetched?,
         };
-        for (partition, batches) in fetched {
-            let Some(batches) = batches else {
+        for (partition, fetched) in fetched {
+            let Some(Fetched { batches, readable_end }) = fetched else {
                 self.skip_what_is_gone(partition).await?;
                 continue;
             };
-            let end = self.ends.get(&partition).copied().unwrap_or(i64::MAX);
             let Some(position) = self.positions.get_mut(&partition) else { continue };
+            if let Some(end) = self.ends.get_mut(&partition)
+                && readable_end > *end
+                && has_gap(&batches, *position..*end)
+            {
+                match self.follows_compaction {
+                    true => *end = readable_end,
+                    false => _ = self.overtaken.insert(partition.clone()),
+                }
+            }
+            let end = self.ends.get(&partition).copied().unwrap_or(i64::MAX);
             for batch in batches {
                 let wanted =
                     batch.records.into_iter().filter(|it| (*position..end).contains(&it.0));
@@ -123,7 +152,7 @@ impl<'a> Consumer<'a> {
     }
 
     /// `None` for a partition that does not have the offset.
-    async fn fetch(&self) -> Result<BTreeMap<Partition, Option<Vec<Batch>>>> {
+    async fn fetch(&self) -> Result<BTreeMap<Partition, Option<Fetched>>> {
         let entry = |index, &offset| {
             FetchPartition::default()
                 .with_partition(index)
@@ -167,7 +196,11 @@ impl<'a> Consumer<'a> {
                                 &mut batches,
                                 aborted.map(|it| (it.first_offset, it.producer_id.0)).collect(),
                             );
-                            Some(batches)
+                            let readable_end = match self.client.isolation {
+                                0 => it.high_watermark,
+                                _ => it.last_stable_offset,
+                            };
+                            Some(Fetched { batches, readable_end })
                         }
                     };
                     fetched.insert(partition, batches);
@@ -187,4 +220,13 @@ impl<'a> Consumer<'a> {
         self.missed += start - std::mem::replace(position, start);
         Ok(())
     }
+}
+
+/// Whether the batches, which were fetched from the start of `offsets`, may leave out any of those. A hole does not count.
+fn has_gap(batches: &[Batch], mut offsets: Range<i64>) -> bool {
+    batches.iter().any(|batch| {
+        let from = std::mem::replace(&mut offsets.start, batch.end);
+        let width = batch.end - from.min(batch.base);
+        from < offsets.end && (batch.count + 1..HOLE).contains(&width)
+    })
 }

@@ -35,8 +35,11 @@ pub(crate) struct Sequence {
 pub(crate) struct Batch {
     /// With their offsets.
     pub records: Vec<(i64, Record)>,
+    pub base: i64,
     /// Where to go on. That may be far beyond the last record, as at a hole.
     pub end: i64,
+    /// How many offsets it fills, also with a marker or aborted records.
+    pub count: i64,
     producer: i64,
     is_transactional: bool,
     is_marker: bool,
@@ -125,11 +128,10 @@ fn decode_batch(base: i64, mut input: Input) -> Option<Batch> {
         Some((base.checked_add(index)?, Record { timestamp, key, value, headers }))
     };
     let is_marker = attributes & CONTROL != 0;
-    let count = if is_marker { 0 } else { count };
-    let records = (0..count).map(|_| next()).collect::<Option<_>>()?;
+    let records = (0..if is_marker { 0 } else { count }).map(|_| next()).collect::<Option<_>>()?;
     let (end, is_transactional) =
         (base.checked_add(i64::from(last) + 1)?, attributes & TRANSACTIONAL != 0);
-    Some(Batch { records, end, producer, is_transactional, is_marker })
+    Some(Batch { records, base, end, count: count.into(), producer, is_transactional, is_marker })
 }
 
 /// Empties the batches of aborted transactions. Each of those is given by its first offset and its

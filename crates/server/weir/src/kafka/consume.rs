@@ -83,6 +83,11 @@ pub async fn run(args: Args) -> Result<()> {
             looked_at = Instant::now();
         }
     }
+    for partition in &consumer.overtaken {
+        eprintln!(
+            "weir: {partition} has gaps before --until. If it is compacted, some keys may have only later records"
+        );
+    }
     Ok(())
 }
 
@@ -106,10 +111,11 @@ impl Args {
             return Ok(Consumer::new(client, topic, starts, Offsets::new()));
         }
         let mut ends = client.offsets(&partitions, Position::End).await?;
-        if self.until != Position::End {
-            let until = client.offsets(&partitions, self.until).await?;
-            ends.values_mut().zip(until.values()).for_each(|(end, &until)| *end = until.min(*end));
+        if self.until == Position::End {
+            return Ok(Consumer::new(client, topic, starts, ends).following_compaction());
         }
+        let until = client.offsets(&partitions, self.until).await?;
+        ends.values_mut().zip(until.values()).for_each(|(end, &until)| *end = until.min(*end));
         Ok(Consumer::new(client, topic, starts, ends))
     }
 
