@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
-use weir_transaction::{MovedParts, Part, Parts, Transactions};
+use weir_transaction::{MovedParts, Part, TransactionKey, Transactions};
 use weir_types::format::{self, Undecodable};
 use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
 
+use crate::Shard;
 use crate::ledger::Ledger;
 use crate::ledger::partition::Partition;
 use crate::producers::producer::Content;
@@ -30,12 +31,10 @@ struct Known {
     end: Offset,
     /// Of the last batch that was recalled.
     epoch: Option<LeaderEpoch>,
-    /// Where the last hole ends that its transactions were followed across.
-    unbroken_from: Offset,
 }
 
-/// A ledger with what of the donor's still holds, and the parts of its open transactions.
-fn take_what_lasts(donor: &mut Ledger) -> (Ledger, Parts) {
+/// A ledger with what of the donor's still holds. The restore finds out which parts are open.
+fn take_what_lasts(donor: &mut Ledger) -> Ledger {
     let Ledger {
         // The assignment is held against these lists, to set offsets aside or bring them back.
         groups,
@@ -73,9 +72,9 @@ fn take_what_lasts(donor: &mut Ledger) -> (Ledger, Parts) {
         clock: *clock,
         ..Ledger::default()
     };
-    let Transactions { ids, parts, fallbacks, readers: _ } = std::mem::take(transactions);
+    let Transactions { ids, parts: _, fallbacks, readers: _ } = std::mem::take(transactions);
     (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
-    (ledger, parts)
+    ledger
 }
 
 impl StandIn {
@@ -89,7 +88,7 @@ impl StandIn {
         donor: Option<&[u8]>,
     ) -> Result<Self, Undecodable> {
         let mut donor: Ledger = donor.map(format::decode).transpose()?.unwrap_or_default();
-        let (mut ledger, donated_parts) = take_what_lasts(&mut donor);
+        let mut ledger = take_what_lasts(&mut donor);
         for partition in &mut assignment.partitions {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }
@@ -112,10 +111,7 @@ impl StandIn {
                 producers.table.rows().for_each(|row| census.add(row));
                 producers.keep_batches(is_kept, kept_end, ledger.clock.now, census);
                 own.producers = donated.producers;
-                let mut parts = donated_parts.depart(id);
-                parts.0.retain(|part| part.first.is_some_and(|first| first < end));
-                ledger.transactions.parts.arrive(id, parts);
-                known.insert(id, Known { end: donated.open.end, ..Known::default() });
+                known.insert(id, Known { end: donated.open.end, epoch: None });
             }
         }
         // Its first leader proposes an assignment, as after any restore.
@@ -150,38 +146,16 @@ impl StandIn {
         partition.producers.recall(sequence, content, base, *clock, census, *is_at_version_7);
     }
 
-    /// Learns which transactions are open. Call before [`Self::recall`] is given the batch.
-    pub fn recall_transaction(
-        &mut self,
-        id: PartitionId,
-        batch: BatchView,
-        past_holes: impl Fn(Offset) -> Offset,
-    ) {
-        let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
-        let (parts, base) = (&mut self.ledger.transactions.parts, batch.base_offset());
-        if base < known.end {
-            return;
-        } else if base > past_holes(known.end) {
-            // Their markers may lie in what was not read, and an abort would then take back later transactions too.
-            parts.arrive(id, MovedParts::default());
-        } else if base > known.end {
-            known.unbroken_from = base;
-        }
-        if let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) {
-            parts.recall(id, sequence, (!batch.is_marker()).then_some(base), known.unbroken_from);
+    /// Just these `parts` were open at the partition's restored end, whatever the donor has seen.
+    pub fn reopen(&mut self, id: PartitionId, parts: &[Part]) {
+        if self.known.contains_key(&id) {
+            self.ledger.transactions.parts.arrive(id, MovedParts(parts.to_vec()));
         }
     }
 
-    /// The part was open at the partition's restored end, though the donor may have seen its marker.
-    pub fn reopen(&mut self, id: PartitionId, part: &Part) {
-        let (parts, producer) = (&mut self.ledger.transactions.parts, part.key.instance.producer);
-        let mut own = parts.depart(id);
-        if self.known.contains_key(&id)
-            && own.0.iter().all(|it| it.key.instance.producer != producer)
-        {
-            own.0.push(part.clone());
-            parts.arrive(id, own);
-        }
+    /// Any shard's part in that transaction then hears that it was committed.
+    pub fn recall_commit(&mut self, key: &TransactionKey) {
+        self.ledger.transactions.recall_commit(key);
     }
 
     /// It should now learn only of batches that are within their retry window.
@@ -197,5 +171,19 @@ impl StandIn {
         // The hole that a resumption makes then leaves the producers known only for their retries.
         self.ledger.leader_changed();
         format::encode(&self.ledger)
+    }
+}
+
+impl Shard {
+    /// The `checkpoint`, such that its restore takes each group back at least to these offsets, or to the log start.
+    pub fn with_fallbacks(
+        checkpoint: &[u8],
+        offsets: &BTreeMap<(String, PartitionId), Option<Offset>>,
+    ) -> Result<Bytes, Undecodable> {
+        let mut ledger: Ledger = format::decode(checkpoint)?;
+        for ((group, partition), &to) in offsets {
+            ledger.transactions.recall_fallback(group, *partition, to);
+        }
+        Ok(format::encode(&ledger))
     }
 }

@@ -275,26 +275,6 @@ impl Parts {
         parts.into_iter().for_each(|part| self.insert(participant.clone(), part));
     }
 
-    /// For a restore that lacks the checkpoint: learns from a sealed batch that went to `base`, or without that
-    /// from a marker. No coordinator owns a part that is made up so, and it is aborted.
-    ///
-    /// A part from before `unbroken_from` may have had its marker, so the batch must not get that part's decision.
-    pub fn recall(
-        &mut self,
-        id: PartitionId,
-        of: Sequence,
-        base: Option<Offset>,
-        unbroken_from: Offset,
-    ) {
-        let participant = Participant::Partition(id);
-        let part = self.end(&participant, of.producer, |_| true);
-        let first = part.as_ref().and_then(|it| it.first).or(base);
-        if base.is_some() {
-            let part = part.filter(|_| first >= Some(unbroken_from));
-            self.insert(participant, Part { first, ..part.unwrap_or_else(|| Part::made_up(of)) });
-        }
-    }
-
     pub fn retain(&mut self, is_here: impl Fn(&Participant) -> bool) {
         let gone = self.hosts.iter().filter(|(participant, _)| !is_here(participant));
         let gone = Vec::from_iter(
@@ -327,11 +307,15 @@ impl Parts {
 }
 
 impl Part {
-    /// Of a transaction that is known only from a batch.
+    /// Of a transaction that is known only from a batch. No coordinator owns it, so it is aborted.
     pub fn made_up(Sequence { producer, epoch, .. }: Sequence) -> Self {
         let (id, number, first, offsets, user, may_rewind) = Default::default();
         let key = TransactionKey { id, number, instance: ProducerEpoch { producer, epoch } };
         Self { key, first, offsets, user, may_rewind }
+    }
+
+    pub fn is_made_up(&self) -> bool {
+        self.key.id.is_empty()
     }
 
     /// What its offsets would weigh if they began their group.

@@ -125,6 +125,19 @@ impl Transactions {
             || self.fallbacks.has_commit(key)
     }
 
+    /// For a restore, in which only a checkpoint that is not restored may know of it.
+    pub fn recall_commit(&mut self, key: &TransactionKey) {
+        self.fallbacks.note_run(key, key.number);
+    }
+
+    /// For a restore that lacks older output than the fallbacks reach: [`Self::start_again`] takes the group back
+    /// at least so far. `None` stands for the log start.
+    pub fn recall_fallback(&mut self, group: &str, partition: PartitionId, to: Option<Offset>) {
+        let to = to.map(|offset| Committed { offset, ..Committed::default() });
+        self.fallbacks.note_lowest(&group.into(), partition, to.as_ref());
+        self.fallbacks.forget_outputs([group].into_iter());
+    }
+
     /// How many of the catalog's ends of logs have had their effect.
     pub fn ends_seen(&self) -> usize {
         self.ids.ends_seen

@@ -15,17 +15,23 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Era};
 use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
+use weir_transaction::InDoubt;
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
 use crate::late_prefixes::KnownPrefixes;
+use crate::late_releases::release_what_is_deleted;
 use crate::late_revisions::replace_missing_revisions;
 use crate::lost_markers::{LostMarkers, NarrowGap, Undecided};
+use crate::lost_outputs::{Outputs, Setback};
 use crate::maintenance::time_of_horizon;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
-use crate::stand_ins::{Donor, copy_checkpoints, find_donors, is_absence, write_stand_ins};
+use crate::stand_ins::{
+    Amendments, Donor, Donors, copy_checkpoints, find_donors, is_absence, write_stand_ins,
+};
 use crate::store::Archive;
+use crate::transactions::TransactionsInDoubt;
 use crate::verify::Skipped;
 
 const PARALLEL_READS: usize = 32;
@@ -43,10 +49,13 @@ pub struct Arrived {
     pub missing: BTreeSet<ObjectKey>,
     /// Records that are there, but whose offsets the markers of [undecided](Self::undecided) transactions need.
     pub given_up: Vec<Skipped>,
+    /// Old records that the lost cluster released in the segments that are given up, and that are gone.
+    pub released: Vec<Skipped>,
     lost_markers: LostMarkers,
-    /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
+    setbacks: BTreeMap<ShardId, Setback>,
+    /// The shards whose checkpoint is not there or does not fit, each with the one that takes its place.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
-    /// Until when those shards have every commit.
+    /// Until when those shards, and any whose plain groups may go back, have every commit.
     donors_times: Vec<(ShardId, Timestamp)>,
 }
 
@@ -144,9 +153,18 @@ impl Arrived {
         self.segments_given_up == 0 && self.missing.is_empty() && self.stand_ins.is_empty()
     }
 
-    /// The transactional ids whose markers are missing, and whose transactions no checkpoint shows as committed.
-    pub fn ids_without_markers(&self) -> &BTreeSet<String> {
-        &self.lost_markers.ids
+    /// What the restored `catalog` may have torn, and how far that takes groups back. It only reads.
+    pub async fn transactions_in_doubt(
+        &self,
+        bucket: &dyn Bucket,
+        catalog: &Catalog,
+    ) -> Result<TransactionsInDoubt, ArchiveError> {
+        let mut doubt = TransactionsInDoubt::find_with(bucket, catalog, &self.stand_ins).await?;
+        let offsets = self.setbacks.values().flat_map(|it| &it.offsets);
+        let safe_offsets = offsets.map(|((group, id), &to)| (group.clone(), *id, to)).collect();
+        let ids = self.lost_markers.ids.iter().cloned().collect();
+        doubt.add(catalog, InDoubt { ids, safe_offsets });
+        Ok(doubt)
     }
 
     /// The restore aborts these, so the operator must have agreed to that.
@@ -203,15 +221,10 @@ pub async fn restore_what_has_arrived(
 
     catalog.begin_era(era, brokers, by);
     arrived.lost_markers.write(bucket, &mut catalog, Attempt(by.0)).await?;
-    write_stand_ins(
-        bucket,
-        &mut catalog,
-        &arrived.stand_ins,
-        &arrived.lost_markers.parts,
-        Attempt(by.0),
-    )
-    .await?;
-    copy_checkpoints(bucket, &mut catalog, &arrived.stand_ins, Attempt(!by.0)).await?;
+    let Arrived { stand_ins: donors, lost_markers, setbacks, .. } = arrived;
+    let amendments = Amendments { donors, lost_markers, setbacks };
+    write_stand_ins(bucket, &mut catalog, amendments, Attempt(by.0)).await?;
+    copy_checkpoints(bucket, &mut catalog, amendments, Attempt(!by.0)).await?;
     arrived.set_times_back(&mut catalog);
     // Brokers know their bucket by its last segment. It comes first, so that no snapshot lacks it.
     let first = archive.fill(catalog.next_segment(Body::Founding)).await?;
@@ -391,7 +404,7 @@ impl Stretch {
         times.note_earlier(&self.since, recent, start);
 
         let segments_given_up = self.count_from(catalog.archive_end().next_segment);
-        catalog.release_as(latest);
+        let released = release_what_is_deleted(bucket, recent, latest, &mut catalog).await?;
         // It comes first, since the sealed records after an earlier prefix are needed again.
         prefixes.go_back(bucket, start, &mut catalog).await?;
         let oldest = self.earlier.as_ref().unwrap_or(&self.oldest);
@@ -402,20 +415,32 @@ impl Stretch {
             let mut catalog = catalog.clone();
             let late = recent.take_out_missing(bucket, &mut catalog, &given_up).await?;
             let snapshots = [&self.since, start];
-            let donors =
+            let Donors { by_shard: donors, later } =
                 find_donors(bucket, snapshots, recent.seals(), &catalog, &late.unfit).await?;
-            let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
             let stand_ins =
                 donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
             let older = snapshots.map(Catalog::history).into_iter();
             let older = older.flat_map(|it| it.shards().filter_map(|shard| it.checkpoint(shard)));
             let checkpoints = older.chain(recent.seals().iter().map(|it| it.checkpoint)).collect();
+            let lost = &late.extents[..];
             let mut lost_markers =
-                LostMarkers::find(bucket, &catalog, &late.extents, checkpoints, &stand_ins).await?;
+                LostMarkers::find(bucket, &catalog, lost, checkpoints, &stand_ins, later).await?;
             if lost_markers.narrow_gaps.is_empty() {
                 lost_markers.undecided.extend(without_room);
                 lost_markers.undecided.sort();
                 lost_markers.undecided.dedup_by(|it, earlier| it.is_same_as(earlier));
+                let mut setbacks = BTreeMap::new();
+                if lost_markers.has_transactions {
+                    let (since, seals) = (&self.since, recent.seals());
+                    let outputs = Outputs { catalog: &catalog, since, latest, seals, lost };
+                    setbacks = outputs.setbacks(bucket, &stand_ins).await?;
+                }
+                let as_donor = |checkpoint| Donor { checkpoint, is_left_over: false };
+                let plain = setbacks.iter();
+                let plain =
+                    plain.filter_map(|(&id, it)| Some((id, it.keeps_commits_of?.map(as_donor))));
+                let donors_times = donors.into_iter().chain(plain);
+                let donors_times = donors_times.map(|(id, it)| (id, times.of(id, it))).collect();
                 let missing = late.keys;
                 let given_up = late.extents.iter().filter(|it| !missing.contains(&it.object));
                 let given_up = given_up
@@ -427,7 +452,9 @@ impl Stretch {
                     segments_given_up,
                     missing,
                     given_up,
+                    released,
                     lost_markers,
+                    setbacks,
                     stand_ins,
                     donors_times,
                 });

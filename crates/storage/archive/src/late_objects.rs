@@ -13,7 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, read_index, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
-    BucketError, Extent, ObjectKey, ObjectRef, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
+    BucketError, Extent, ObjectKey, ObjectRef, RangeName, ReadFailure, Root, RootName, Seal, Table,
+    unfold,
 };
 use weir_types::{LogIndex, Offset, PartitionId, ShardId, Timestamp};
 

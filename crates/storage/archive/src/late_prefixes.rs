@@ -105,7 +105,7 @@ fn prefixes_in<'a>(
     snapshot.history().prefixes().cloned().chain(recorded)
 }
 
-async fn is_whole(bucket: &dyn Bucket, prefix: &Prefix) -> Result<bool, ArchiveError> {
+pub(crate) async fn is_whole(bucket: &dyn Bucket, prefix: &Prefix) -> Result<bool, ArchiveError> {
     let table = match prefix.table.objects() {
         [index] if index.key.kind.level() > 0 => match read_index(bucket, index).await {
             Err(ReadFailure::Missing(_) | ReadFailure::Corrupt(_)) => return Ok(false),

@@ -10,7 +10,7 @@
 //! | the way to the bucket | `maintenance`, `growth` |
 //! | what every broker does for compacted topics | `compaction` |
 //! | and for topics that share objects | `regrouping` |
-//! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `late_prefixes`, `lost_markers`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `fork`, `other_writers`, `late_objects`, `late_prefixes`, `late_releases`, `lost_markers`, `lost_outputs`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -23,8 +23,10 @@ mod home;
 mod incomplete;
 mod late_objects;
 mod late_prefixes;
+mod late_releases;
 mod late_revisions;
 mod lost_markers;
+mod lost_outputs;
 mod maintenance;
 mod other_writers;
 mod ownership;

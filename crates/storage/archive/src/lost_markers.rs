@@ -6,7 +6,9 @@
 //!
 //! A transaction that begins just there was aborted. Any other is [`Undecided`], and is aborted only at the
 //! operator's word. At a gap, made-up markers take its first offsets. At a partition's end the transactions
-//! get their parts back, which are decided like any others.
+//! get their parts back, which are decided like any others, by all the commits that any checkpoint knows of.
+//! Only a checkpoint can say which transaction a record or a marker belongs to. So an open part is undecided too
+//! if no checkpoint has it, or if a commit that none has seen may be its own.
 //!
 //! Invariant: no record that may have been aborted passes for committed, and none that may have been
 //! committed is hidden without being named.
@@ -15,26 +17,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::Serialize;
-use weir_bucket::{
-    Backward, Bucket, Uncached, download_checkpoint, find_aborts, read_aborts, read_extent, upload,
-};
+use weir_bucket::{Backward, Bucket, Uncached, find_aborts, read_aborts, read_extent, upload};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{
     Attempt, Chunk, Extent, FinishedRun, Layout, ObjectKey, ObjectRef, RangeName, ReadFailure,
 };
-use weir_shard::Shard;
-use weir_transaction::{Part, Participant, Transactions};
+use weir_transaction::{Part, Participant, TransactionKey, Transactions, limits};
 use weir_types::{
     Aborted, Batch, Decision, LeaderEpoch, MarkerTag, Offset, PartitionId, ProducerId, ShardId,
     batches, stamp,
 };
 
-use crate::recall::unless_lost;
-use crate::stand_ins::{archive_error, is_absence};
+use crate::recall::{recent_extents, unless_lost};
+use crate::stand_ins::{archive_error, read_checkpoint};
 
 const PARALLEL_READS: usize = 8;
+const PARALLEL_PARTITIONS: usize = 32;
 /// So many checkpoints are looked for on each side of a loss.
 const NEIGHBOURS: usize = 4;
 
@@ -42,8 +42,12 @@ const NEIGHBOURS: usize = 4;
 pub(crate) struct LostMarkers {
     /// Each goes into the range that has lost its offsets.
     aborts: Vec<(RangeName, FinishedRun)>,
-    /// What is open at the ends of the partitions whose donors reach further.
-    pub parts: Vec<(PartitionId, Part)>,
+    /// What is open at the ends of the partitions whose shards get stand-ins.
+    pub parts: BTreeMap<PartitionId, Vec<Part>>,
+    /// The transactions that one checkpoint has open, and another knows to be committed.
+    pub commits: BTreeSet<TransactionKey>,
+    /// False if the copy has every checkpoint that it needs, or shows that the cluster had no transactions.
+    pub has_transactions: bool,
     /// Of all those transactions, as far as they are known.
     pub ids: BTreeSet<String>,
     pub undecided: Vec<Undecided>,
@@ -51,7 +55,7 @@ pub(crate) struct LostMarkers {
     pub narrow_gaps: Vec<NarrowGap>,
 }
 
-/// A transaction whose end in a partition may be in a missing object, and which no checkpoint decides.
+/// A transaction whose end may be in a missing object or checkpoint, and which no other checkpoint decides.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Undecided {
     pub topic: String,
@@ -73,7 +77,7 @@ pub(crate) struct NarrowGap {
 struct Witness {
     ends: BTreeMap<PartitionId, Offset>,
     transactions: Transactions,
-    is_a_donor: bool,
+    checkpoint: ObjectRef,
 }
 
 /// What the copy still shows.
@@ -85,30 +89,39 @@ struct Evidence<'a> {
 }
 
 /// The transactions that may be open at some offset of a partition.
+#[derive(Default)]
 struct Open {
     /// One that no checkpoint names has no id.
     parts: Vec<Part>,
     /// Of the last batch before that offset.
     last: Option<(LeaderEpoch, Extent)>,
+    /// The producers whose commits were read, and are newer than any checkpoint that the catalog names.
+    unseen_commits: BTreeSet<ProducerId>,
 }
 
 impl LostMarkers {
     /// Only reads. `lost` are the extents that were taken out of the catalog, and `checkpoints` the recent ones.
+    /// It also hears those that are `later` than the catalog.
     pub async fn find(
         bucket: &dyn Bucket,
         catalog: &Catalog,
         lost: &[Extent],
         checkpoints: Vec<ObjectRef>,
         donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+        later: Vec<ObjectRef>,
     ) -> Result<Self, ArchiveError> {
         let mut found = Self::default();
         if donors.is_empty() {
             return Ok(found);
         }
-        let witnesses = hear_witnesses(bucket, catalog, lost, checkpoints, donors).await?;
-        if witnesses.iter().all(|it| it.transactions.is_empty())
-            && lost.iter().all(|it| it.aborts.is_none())
-        {
+        let witnesses = hear_witnesses(bucket, catalog, lost, checkpoints, donors, later).await?;
+        let is_heard = |&shard: &ShardId| {
+            let mut ranges = witnesses.iter().map(|it| it.checkpoint.key.range);
+            ranges.any(|it| it.shard == shard && it.to >= catalog.recorded_end(shard))
+        };
+        found.has_transactions = witnesses.iter().any(|it| !it.transactions.is_empty())
+            || lost.iter().any(|it| it.aborts.is_some());
+        if !found.has_transactions && donors.keys().all(is_heard) {
             return Ok(found);
         }
         let mut lost_of = BTreeMap::<_, Vec<_>>::new();
@@ -117,14 +130,10 @@ impl LostMarkers {
         for (partition, gap) in catalog.skipped_records() {
             found.look_at_gap(&evidence, partition, gap).await?;
         }
-        let mut reached = BTreeMap::from_iter(lost.iter().map(|it| (it.partition, Offset(0))));
-        let donors = evidence.witnesses.iter().filter(|it| it.is_a_donor);
-        for (&partition, &end) in donors.flat_map(|it| &it.ends) {
-            reached.entry(partition).and_modify(|it| *it = end.max(*it)).or_insert(end);
-        }
-        for (partition, reached) in reached {
-            found.look_at_end(&evidence, partition, reached).await?;
-        }
+        found.look_at_ends(&evidence, donors).await?;
+        let parts = evidence.witnesses.iter().flat_map(|it| it.transactions.parts.all());
+        let committed = parts.filter(|(_, part)| evidence.has_commit(part));
+        found.commits = committed.map(|(_, part)| part.key.clone()).collect();
         Ok(found)
     }
 
@@ -142,14 +151,17 @@ impl LostMarkers {
                 || evidence.has_commit(part)
                 || self.has_aborted(partition, part)
         };
-        let Open { mut parts, last } =
-            open_at(bucket, catalog, witnesses, partition, from..gap.start, is_over).await?;
+        let before = evidence.last_before(partition, gap.start);
+        let Open { mut parts, last, .. } =
+            evidence.open_at(partition, before, from..gap.start, is_over).await?;
         parts.retain(|part| !witnesses.iter().any(|it| it.has_open_across(partition, &gap, part)));
         let later = later_aborts(bucket, catalog, partition, &gap).await.map_err(archive_error)?;
         // A client takes an abort to be over at the first marker that it meets.
         parts.retain(|part| !later.iter().any(|it| it.producer == part.key.instance.producer));
         let Some(last) = last.filter(|_| !parts.is_empty()) else { return Ok(()) };
-        self.name(evidence, partition, &gap, &parts);
+        for part in &parts {
+            self.name(evidence, partition, &gap, part, true);
+        }
         let missing = within.iter().min_by_key(|it| it.base).expect("one has a list").object;
         if parts.len() as u64 > gap.end.0 - gap.start.0 {
             self.narrow_gaps.push(NarrowGap { before: last.1, missing });
@@ -159,37 +171,96 @@ impl LostMarkers {
         Ok(())
     }
 
-    /// The partition's donor, if it has one, has `reached` so far.
-    async fn look_at_end(
+    async fn look_at_ends(
         &mut self,
         evidence: &Evidence<'_>,
-        partition: PartitionId,
-        reached: Offset,
+        donors: &BTreeMap<ShardId, Option<ObjectRef>>,
     ) -> Result<(), ArchiveError> {
-        let Evidence { bucket, catalog, ref witnesses, .. } = *evidence;
-        let end = catalog.history().sealed_end(partition);
-        let beyond = evidence.lost(partition, end..Offset(u64::MAX));
-        let is_donor_later = reached > catalog.past_holes(partition, end);
-        if catalog.start(partition).is_none() || (!is_donor_later && beyond.is_empty()) {
-            return Ok(());
-        }
-        // Unless segments are missing too, the index says where the aborts up to the donor began.
-        let is_indexed = is_donor_later && beyond.iter().any(|it| it.end >= reached);
-        let from = reach_of(&beyond).map_or(end, |it| it.min(end));
-        if is_indexed && from == end {
-            return Ok(());
-        }
-        let is_over = |part: &Part| {
-            (is_indexed && part.first < Some(from))
-                || evidence.has_commit(part)
-                || self.has_aborted(partition, part)
+        let Evidence { catalog, witnesses, lost_of, .. } = evidence;
+        let has_stand_in = |id: &PartitionId| {
+            catalog.stored_shard_of(*id).is_some_and(|it| donors.contains_key(&it))
         };
-        let Open { parts, .. } =
-            open_at(bucket, catalog, witnesses, partition, from..end, is_over).await?;
-        let lost = end..beyond.iter().map(|it| it.end).fold(reached, Offset::max);
-        self.name(evidence, partition, &lost, &parts);
-        self.parts.extend(parts.into_iter().map(|it| (partition, it)));
+        let partitions = catalog.stored_topics().flat_map(|topic| topic.partitions());
+        let look = |id| self.open_at_end(evidence, id).map_ok(move |open| (id, open));
+        let looks = Vec::from_iter(partitions.filter(has_stand_in).map(look));
+        let ends: Vec<_> = stream::iter(looks).buffered(PARALLEL_PARTITIONS).try_collect().await?;
+        let mut unseen_commits = BTreeSet::new();
+        for (partition, mut open) in ends {
+            unseen_commits.append(&mut open.unseen_commits);
+            self.parts.insert(partition, open.parts);
+        }
+
+        // A lost extent that no checkpoint has seen may have had anybody's commit.
+        let is_unseen = |it: &&Extent| it.end > evidence.seen_to(it.partition);
+        let may_be_any = lost_of.values().flatten().any(is_unseen);
+        let is_restored = |it: &&Witness| {
+            let shard = it.checkpoint.key.range.shard;
+            !donors.contains_key(&shard)
+                && catalog.history().checkpoint(shard) == Some(it.checkpoint)
+        };
+        let others =
+            witnesses.iter().filter(is_restored).flat_map(|it| it.transactions.parts.all());
+        let others = others.filter_map(|(place, part)| Some((place.partition()?, part)));
+        let others = others.filter(|(id, part)| {
+            catalog.start(*id).is_some()
+                && !has_stand_in(id)
+                && part.first.is_some()
+                && !evidence.has_commit(part)
+        });
+        let parts = self.parts.clone();
+        let parts = parts.iter().flat_map(|(&id, all)| all.iter().map(move |part| (id, part)));
+        for (partition, part) in parts.chain(others) {
+            let lost = evidence.lost_end(partition);
+            let never_ended = witnesses.iter().any(|it| it.has_open_across(partition, &lost, part));
+            let is_in_doubt = (!lost.is_empty() && !never_ended)
+                || part.is_made_up()
+                || may_be_any
+                || unseen_commits.contains(&part.key.instance.producer);
+            self.name(evidence, partition, &lost, part, is_in_doubt);
+        }
         Ok(())
+    }
+
+    /// The parts that the partition's restored end must have.
+    async fn open_at_end(
+        &self,
+        evidence: &Evidence<'_>,
+        partition: PartitionId,
+    ) -> Result<Open, ArchiveError> {
+        let Evidence { bucket, catalog, ref witnesses, .. } = *evidence;
+        let lost @ Range { start: end, .. } = evidence.lost_end(partition);
+        let start = catalog.uncompacted_start(partition).unwrap_or_default();
+        let after = witnesses.iter().filter_map(|it| Some((*it.ends.get(&partition)?, it)));
+        let after = after.filter(|(at, _)| *at >= end).min_by_key(|(at, _)| *at);
+        // Unless segments are missing too, the index says where the aborts up to that checkpoint began.
+        let is_indexed = after
+            .is_some_and(|(at, _)| at <= lost.end || at == catalog.past_holes(partition, lost.end));
+        let mut from = reach_of(&evidence.lost(partition, lost)).map_or(end, |it| it.min(end));
+        let over_below = Some(from).filter(|_| is_indexed);
+        let is_over = |part: &Part| evidence.has_commit(part) || self.has_aborted(partition, part);
+
+        let mut before = evidence.last_before(partition, end);
+        if !is_indexed {
+            // No transaction that is still open can have begun before these.
+            let known = before.map_or(start, |(at, _)| at.max(start));
+            let walk = Backward::new(catalog.history(), partition, known);
+            let recent = recent_extents(bucket, catalog, walk, *limits::TIMEOUT.end()).await;
+            let first = recent.map_err(archive_error)?.first().map_or(known, |it| it.base);
+            before = before.filter(|_| first <= catalog.past_holes(partition, known));
+            from = from.min(first);
+        }
+        let mut open = Open::default();
+        if !is_indexed || from < end {
+            let is_over = |part: &Part| part.first < over_below || is_over(part);
+            open = evidence.open_at(partition, before, from..end, is_over).await?;
+        }
+        // What is still open later was open here, and has its name there.
+        let later = after.map(|(_, it)| it.transactions.parts.depart(partition).0);
+        for part in later.into_iter().flatten().filter(|it| it.first.is_some_and(|it| it < end)) {
+            open.parts.retain(|it| it.key.instance.producer != part.key.instance.producer);
+            open.parts.extend((!is_over(&part)).then_some(part));
+        }
+        Ok(open)
     }
 
     /// The uploads take the attempts after `attempt`.
@@ -213,36 +284,34 @@ impl LostMarkers {
         runs.flat_map(|(_, run)| &run.aborted).any(|it| Some(it.first) == part.first)
     }
 
-    /// These `parts` were open where the `lost` offsets begin.
+    /// The part was open where the `lost` offsets begin. If it `is_in_doubt`, it is undecided unless the copy shows more.
     fn name(
         &mut self,
         evidence: &Evidence<'_>,
         partition: PartitionId,
         lost: &Range<Offset>,
-        parts: &[Part],
+        part: &Part,
+        is_in_doubt: bool,
     ) {
         let Evidence { catalog, witnesses, .. } = evidence;
+        let producer_id = part.key.instance.producer;
+        let id = witnesses.iter().find_map(|it| it.transactions.id_of(producer_id));
+        self.ids.extend(id.map(String::from));
         let lists = evidence.lost(partition, lost.clone());
-        for part in parts {
-            let producer_id = part.key.instance.producer;
-            let id = witnesses.iter().find_map(|it| it.transactions.id_of(producer_id));
-            self.ids.extend(id.map(String::from));
-            let was_aborted = lists.iter().any(|it| reach_of(&[it]) == part.first);
-            let never_ended = witnesses.iter().any(|it| it.has_open_across(partition, lost, part));
-            if !was_aborted && !never_ended {
-                self.undecided.push(Undecided {
-                    topic: catalog
-                        .stored_topic(partition.topic)
-                        .expect("it has records")
-                        .name
-                        .to_string(),
-                    partition: partition.index,
-                    first_offset: part.first.expect("an open part has a record").0,
-                    last_offset: lost.start.0.saturating_sub(1),
-                    producer_id,
-                    transactional_id: id.map(String::from),
-                });
-            }
+        let was_aborted = lists.iter().any(|it| reach_of(&[it]) == part.first);
+        if is_in_doubt && !was_aborted {
+            self.undecided.push(Undecided {
+                topic: catalog
+                    .stored_topic(partition.topic)
+                    .expect("it has records")
+                    .name
+                    .to_string(),
+                partition: partition.index,
+                first_offset: part.first.expect("an open part has a record").0,
+                last_offset: lost.start.0.saturating_sub(1),
+                producer_id,
+                transactional_id: id.map(String::from),
+            });
         }
     }
 }
@@ -253,8 +322,93 @@ impl Evidence<'_> {
         all.filter(|it| offsets.contains(&it.base)).copied().collect()
     }
 
+    /// The offsets of the extents that were lost after the partition's restored end.
+    fn lost_end(&self, partition: PartitionId) -> Range<Offset> {
+        let end = self.catalog.history().sealed_end(partition);
+        let beyond = self.lost(partition, end..Offset(u64::MAX));
+        end..beyond.iter().map(|it| it.end).fold(end, Offset::max)
+    }
+
+    /// The last checkpoint in which the partition ends by that offset, and where it ends there.
+    fn last_before(&self, partition: PartitionId, offset: Offset) -> Option<(Offset, &Witness)> {
+        let ends = self.witnesses.iter().filter_map(|it| Some((*it.ends.get(&partition)?, it)));
+        ends.filter(|(end, _)| *end <= offset).max_by_key(|(end, _)| *end)
+    }
+
+    /// A checkpoint knows of each commit below this offset, if any part still waits for that.
+    /// One that is later than the catalog may have forgotten it.
+    fn seen_to(&self, partition: PartitionId) -> Offset {
+        let is_in_time = |it: &&Witness| {
+            let range = it.checkpoint.key.range;
+            range.to <= self.catalog.recorded_end(range.shard)
+        };
+        let ends =
+            self.witnesses.iter().filter(is_in_time).filter_map(|it| it.ends.get(&partition));
+        ends.copied().max().unwrap_or_default()
+    }
+
     fn has_commit(&self, part: &Part) -> bool {
         self.witnesses.iter().any(|it| it.transactions.knows_commit(&part.key))
+    }
+
+    /// At the end of `offsets`. It reads on from the checkpoint `before` that, or without one from their start.
+    /// It leaves out each transaction that `is_over`, in the sense that it needs no abort here.
+    async fn open_at(
+        &self,
+        partition: PartitionId,
+        before: Option<(Offset, &Witness)>,
+        offsets: Range<Offset>,
+        is_over: impl Fn(&Part) -> bool,
+    ) -> Result<Open, ArchiveError> {
+        let Self { bucket, catalog, .. } = *self;
+        let (seen_to, mut unseen_commits) = (self.seen_to(partition), BTreeSet::new());
+        let known =
+            before.map(|(_, it)| it.transactions.parts.depart(partition).0).unwrap_or_default();
+        let known = known.into_iter().map(|it| (it.key.instance.producer, it));
+        let (mut parts, mut last) = (BTreeMap::from_iter(known), None);
+
+        let mut next = before.map_or(offsets.start, |(end, _)| end);
+        let mut unbroken_from = Offset(0);
+        let from = next.min(Offset(offsets.end.0.saturating_sub(1)));
+        for extent in
+            extents(bucket, catalog, partition, from..offsets.end).await.map_err(archive_error)?
+        {
+            let bytes = unless_lost(read_extent(bucket, &extent).await).map_err(archive_error)?;
+            for batch in batches(&bytes) {
+                let base = batch.base_offset();
+                last = Some((batch.leader_epoch(), extent));
+                if base < next {
+                    continue;
+                } else if base > next {
+                    unbroken_from = base;
+                    parts.retain(|_, it| it.first.is_some());
+                }
+                next = batch.end_offset();
+                let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) else {
+                    continue;
+                };
+                if base >= seen_to
+                    && batch.is_marker()
+                    && batch.decision() == Some(Decision::Commit)
+                {
+                    unseen_commits.insert(sequence.producer);
+                }
+                let mut part =
+                    parts.remove(&sequence.producer).unwrap_or_else(|| Part::made_up(sequence));
+                // Its marker may have been in an earlier gap, so this may be its producer's next transaction.
+                if part.first.is_some_and(|first| first < unbroken_from) {
+                    let first = part.first.filter(|_| !is_over(&part));
+                    part = Part { first, ..Part::made_up(sequence) };
+                }
+                part.first.get_or_insert(base);
+                parts.extend((!batch.is_marker()).then_some((sequence.producer, part)));
+            }
+        }
+        Ok(Open {
+            parts: parts.into_values().filter(|it| it.first.is_some() && !is_over(it)).collect(),
+            last,
+            unseen_commits,
+        })
     }
 }
 
@@ -315,10 +469,11 @@ async fn hear_witnesses(
     lost: &[Extent],
     mut recent: Vec<ObjectRef>,
     donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+    later: Vec<ObjectRef>,
 ) -> Result<Vec<Witness>, ArchiveError> {
     let (history, place) = (catalog.history(), |range: RangeName| (range.shard, range.to));
     let lasts = history.shards().filter_map(|shard| history.checkpoint(shard));
-    let mut wanted = Vec::from_iter(lasts.chain(donors.values().flatten().copied()));
+    let mut wanted = Vec::from_iter(lasts.chain(donors.values().flatten().copied()).chain(later));
     recent.sort_by_key(|it| place(it.key.range));
     let ends = donors.keys().map(|&shard| (shard, catalog.recorded_end(shard)));
     for loss in BTreeSet::from_iter(lost.iter().map(|it| place(it.object.range)).chain(ends)) {
@@ -329,77 +484,20 @@ async fn hear_witnesses(
     wanted.sort_by_key(|it| it.key);
     wanted.dedup();
 
-    let read = |it: ObjectRef| async move { (it, download_checkpoint(bucket, &it).await) };
+    let read = |it: ObjectRef| async move { (it, read_checkpoint(bucket, it).await) };
     let (mut reads, mut all) =
         (stream::iter(wanted).map(read).buffered(PARALLEL_READS), Vec::new());
-    while let Some((checkpoint @ ObjectRef { key, .. }, state)) = reads.next().await {
-        let state = match state.map_err(archive_error) {
-            Err(error) if is_absence(&error) => continue,
-            state => state?,
-        };
-        let Ok(shard) = Shard::restore(key.range.to, state) else { continue };
+    while let Some((checkpoint, shard)) = reads.next().await {
+        let Some(shard) = shard? else { continue };
         let ends =
             shard.rows_by_partition().filter_map(|(id, _)| Some((id, shard.bounds(id)?.end)));
         all.push(Witness {
             ends: ends.collect(),
             transactions: shard.transactions().clone(),
-            is_a_donor: donors.get(&key.range.shard) == Some(&Some(checkpoint)),
+            checkpoint,
         });
     }
     Ok(all)
-}
-
-/// At the end of `offsets`. It reads on from the last checkpoint before that, or without one from their start.
-/// It leaves out each transaction that `is_over`, in the sense that it needs no abort here.
-async fn open_at(
-    bucket: &dyn Bucket,
-    catalog: &Catalog,
-    witnesses: &[Witness],
-    partition: PartitionId,
-    offsets: Range<Offset>,
-    is_over: impl Fn(&Part) -> bool,
-) -> Result<Open, ArchiveError> {
-    let ends = witnesses.iter().filter_map(|it| Some((*it.ends.get(&partition)?, it)));
-    let before = ends.filter(|(end, _)| *end <= offsets.end).max_by_key(|(end, _)| *end);
-    let known = before.map(|(_, it)| it.transactions.parts.depart(partition).0).unwrap_or_default();
-    let known = known.into_iter().map(|it| (it.key.instance.producer, it));
-    let (mut parts, mut last) = (BTreeMap::from_iter(known), None);
-
-    let mut next = before.map_or(offsets.start, |(end, _)| end);
-    let mut unbroken_from = Offset(0);
-    let from = next.min(Offset(offsets.end.0.saturating_sub(1)));
-    for extent in
-        extents(bucket, catalog, partition, from..offsets.end).await.map_err(archive_error)?
-    {
-        let bytes = unless_lost(read_extent(bucket, &extent).await).map_err(archive_error)?;
-        for batch in batches(&bytes) {
-            let base = batch.base_offset();
-            last = Some((batch.leader_epoch(), extent));
-            if base < next {
-                continue;
-            } else if base > next {
-                unbroken_from = base;
-                parts.retain(|_, it| it.first.is_some());
-            }
-            next = batch.end_offset();
-            let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) else {
-                continue;
-            };
-            let mut part =
-                parts.remove(&sequence.producer).unwrap_or_else(|| Part::made_up(sequence));
-            // Its marker may have been in an earlier gap, so this may be its producer's next transaction.
-            if part.first.is_some_and(|first| first < unbroken_from) {
-                let first = part.first.filter(|_| !is_over(&part));
-                part = Part { first, ..Part::made_up(sequence) };
-            }
-            part.first.get_or_insert(base);
-            parts.extend((!batch.is_marker()).then_some((sequence.producer, part)));
-        }
-    }
-    Ok(Open {
-        parts: parts.into_values().filter(|it| it.first.is_some() && !is_over(it)).collect(),
-        last,
-    })
 }
 
 /// Those with these offsets, oldest first. If a hole has them all, it is the last one before that.

@@ -29,7 +29,7 @@ pub(crate) async fn recall_producers(
 ) -> Result<(), ReadFailure> {
     let walks = Vec::from_iter(stand_in.unknown_from().map(|(id, from)| {
         let from = from.max(catalog.start(id).unwrap_or_default());
-        recent_extents(bucket, catalog, Backward::new(catalog.history(), id, from))
+        recent_extents(bucket, catalog, Backward::new(catalog.history(), id, from), RETRIES_LAST)
     }));
     let extents: Vec<_> = stream::iter(walks).buffered(PARALLEL_READS).try_concat().await?;
     let read = |extent: Extent| async move { (extent, read_extent(bucket, &extent).await) };
@@ -39,25 +39,24 @@ pub(crate) async fn recall_producers(
             continue;
         }
         for batch in batches(&unless_lost(read)?) {
-            let past_holes = |offset| catalog.past_holes(extent.partition, offset);
-            stand_in.recall_transaction(extent.partition, batch, past_holes);
             stand_in.recall(extent.partition, batch);
         }
     }
     Ok(())
 }
 
-/// Oldest first.
-async fn recent_extents(
+/// Oldest first. They cover at least the `span` before the partition's last record.
+pub(crate) async fn recent_extents(
     bucket: &dyn Bucket,
     catalog: &Catalog,
     mut walk: Backward,
+    span: Duration,
 ) -> Result<Vec<Extent>, ReadFailure> {
     let (mut found, mut ranges, mut newest) = (Vec::<Extent>::new(), 0, Timestamp::MIN);
     while let Some(extent) = unless_lost(walk.next(&Uncached(bucket)).await)? {
         ranges += usize::from(found.last().is_none_or(|it| !extent.may_share_a_range_with(it)));
         newest = newest.max(extent.max_timestamp);
-        let is_old = extent.max_timestamp + RETRIES_LAST < newest;
+        let is_old = extent.max_timestamp + span < newest;
         if ranges > if is_old { LEAST_RANGES } else { MOST_RANGES }
             && !may_be_retried(catalog, &extent)
         {

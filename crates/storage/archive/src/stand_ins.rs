@@ -1,24 +1,27 @@
 //! Checkpoints that a restore makes up, for shards whose newest is not in the bucket.
 //!
 //! A *stand-in* has the partitions' ends from the catalog, and groups and producers from a *donor*: the
-//! newest checkpoint of that shard which is there, whether the archive names it or not. What that does not
-//! know of the producers is read from their last batches.
+//! checkpoint that the catalog names if that is there, or else the newest before it. A later one serves only if
+//! there is no other, since its groups are ahead of the records, and it has forgotten commits that still matter.
+//! What the donor does not know of the producers is read from their last batches.
 //!
 //! Invariant: a donor's key says how recent its groups are only if a shard wrote it. A stand-in has
 //! the range of the checkpoint that was lost, and the groups of an older one, or none.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD, Seal,
 };
 use weir_shard::{Shard, StandIn};
-use weir_transaction::Part;
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, ClusterVersion, LogIndex, PartitionId, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, LogIndex, ShardId};
 
+use crate::lost_markers::LostMarkers;
+use crate::lost_outputs::Setback;
 use crate::recall::recall_producers;
 use crate::replay::read_catalog;
 use crate::store::Archive;
@@ -69,7 +72,23 @@ pub(crate) struct Donor {
     pub is_left_over: bool,
 }
 
-/// For each shard of `catalog` that needs a stand-in. None is looked for before those of the first of the `snapshots`.
+#[derive(Default)]
+pub(crate) struct Donors {
+    /// For each shard that needs a stand-in.
+    pub by_shard: BTreeMap<ShardId, Option<Donor>>,
+    /// The first that is there after each checkpoint that is missing. It may show how transactions ended.
+    pub later: Vec<ObjectRef>,
+}
+
+/// What a restore has found out beside the checkpoints that its shards start from.
+#[derive(Clone, Copy)]
+pub(crate) struct Amendments<'a> {
+    pub donors: &'a BTreeMap<ShardId, Option<ObjectRef>>,
+    pub lost_markers: &'a LostMarkers,
+    pub setbacks: &'a BTreeMap<ShardId, Setback>,
+}
+
+/// None is looked for before those of the first of the `snapshots`.
 /// One whose seals are restored `in_part` does, since its checkpoint may count other records.
 /// That gives the checkpoint which it had before them. The `seals` since that snapshot name the logs to search.
 pub(crate) async fn find_donors(
@@ -78,14 +97,18 @@ pub(crate) async fn find_donors(
     seals: &[Seal],
     catalog: &Catalog,
     in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
-) -> Result<BTreeMap<ShardId, Option<Donor>>, ArchiveError> {
+) -> Result<Donors, ArchiveError> {
     check_no_checkpoint_is_too_old(bucket, catalog).await?;
-    let mut donors = BTreeMap::new();
+    let mut donors = Donors::default();
     for shard in catalog.history().shards() {
         let Some(own) = catalog.history().checkpoint(shard) else { continue };
         match download_checkpoint(bucket, &own).await.map_err(archive_error) {
-            Ok(_) if in_part.contains_key(&shard) => {}
-            Ok(_) => continue,
+            Ok(_) if !in_part.contains_key(&shard) => continue,
+            Ok(state) if Shard::restore(own.key.range.to, state.clone()).is_ok() => {
+                donors.by_shard.insert(shard, Some(Donor { checkpoint: own, is_left_over: false }));
+                continue;
+            }
+            Ok(_) => {}
             Err(error) if is_absence(&error) => {}
             Err(error) => return Err(error),
         }
@@ -105,31 +128,55 @@ pub(crate) async fn find_donors(
         keys.extend(named.iter().flatten().map(|it| it.key));
         keys.extend(in_part.get(&shard).copied().flatten());
         keys.sort_by_key(|key| key.range.to);
-        let donor: &mut Option<Donor> = donors.entry(shard).or_default();
-        while donor.is_none_or(|it| it.is_left_over)
-            && let Some(key) = keys.pop()
-        {
-            let found = match read_donor(bucket, key, &named).await {
-                Err(error) if is_absence(&error) => None,
-                found => found?,
-            };
-            *donor = found.filter(|it| !it.is_left_over).or(*donor).or(found);
-        }
+        let (earlier, later) =
+            keys.split_at(keys.partition_point(|it| it.range.to <= own.key.range.to));
+        let earlier = first_donor(bucket, earlier.iter().rev(), &named).await?;
+        let later = first_donor(bucket, later.iter(), &named).await?;
+        donors.later.extend(later.map(|it| it.checkpoint));
+        let donor = earlier.into_iter().chain(later).min_by_key(|it| it.is_left_over);
+        donors.by_shard.insert(shard, donor);
     }
     Ok(donors)
+}
+
+/// One that is left over is taken only if there is no other.
+async fn first_donor(
+    bucket: &dyn Bucket,
+    keys: impl Iterator<Item = &ObjectKey>,
+    in_snapshots: &[Option<ObjectRef>],
+) -> Result<Option<Donor>, ArchiveError> {
+    let mut left_over = None;
+    for &key in keys {
+        match read_donor(bucket, key, in_snapshots).await {
+            Ok(Some(donor)) if !donor.is_left_over => return Ok(Some(donor)),
+            Err(error) if is_absence(&error) => {}
+            found => left_over = left_over.or(found?),
+        }
+    }
+    Ok(left_over)
+}
+
+/// `None` if it is missing or damaged.
+pub(crate) async fn read_checkpoint(
+    bucket: &dyn Bucket,
+    checkpoint: ObjectRef,
+) -> Result<Option<Shard>, ArchiveError> {
+    match download_checkpoint(bucket, &checkpoint).await.map_err(archive_error) {
+        Err(error) if is_absence(&error) => Ok(None),
+        state => Ok(Shard::restore(checkpoint.key.range.to, state?).ok()),
+    }
 }
 
 /// It also splits every shard's groups, since a donor may be from the other side of a split.
 pub(crate) async fn write_stand_ins(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,
-    donors: &BTreeMap<ShardId, Option<ObjectRef>>,
-    parts: &[(PartitionId, Part)],
+    amendments @ Amendments { donors, .. }: Amendments<'_>,
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     for shard in Vec::from_iter(catalog.recorded_until().map(|(shard, _)| shard)) {
         if let Some(&donor) = donors.get(&shard) {
-            write_stand_in(bucket, catalog, shard, donor, parts, attempt).await?;
+            write_stand_in(bucket, catalog, shard, donor, amendments, attempt).await?;
         } else if !donors.is_empty() && catalog.lacks_group_split(shard) {
             let mut groups = Default::default();
             if let Some(own) = catalog.history().checkpoint(shard) {
@@ -148,17 +195,31 @@ pub(crate) async fn write_stand_ins(
 pub(crate) async fn copy_checkpoints(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,
-    stand_ins: &BTreeMap<ShardId, Option<ObjectRef>>,
+    amendments: Amendments<'_>,
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     let history = catalog.history();
-    let shards = history.shards().filter(|shard| !stand_ins.contains_key(shard));
+    let shards = history.shards().filter(|shard| !amendments.donors.contains_key(shard));
     for checkpoint in Vec::from_iter(shards.filter_map(|shard| history.checkpoint(shard))) {
         let state = download_checkpoint(bucket, &checkpoint).await.map_err(archive_error)?;
-        let no_records = Layout::new(Vec::new(), None);
-        let copy = upload(bucket, checkpoint.key.range, attempt, no_records, state).await?;
-        catalog.replace_checkpoint(copy.checkpoint);
+        replace_checkpoint(bucket, catalog, checkpoint.key, state, amendments, attempt).await?;
     }
+    Ok(())
+}
+
+async fn replace_checkpoint(
+    bucket: &dyn Bucket,
+    catalog: &mut Catalog,
+    old: ObjectKey,
+    mut state: Bytes,
+    amendments: Amendments<'_>,
+    attempt: Attempt,
+) -> Result<(), ArchiveError> {
+    if let Some(Setback { offsets, .. }) = amendments.setbacks.get(&old.range.shard) {
+        state = Shard::with_fallbacks(&state, offsets).map_err(unreadable(old))?;
+    }
+    let seal = upload(bucket, old.range, attempt, Layout::new(Vec::new(), None), state).await?;
+    catalog.replace_checkpoint(seal.checkpoint);
     Ok(())
 }
 
@@ -167,7 +228,7 @@ async fn write_stand_in(
     catalog: &mut Catalog,
     shard: ShardId,
     donor: Option<ObjectRef>,
-    parts: &[(PartitionId, Part)],
+    amendments: Amendments<'_>,
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     let lost = catalog.history().checkpoint(shard).expect("it was found missing").key;
@@ -182,11 +243,10 @@ async fn write_stand_in(
             .map_err(unreadable(lost))?;
     catalog.split_restored_groups(shard, stand_in.groups_mut());
     recall_producers(bucket, catalog, &mut stand_in).await.map_err(archive_error)?;
-    parts.iter().for_each(|(partition, part)| stand_in.reopen(*partition, part));
-    let state = stand_in.encode();
-    let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
-    catalog.replace_checkpoint(seal.checkpoint);
-    Ok(())
+    let LostMarkers { parts, commits, .. } = amendments.lost_markers;
+    parts.iter().for_each(|(&partition, parts)| stand_in.reopen(partition, parts));
+    commits.iter().for_each(|key| stand_in.recall_commit(key));
+    replace_checkpoint(bucket, catalog, lost, stand_in.encode(), amendments, attempt).await
 }
 
 pub(crate) fn unreadable(key: ObjectKey) -> impl Fn(Undecodable) -> ArchiveError {
@@ -224,8 +284,7 @@ async fn read_donor(
     let bytes = retry(|| bucket.get(&name, None)).await;
     let bytes = bytes.map_err(|error| archive_error(ReadFailure::of(key, error)))?;
     let Some(donor) = ObjectRef::from_trailer(key, &bytes) else { return Ok(None) };
-    let state = download_checkpoint(bucket, &donor).await.map_err(archive_error)?;
-    let Ok(shard) = Shard::restore(key.range.to, state) else { return Ok(None) };
+    let Some(shard) = read_checkpoint(bucket, donor).await? else { return Ok(None) };
     // A stand-in has adopted no assignment.
     let is_left_over = shard.adopted() == CatalogVersion(0) && !in_snapshots.contains(&Some(donor));
     Ok(Some(Donor { checkpoint: donor, is_left_over }))

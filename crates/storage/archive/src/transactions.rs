@@ -47,7 +47,7 @@ impl TransactionsInDoubt {
     }
 
     /// For a restore in which some shards start from older checkpoints, their `donors`.
-    pub async fn find_with(
+    pub(crate) async fn find_with(
         bucket: &dyn Bucket,
         catalog: &Catalog,
         donors: &BTreeMap<ShardId, Option<ObjectRef>>,

@@ -1,23 +1,28 @@
 //! What a restore does to a catalog whose bucket lacks some of the archive.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{CatalogVersion, format};
+use weir_types::{CatalogVersion, Offset, PartitionId, format};
 
 use super::{ArchiveSegment, Body};
 use crate::{Catalog, Command, Lifecycle};
 
 impl Catalog {
-    /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
-    /// A topic that it has deleted comes back empty.
-    pub fn release_as(&mut self, latest: &Self) {
+    /// The sealed offsets that this catalog keeps and `latest` has released, by a log start or a topic's purge.
+    pub fn released_by(&self, latest: &Self) -> BTreeMap<PartitionId, Range<Offset>> {
         let partitions = self.stored_topics().flat_map(|topic| topic.partitions());
-        let start = |id| {
+        let released = |id| {
             let end = self.sealed_end_past_holes(id);
-            (id, latest.start(id).map_or(end, |start| start.min(end)))
+            Some((id, self.start(id)?..latest.start(id).map_or(end, |start| start.min(end))))
         };
-        let starts = partitions.map(start).collect();
+        partitions.filter_map(released).filter(|(_, offsets)| !offsets.is_empty()).collect()
+    }
+
+    /// Raises the log starts, to offsets that [`Self::released_by`] has given.
+    pub fn release_below(&mut self, starts: Vec<(PartitionId, Offset)>) {
         self.raise_starts(starts, self.version).expect("no start is beyond its end");
     }
 

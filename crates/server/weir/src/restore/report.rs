@@ -36,11 +36,10 @@ impl<'a> Report<'a> {
         // The restore has put markers at some of those offsets.
         let rehearsed = arrived.map(|it| it.rehearse(args.brokers));
         let skipped = Skipped::all(rehearsed.as_ref().unwrap_or(catalog));
-        let donors = arrived.map(|it| it.stand_ins.clone()).unwrap_or_default();
-        let mut doubt = TransactionsInDoubt::find_with(bucket, catalog, &donors).await;
-        if let (Ok(doubt), Some(arrived)) = (&mut doubt, arrived) {
-            doubt.ids.extend(arrived.ids_without_markers().iter().cloned());
-        }
+        let doubt = match arrived {
+            Some(arrived) => arrived.transactions_in_doubt(bucket, catalog).await,
+            None => TransactionsInDoubt::find(bucket, catalog).await,
+        };
         let undecided = arrived.map(Arrived::undecided).unwrap_or_default();
         let resend = Resend::find(catalog, arrived);
         Self { args, restored, generation, resend, skipped, undecided, doubt }
@@ -79,6 +78,7 @@ impl<'a> Report<'a> {
             "later_eras_given_up": Vec::from_iter(eras_given_up),
             "missing_objects": Vec::from_iter(missing.map(ToString::to_string)),
             "skipped": self.skipped, "undecided": self.undecided,
+            "released": Vec::from_iter(arrived.iter().flat_map(|it| &it.released)),
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "era": self.args.era.map(|it| it.0), "dry_run": self.args.dry_run,
             "transactions_in_doubt": self.doubt.as_ref().ok(),
@@ -164,12 +164,17 @@ impl<'a> Report<'a> {
 }
 
 fn print_what_is_skipped(arrived: &Arrived) {
-    let Arrived { segments_given_up, missing, stand_ins, .. } = arrived;
+    let Arrived { segments_given_up, missing, released, stand_ins, .. } = arrived;
     println!(
         "That is without the archive's last {segments_given_up} segments, and any changes to topics, users and shards in them."
     );
     if *segments_given_up > 0 {
         println!("  a group that began after the earliest of those times may have no offsets");
+    }
+    for Skipped { topic, partition, first_offset, last_offset } in released {
+        println!(
+            "  offsets {first_offset} to {last_offset} of partition {partition} of {topic} were deleted in those, and do not come back"
+        );
     }
     if !missing.is_empty() {
         println!(

@@ -245,6 +245,52 @@ async fn going_back_does_not_bring_back_records_whose_objects_are_deleted() {
     assert_eq!(restored(&old).await.read(scans).await.len(), 2);
 }
 
+/// The seals that made it safe are given up too.
+#[tokio::test(start_paused = true)]
+async fn going_back_to_before_a_trim_or_a_purge_keeps_every_record_whose_object_is_there() {
+    for (is_purged, are_old, deleted) in
+        [false, true].into_iter().flat_map(|it| [(it, false, 0), (it, true, 0), (it, true, 3)])
+    {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = if are_old { 1 } else { 1000 };
+        old.seal(SHARD, 8).await;
+        for _ in 0..3 {
+            apply_and_archive(&old, Command::ReserveProducerIds).await;
+        }
+        old.config.segments_per_snapshot = 1000;
+        let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+        let objects = old.keys("objects/").into_iter().map(|key| (old.bucket.peek(&key), key));
+        let objects = Vec::from_iter(objects);
+        let release = match is_purged {
+            true => Command::DeleteTopic { name: "scans".into() },
+            false => Command::RaiseStart(vec![(scans, Offset(6))]),
+        };
+        apply_and_archive(&old, release).await;
+        objects.into_iter().for_each(|(bytes, key)| old.bucket.replace(&key, bytes));
+        lose(&old, &late, 0);
+        (0..deleted).for_each(|nth| lose(&old, ".data", 7 - nth));
+
+        let released = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().released;
+        let named = released.iter().map(|it| it.last_offset + 1 - it.first_offset).sum::<u64>();
+        let kept = restored(&old).await.read(scans).await.len();
+        assert_eq!((kept, named), (8 - deleted, deleted as u64), "{is_purged}, {are_old}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_is_cut_short_is_taken_for_missing() {
+    for length in [|_| 0, |whole| whole / 2, |whole| whole - 1] {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        old.seal(SHARD, 3).await;
+        archive(&old).await;
+        let key = &old.keys(".data")[0];
+        let whole = old.bucket.peek(key).unwrap();
+        old.bucket.replace(key, Some(whole.slice(..length(whole.len()))));
+        assert_eq!(restored(&old).await.read(scans).await.len(), 2);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deletion_that_overtakes_an_earlier_deletion_costs_no_other_topic_a_record() {
     let (mut old, scans) = sealed(0).await;

@@ -252,35 +252,6 @@ fn a_recalled_batch_with_an_id_from_before_version_4_is_acknowledged_again_but_n
 }
 
 #[test]
-fn a_stand_in_holds_open_just_the_transactions_whose_markers_are_not_restored() {
-    use weir_types::{Decision, MarkerTag, ProducerEpoch, TransactionNumber};
-    let records = |producer| {
-        let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first: 0 };
-        BatchBuilder::default().sequence(sequence).transactional().record(Timestamp(1), b"").build()
-    };
-    let (of, tag) = (
-        ProducerEpoch { producer: ProducerId(7), epoch: 0 },
-        MarkerTag::new(TransactionNumber(1), Decision::Commit),
-    );
-    let sealed = [records(7), records(8), Batch::marker(of, tag, Timestamp(1)), records(9)];
-    for (recalled, open_from) in [(&[0, 1][..], 0), (&[0, 1, 2, 3], 1), (&[0, 1, 3], 3)] {
-        let (start, floor, placement_epoch) = Default::default();
-        let partitions = vec![PartitionAssignment { id: SCANS, start, floor, placement_epoch }];
-        let told = ShardAssignment { partitions, ..assignment(2, &[0]) };
-        let mut stand_in = StandIn::new(told, |_| Offset(4), |_, _| false, None).unwrap();
-        for &offset in recalled {
-            let mut bytes = sealed[offset].bytes().to_vec();
-            stamp(&mut bytes, Offset(offset as u64), LeaderEpoch(1));
-            let batch = BatchView::first_of(&bytes).unwrap();
-            stand_in.recall_transaction(SCANS, batch, |offset| offset);
-            stand_in.recall(SCANS, batch);
-        }
-        let ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
-        assert_eq!(ledger.transactions.parts.open_from(SCANS), Some(Offset(open_from)));
-    }
-}
-
-#[test]
 fn a_stand_in_has_the_offsets_in_a_topic_that_was_brought_back_after_its_donor() {
     let mut donor = with_scans();
     donor.change_groups(&GroupChange::Commit {
