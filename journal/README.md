@@ -107,6 +107,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Reviving a shard or the catalog from a surviving replica](going-on-from-a-survivor.md). With advice in the status, which the simulator follows.
 - [Refusing to restore over a running cluster](restoring-over-a-running-cluster.md). A roll call through the bucket, and what time a shard came back to.
 - [Eras](eras.md). Why the operator numbers each restore from a copy, and why there are fifteen.
+- [The moment of a restore from a copy](the-moment-of-a-restore.md). Which checkpoints, trims and commits it goes by, and what it asks the operator.
 - [The backup window](the-backup-window.md). One wait before every deletion, and where it is kept.
 - [Detecting a broker that has the wrong bucket](a-broker-with-the-wrong-bucket.md). Why reading the bucket cannot tell a copy from the original.
 - [Believing only what an answer of the bucket proves](what-an-answer-proves.md). A redirect that lost records, hedged PUTs, and SlowDown on reads.

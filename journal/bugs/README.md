@@ -657,3 +657,11 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Downloads stalled acknowledgements](downloads-that-stalled-acknowledgements.md).
 - [A frozen leader reordered librdkafka's records](a-successor-beside-a-listed-leader.md).
 - [The help for a silent leader's clients stalled those of healthy ones](help-that-stalled-healthy-partitions.md).
+- [A restore took trims from the segments that it gave up](trims-from-segments-that-were-given-up.md).
+- [After a restore from a copy, an exactly-once group skipped input](a-group-that-skipped-after-a-copy.md).
+- [An aborted record was read after a restore from a copy](an-abort-that-only-a-later-checkpoint-had.md).
+- [A restore from a copy hid half of a committed transaction](half-a-transaction-that-a-restore-hid.md).
+- [A check passed a restored backup without reading it](a-check-that-went-on-after-a-restore.md).
+- [A restore took a truncated object for present](an-object-that-was-cut-short.md).
+- [The rescue stopped at a record that had been compressed](a-rescue-that-stopped-at-a-large-record.md).
+- [A dump of a table lacked keys that had a value all along](a-dump-that-compaction-overtook.md).
