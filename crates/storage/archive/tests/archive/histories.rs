@@ -12,6 +12,7 @@ use weir_archive::LocalBroker;
 use weir_catalog::Command;
 use weir_index::{Chunk, FinishedRun, Seal};
 use weir_shard::StandIn;
+use weir_transaction::Part;
 use weir_types::{
     Aborted, Batch, BatchBuilder, BatchRules, BatchView, Compression, Decision, MarkerTag, Offset,
     PartitionId, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionNumber, batches,
@@ -186,9 +187,12 @@ impl Histories {
         let (assignment, end) = (self.cluster.now().assignment(SHARD), |it| self.written[&it].end);
         let mut state = StandIn::new(assignment, end, |_, _| false, None).unwrap();
         for (&partition, written) in &self.written {
-            for batch in written.open.values().flat_map(|(first, _)| batches(&first.bytes)) {
-                state.recall_transaction(partition, batch, |_| Offset(u64::MAX));
-            }
+            let firsts = written.open.values().flat_map(|(first, _)| batches(&first.bytes));
+            let parts = firsts.map(|it| Part {
+                first: Some(it.base_offset()),
+                ..Part::made_up(it.sequence().unwrap())
+            });
+            state.reopen(partition, &Vec::from_iter(parts));
         }
         state.encode()
     }
