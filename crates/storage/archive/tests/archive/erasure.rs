@@ -416,7 +416,7 @@ async fn the_records_just_below_a_start_leave_though_the_upgrade_overtakes_their
     cluster.apply(Command::RaiseStart(vec![(trimmed, Offset(15))])).unwrap();
     cluster.upgrades_before_a_sweep.store(true, std::sync::atomic::Ordering::Relaxed);
     sleep(3 * WINDOW).await;
-    assert_eq!(cluster.now().cluster_version(), ClusterVersion::SEVENTH);
+    assert_eq!(cluster.now().cluster_version(), ClusterVersion::NEWEST);
     assert_eq!(leaked(&cluster).len(), 0);
 }
 
