@@ -11,12 +11,16 @@ use super::{ArchiveSegment, Body};
 use crate::{Catalog, Command, Lifecycle};
 
 impl Catalog {
-    /// The sealed offsets that this catalog keeps and `latest` has released, by a log start or a topic's purge.
+    /// The sealed offsets that this catalog keeps and `latest` has released, by a log start or a topic's end.
     pub fn released_by(&self, latest: &Self) -> BTreeMap<PartitionId, Range<Offset>> {
         let partitions = self.stored_topics().flat_map(|topic| topic.partitions());
-        let released = |id| {
+        let released = |id: PartitionId| {
+            // Whether a deletion purged its topic at once can depend on the gap.
+            let is_deleted =
+                self.topic_by_id(id.topic).is_some() && latest.topic_by_id(id.topic).is_none();
+            let start = latest.start(id).filter(|_| !is_deleted);
             let end = self.sealed_end_past_holes(id);
-            Some((id, self.start(id)?..latest.start(id).map_or(end, |start| start.min(end))))
+            Some((id, self.start(id)?..start.map_or(end, |start| start.min(end))))
         };
         partitions.filter_map(released).filter(|(_, offsets)| !offsets.is_empty()).collect()
     }
