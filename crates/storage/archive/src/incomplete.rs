@@ -23,12 +23,12 @@ use crate::late_prefixes::KnownPrefixes;
 use crate::late_releases::release_what_is_deleted;
 use crate::late_revisions::replace_missing_revisions;
 use crate::lost_markers::{LostMarkers, NarrowGap, Undecided};
-use crate::lost_outputs::{Outputs, Setback};
+use crate::lost_outputs::Outputs;
 use crate::maintenance::time_of_horizon;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{
-    Amendments, Donor, Donors, copy_checkpoints, find_donors, is_absence, write_stand_ins,
+    Amendments, Donor, Donors, Setback, copy_checkpoints, find_donors, is_absence, write_stand_ins,
 };
 use crate::store::Archive;
 use crate::transactions::TransactionsInDoubt;
@@ -221,8 +221,9 @@ pub async fn restore_what_has_arrived(
 
     catalog.begin_era(era, brokers, by);
     arrived.lost_markers.write(bucket, &mut catalog, Attempt(by.0)).await?;
-    let Arrived { stand_ins: donors, lost_markers, setbacks, .. } = arrived;
-    let amendments = Amendments { donors, lost_markers, setbacks };
+    let (donors, setbacks) = (&arrived.stand_ins, &arrived.setbacks);
+    let LostMarkers { parts, commits, .. } = &arrived.lost_markers;
+    let amendments = Amendments { donors, parts, commits, setbacks };
     write_stand_ins(bucket, &mut catalog, amendments, Attempt(by.0)).await?;
     copy_checkpoints(bucket, &mut catalog, amendments, Attempt(!by.0)).await?;
     arrived.set_times_back(&mut catalog);

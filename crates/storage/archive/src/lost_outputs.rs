@@ -16,18 +16,9 @@ use weir_index::{Extent, ObjectRef, Seal};
 use weir_shard::Shard;
 use weir_types::{LogIndex, Offset, PartitionId, ShardId, TopicId};
 
-use crate::stand_ins::read_checkpoint;
+use crate::stand_ins::{Setback, read_checkpoint};
 
 const PARALLEL_READS: usize = 8;
-
-/// How one shard's groups go back.
-#[derive(Default)]
-pub(crate) struct Setback {
-    /// By group and partition. `None` stands for the log start.
-    pub offsets: BTreeMap<(String, PartitionId), Option<Offset>>,
-    /// If plain commits may be among them: the checkpoint up to which all are kept, if there is any.
-    pub keeps_commits_of: Option<Option<ObjectRef>>,
-}
 
 /// The recent archive of a copy.
 pub(crate) struct Outputs<'a> {

@@ -8,7 +8,7 @@
 //! Invariant: a donor's key says how recent its groups are only if a shard wrote it. A stand-in has
 //! the range of the checkpoint that was lost, and the groups of an older one, or none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
@@ -17,11 +17,10 @@ use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD, Seal,
 };
 use weir_shard::{Shard, StandIn};
+use weir_transaction::{Part, TransactionKey};
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, ClusterVersion, LogIndex, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, LogIndex, Offset, PartitionId, ShardId};
 
-use crate::lost_markers::LostMarkers;
-use crate::lost_outputs::Setback;
 use crate::recall::recall_producers;
 use crate::replay::read_catalog;
 use crate::store::Archive;
@@ -80,11 +79,21 @@ pub(crate) struct Donors {
     pub later: Vec<ObjectRef>,
 }
 
+/// How one shard's groups go back.
+#[derive(Default)]
+pub(crate) struct Setback {
+    /// By group and partition. `None` stands for the log start.
+    pub offsets: BTreeMap<(String, PartitionId), Option<Offset>>,
+    /// If plain commits may be among them: the checkpoint up to which all are kept, if there is any.
+    pub keeps_commits_of: Option<Option<ObjectRef>>,
+}
+
 /// What a restore has found out beside the checkpoints that its shards start from.
 #[derive(Clone, Copy)]
 pub(crate) struct Amendments<'a> {
     pub donors: &'a BTreeMap<ShardId, Option<ObjectRef>>,
-    pub lost_markers: &'a LostMarkers,
+    pub parts: &'a BTreeMap<PartitionId, Vec<Part>>,
+    pub commits: &'a BTreeSet<TransactionKey>,
     pub setbacks: &'a BTreeMap<ShardId, Setback>,
 }
 
@@ -243,7 +252,7 @@ async fn write_stand_in(
             .map_err(unreadable(lost))?;
     catalog.split_restored_groups(shard, stand_in.groups_mut());
     recall_producers(bucket, catalog, &mut stand_in).await.map_err(archive_error)?;
-    let LostMarkers { parts, commits, .. } = amendments.lost_markers;
+    let Amendments { parts, commits, .. } = amendments;
     parts.iter().for_each(|(&partition, parts)| stand_in.reopen(partition, parts));
     commits.iter().for_each(|key| stand_in.recall_commit(key));
     replace_checkpoint(bucket, catalog, lost, stand_in.encode(), amendments, attempt).await
