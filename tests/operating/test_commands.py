@@ -322,6 +322,18 @@ def test_dev_restores_from_a_folder_that_holds_only_its_bucket(start_cluster, tm
         topic.check(dense=False)
 
 
+def test_status_check_fails_while_no_broker_reaches_the_bucket_though_no_seal_has_failed(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "1h"})
+    admin = f"--admin={cluster.brokers[0].admin}"
+    weir("status", "--wait", "--check", admin)
+    cluster.bucket.set_faults(down=True)
+    wait_until(lambda: not cluster.status()["brokers"][0]["reaches_bucket"], "the outage to be known")
+    said = weir("status", "--check", admin, succeeds=False)
+    assert "bucket" in said and "All is well" not in said
+    cluster.bucket.set_faults()
+    weir("status", "--wait", "--check", admin)
+
+
 def test_status_check_fails_while_anything_is_wrong(start_cluster):
     cluster = start_cluster(settings=SMALL_LOG)
     admin = f"--admin={cluster.brokers[0].admin}"

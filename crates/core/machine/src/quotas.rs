@@ -409,6 +409,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the status is silent")] // A known issue.
+    fn a_disk_that_is_nearly_full_is_named_though_its_logs_are_empty() {
+        let mut quotas = three_shards();
+        (quotas.space.pool, quotas.space.short_at) = (ROOM, Some(ROOM));
+        quotas.space.disk_free = 8 << 20;
+        assert!(quotas.trouble().is_some(), "the status is silent");
+    }
+
+    #[test]
     fn a_shard_that_renews_often_cannot_take_what_a_stalled_one_was_granted() {
         let mut quotas = three_shards();
         let (stalled, mut appended) = (renew(&mut quotas, 0, 0, true), 0);

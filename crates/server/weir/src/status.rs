@@ -15,6 +15,8 @@ use crate::progress::Progress;
 use crate::restart_gate::may_go_on;
 use crate::table::printable;
 
+const NO_BUCKET: &str = "no broker reaches the bucket, so nothing can be sealed";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -58,7 +60,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn is_well(status: &Status) -> bool {
-    status.is_whole() && status.troubles.is_empty()
+    status.is_whole() && status.troubles.is_empty() && reaches_bucket(status)
+}
+
+/// A shard has a trouble only once its present leader has failed to upload something.
+fn reaches_bucket(status: &Status) -> bool {
+    status.brokers.iter().any(|it| it.reaches_bucket)
 }
 
 /// When the time is up, it returns what it last saw.
@@ -73,6 +80,7 @@ async fn until(
             Ok(reached) if is_enough(&reached.1) => return Ok(reached),
             Err(error) if error.is::<NotAdmitted>() => return Err(error),
             last if began.elapsed() >= timeout => return last,
+            Ok((_, status)) if status.troubles.is_empty() && status.is_whole() => NO_BUCKET.into(),
             Ok((_, status)) => {
                 status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
             }
@@ -195,6 +203,7 @@ fn print_troubles(status: &Status, slowdowns: &[Slowdown]) {
     slowdowns.iter().for_each(|it| println!("~ {}", printable(&it.words)));
     if status.troubles.is_empty() {
         match status.is_whole() {
+            true if !reaches_bucket(status) => println!("! {NO_BUCKET}"),
             true if slowdowns.iter().any(|it| it.is_flood) => {
                 println!("Nothing has failed, but heavy users are being slowed; see `weir top`.")
             }

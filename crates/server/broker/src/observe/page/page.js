@@ -37,6 +37,8 @@ function drawVerdict({ status, totals, slowdowns }) {
     say("bad", "Producers are being held back.", "A log is filling faster than it is sealed.", notes);
   } else if (status.troubles.length || thin) {
     say("warn", "Needs attention.", `Every shard has a leader. ${replicas}`, notes);
+  } else if (!status.brokers.some((it) => it.reaches_bucket)) {
+    say("warn", "Needs attention.", "No broker reaches the bucket, so nothing can be sealed.", notes);
   } else if (slowdowns.some((it) => it.is_flood)) {
     say("warn", "Heavy users are being slowed.", "They send more than the cluster takes. Nothing has failed.", notes);
   } else {
