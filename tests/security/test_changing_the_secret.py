@@ -141,6 +141,18 @@ def test_a_secret_with_a_byte_order_mark_works_through_an_upgrade_and_back(tmp_p
                 assert weir("status", f"--admin={broker.admin}", f"--secret-file={secret}").returncode == 0
 
 
+def test_a_rehearsal_of_a_restore_says_how_many_passwords_its_secret_does_not_open(tmp_path):
+    with Secured(tmp_path, brokers=1) as cluster:
+        cluster.start().add_user()
+        new_secret(stale := tmp_path / "stale-secret")
+
+        def rehearse(*flags):
+            return weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml", *flags).stdout
+
+        wait_until(lambda: "does not open 2 of the stored passwords" in rehearse(f"--set=auth.secret_file={stale}"), "the user's archiving")
+        assert "password" not in rehearse()
+
+
 def test_dropping_the_old_secret_too_soon_is_a_trouble_and_can_be_undone(tmp_path):
     with Secured(tmp_path, brokers=1, **{"tuning.chore_interval": "200ms"}) as cluster:
         [broker] = cluster.start().brokers

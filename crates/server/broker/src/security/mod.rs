@@ -39,6 +39,15 @@ impl Settings {
         Ok(secrets.into_iter().reduce(Secret::replacing))
     }
 
+    /// How many of the stored passwords no broker with these settings could open.
+    pub fn count_locked_passwords(&self, catalog: &weir_catalog::Catalog) -> Result<usize> {
+        let access = catalog.access();
+        Ok(match self.secret()? {
+            Some(secret) => Gate::new(secret, None, &[]).check_locks(access, rand::random).unknown,
+            None => access.users().map(|(_, it)| it.credentials.len()).sum(),
+        })
+    }
+
     /// `None` on an open cluster. Passwords are hashed on `pool`, and the provider's keys are fetched there.
     pub(crate) fn logins(&self, pool: &Handle, node: &NodeHandle) -> Result<Option<Arc<Security>>> {
         let Some(secret) = self.secret()? else { return Ok(None) };

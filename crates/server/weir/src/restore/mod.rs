@@ -43,6 +43,6 @@ pub async fn run(args: Args) -> Result<()> {
         true => copy::restore(&args, &settings, &bucket).await?,
         false => original::restore(&args, &settings, &bucket).await?,
     };
-    Report::new(&args, &restored, &bucket).await.print();
+    Report::new(&args, &settings, &restored, &bucket).await.print();
     Ok(())
 }

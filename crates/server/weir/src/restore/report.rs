@@ -4,6 +4,7 @@ use anstream::println;
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 use weir_archive::{Arrived, Skipped, TransactionsInDoubt, Undecided};
+use weir_broker::Settings;
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Era};
 use weir_types::{Generation, ShardId, Timestamp};
@@ -23,10 +24,16 @@ pub(super) struct Report<'a> {
     skipped: Vec<Skipped>,
     undecided: &'a [Undecided],
     doubt: Result<TransactionsInDoubt, ArchiveError>,
+    locked_passwords: anyhow::Result<usize>,
 }
 
 impl<'a> Report<'a> {
-    pub async fn new(args: &'a Args, restored: &'a Restored, bucket: &S3Bucket) -> Self {
+    pub async fn new(
+        args: &'a Args,
+        settings: &Settings,
+        restored: &'a Restored,
+        bucket: &S3Bucket,
+    ) -> Self {
         let (catalog, arrived) = (&restored.catalog, restored.arrived.as_ref());
         // The copy's own era is never shown, since it may not be the last.
         let generation = match arrived {
@@ -42,7 +49,8 @@ impl<'a> Report<'a> {
         };
         let undecided = arrived.map(Arrived::undecided).unwrap_or_default();
         let resend = Resend::find(catalog, arrived);
-        Self { args, restored, generation, resend, skipped, undecided, doubt }
+        let locked_passwords = settings.count_locked_passwords(catalog);
+        Self { args, restored, locked_passwords, generation, resend, skipped, undecided, doubt }
     }
 
     pub fn print(&self) {
@@ -50,6 +58,7 @@ impl<'a> Report<'a> {
             return println!("{}", self.json());
         }
         self.print_what_comes_back();
+        self.print_locked_passwords();
         self.print_old_cluster();
         self.print_next_steps();
     }
@@ -81,6 +90,7 @@ impl<'a> Report<'a> {
             "released": Vec::from_iter(arrived.iter().flat_map(|it| &it.released)),
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "era": self.args.era.map(|it| it.0), "dry_run": self.args.dry_run,
+            "locked_passwords": self.locked_passwords.as_ref().ok(),
             "transactions_in_doubt": self.doubt.as_ref().ok(),
         })
     }
@@ -107,6 +117,19 @@ impl<'a> Report<'a> {
             Ok(doubt) => torn::print_for_restore(doubt),
             Err(error) => {
                 println!("Any recent transaction may be torn. Which ones is not known: {error}")
+            }
+        }
+    }
+
+    fn print_locked_passwords(&self) {
+        match &self.locked_passwords {
+            Ok(0) => {}
+            Ok(count) => println!(
+                "auth.secret_file does not open {count} of the stored passwords, so those users \
+                 could not log in. Give the brokers the secret that the cluster had then."
+            ),
+            Err(error) => {
+                println!("Whether the secret opens the passwords is not known: {error:#}")
             }
         }
     }
