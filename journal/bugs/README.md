@@ -16,6 +16,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [An idle shard made a restore's advice a week old](an-idle-shard-in-a-restores-advice.md).
 - [The status said "All is well" while no broker reached the bucket](all-was-well-without-the-bucket.md).
 - [A rehearsal of a restore passed with the wrong secret](a-rehearsal-with-the-wrong-secret.md).
+- [Steps that the runbooks lacked](steps-that-the-runbooks-lacked.md).
 - [An offset that Weir had chosen was out of range](an-offset-that-weir-chose-was-out-of-range.md).
 - [Kafka Streams trusted a store that had outlived its changelog](a-state-store-that-outlived-its-changelog.md).
 - [librdkafka's batch consume never returned](a-batch-consume-that-never-returned.md).

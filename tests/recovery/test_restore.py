@@ -764,3 +764,18 @@ def test_the_rescue_leaves_each_key_of_a_compacted_topic_with_its_latest_value(s
     for partition in 0, 1:
         run_the_command_after("If the topic is compacted", partition)
     assert table() == before == {"QM1": "sorted", "QM2": "loaded", "QM3": "delivered", "QM4": "sorted"}
+
+
+def test_the_runbooks_record_lets_a_schema_registry_reach_the_end_after_a_restore(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    at = f"--dir={cluster.dir}"
+    weir("topic", "create", "_schemas", "--partitions=1", "--set=cleanup.policy=compact", at)
+    weir("produce", "_schemas", "--key=subject", at, input="schema")
+    cluster.wait_sealed()
+    lose_every_disk_and_restore(cluster)
+    weir("resume", at)
+    (step,) = re.findall(r"^`(echo .* weir produce _schemas .*)`$", (ROOT / "docs/disasters.md").read_text(), re.MULTILINE)
+    subprocess.run(f"{step.replace('weir produce', f'{WEIR} produce')} {at}", shell=True, check=True)
+    last = json.loads(weir("consume", "_schemas", "--json", at).splitlines()[-1])
+    end = json.loads(weir("topic", "describe", "_schemas", "--json", at))["partitions"][0]["end"]
+    assert (last["offset"], json.loads(last["key"])["keytype"]) == (end - 1, "NOOP")

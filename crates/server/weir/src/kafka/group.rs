@@ -263,7 +263,8 @@ fn print_group(name: &str, group: &Group, progress: &[Progress], lag: i64, oldes
         ),
         _ => {}
     }
-    if !group.members.is_empty() {
+    // While it rebalances, it has none.
+    if !group.members.is_empty() && !group.assignor.is_empty() {
         let assignor = printable(&group.assignor);
         println!("It uses the {protocol} protocol, and the assignor {assignor}.\n");
     }
