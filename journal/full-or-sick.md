@@ -1,5 +1,7 @@
 # Telling a full broker from a sick one
 
+Uploads and fetches have since stopped giving way by a rate, and go through [a send window](one-send-window.md) instead.
+
 ## The problem
 
 One partition that filled 70% of a link got its leader called a limper. Its shard went to a neighbour, which then limped too, and no partition moved for half a minute.

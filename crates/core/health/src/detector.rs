@@ -141,6 +141,11 @@ impl Detector {
         activity.longest_ack.max(activity.longest_write).saturating_sub(typical)
     }
 
+    /// Every probe passes this broker's link, so its queue is no longer than the least that any has met.
+    pub fn link_delay(&self) -> Duration {
+        self.peers.values().filter_map(|it| it.small.queueing()).min().unwrap_or_default()
+    }
+
     fn judge(&mut self) {
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
         for (peer, Standard { limit, steady_limit, stall_limit, is_overloaded }) in

@@ -40,6 +40,7 @@ pub(crate) struct Prober {
     longest: Duration,
     /// The last round trip that has ended.
     pub latest: Duration,
+    shortest: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +68,13 @@ impl Prober {
         let Some(awaited) = self.awaited.take_if(|it| it.number == number) else { return false };
         self.latest = now - awaited.since;
         self.longest = self.longest.max(self.latest);
+        self.shortest = Some(self.shortest.map_or(self.latest, |it| it.min(self.latest)));
         true
+    }
+
+    /// How much longer the last round trip took than the shortest.
+    pub fn queueing(&self) -> Option<Duration> {
+        Some(self.latest - self.shortest?)
     }
 
     /// The longest round trip of this tick, ended or not.

@@ -83,6 +83,7 @@ impl HealthMonitor {
         for (peer, probe) in self.detector.tick(now, activity, &watched) {
             out.send(peer, Body::Probe(probe));
         }
+        out.outbox.link_delay = Some(self.detector.link_delay());
         self.pressure.tick(self.detector.queueing(activity));
         self.has_news |= !before.keys().eq(self.detector.suspects().keys());
     }

@@ -13,7 +13,7 @@ use weir_archive::{
     CompactionConfig, CompactionStats, MaintenanceConfig, RegroupingConfig, RegroupingStats,
     compact, regroup,
 };
-use weir_bucket::{Downlink, S3Bucket, Uplink};
+use weir_bucket::{Downlink, S3Bucket};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{
     Accounts, BytesByRack, Fairness, Listener, Meters, Security, StaleMetadata, WireConfig,
@@ -36,6 +36,7 @@ use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::security::{
     ClientTls, Expiries, hold_readiness, keep_passwords_open, keep_rules_recent,
 };
+use crate::send_window::SendWindow;
 use crate::settings::KafkaListener;
 use crate::status::troubles;
 use crate::threads::entry_ticks::EntryTicks;
@@ -132,7 +133,7 @@ struct Broker<'a> {
     cold: ColdReader,
     /// Likewise, and so that no other work waits for a connection that its threads serve.
     compaction_bucket: Arc<S3Bucket>,
-    uplink: Uplink,
+    window: Arc<SendWindow>,
     compaction: Arc<std::sync::Mutex<CompactionStats>>,
     regrouping: Arc<std::sync::Mutex<RegroupingStats>>,
     bytes_by_rack: BytesByRack,
@@ -153,10 +154,10 @@ impl<'a> Broker<'a> {
         config: NodeConfig,
         node: NodeHandle,
     ) -> Result<Self> {
-        let uplink = Uplink::default();
-        let downlink = Downlink::default();
+        let (window, downlink) = (SendWindow::start(node.link_delay.clone())?, Downlink::default());
         let client = || S3Bucket::new(&settings.bucket).map(|it| it.sharing(&downlink));
-        let bucket = Arc::new(client()?.behind(&uplink));
+        let uploading = || client()?.writing_puts_by(window.put_writers());
+        let bucket = Arc::new(uploading()?);
         let cold_bucket = Arc::new(client()?);
         let cold_threads = pools.cold.handle().clone();
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
@@ -173,8 +174,8 @@ impl<'a> Broker<'a> {
             bucket,
             cold_bucket,
             cold,
-            compaction_bucket: Arc::new(client()?.behind(&uplink)),
-            uplink,
+            compaction_bucket: Arc::new(uploading()?),
+            window,
             compaction: Arc::default(),
             regrouping: Arc::default(),
             bytes_by_rack: BytesByRack::default(),
@@ -202,6 +203,7 @@ impl<'a> Broker<'a> {
                 ..wire_config(settings)
             },
             nap: settings.tuning.client_nap,
+            window: self.window.clone(),
             ticks: self.ticks.clone(),
         };
         pools.background.spawn(crate::alarms::waiting_users::report(
@@ -221,7 +223,7 @@ impl<'a> Broker<'a> {
             connections: self.connections.clone(),
         };
         pools.background.spawn(gauges.report());
-        pools.background.spawn(crate::link_watch::watch(node.clone(), self.uplink.clone()));
+        pools.background.spawn(crate::link_watch::watch(node.clone(), self.window.clone()));
         let notes = ConnectionNotes::start(self.settings.data_dir.clone())?;
         Ok(Acceptor::new(
             node.clone(),

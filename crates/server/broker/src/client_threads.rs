@@ -22,10 +22,10 @@ use crate::connections::counts::Counted;
 use crate::connections::lost::Ends;
 use crate::connections::slots::ConnectionSlot;
 use crate::dating::short_pauses::{ShortPauses, Watch};
-use crate::giving_way::GivingWay;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
-use crate::socket::Socket;
+use crate::send_window::SendWindow;
+use crate::socket::{Socket, Tcp};
 use crate::stalls::{self, LastLook};
 use crate::threads;
 use crate::threads::awake_time::AwakeTime;
@@ -44,6 +44,7 @@ pub(crate) struct ClientThreads {
     pub wire: WireConfig,
     pub nap: Duration,
     pub ticks: Arc<EntryTicks>,
+    pub window: Arc<SendWindow>,
 }
 
 /// A connection that has logged in, between two threads.
@@ -76,6 +77,7 @@ struct Here {
     number: usize,
     dealer: Arc<Dealer>,
     node: NodeHandle,
+    window: Arc<SendWindow>,
     last_look: LastLook,
 }
 
@@ -100,6 +102,7 @@ impl ClientThreads {
                 number,
                 dealer: dealer.clone(),
                 node: self.node.clone(),
+                window: self.window.clone(),
                 last_look: last_look.clone(),
             };
             let (consumers, requests) = mpsc::unbounded_channel();
@@ -139,7 +142,7 @@ impl ClientThreads {
         among_producers: Option<usize>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>, Rc<ShortPauses>) + Send + 'static,
     ) -> io::Result<()> {
-        let Self { node, cold, wire, nap, ticks } = self.clone();
+        let Self { node, cold, wire, nap, ticks, .. } = self.clone();
         let (router, answers) = node.add_router();
         let coalescing = PollCoalescing {
             nap,
@@ -215,8 +218,12 @@ impl Here {
     /// Serves a connection until it ends, or belongs on another thread and is sent on.
     async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn, _watch: Rc<Watch>) {
         let LoggedIn { mut arrival, from, ends, mut slot, counted } = connection;
-        arrival.stream.tcp().giving_way =
-            (self.role != Role::Producer).then(|| GivingWay::new(self.node.fetches.clone()));
+        if let tcp @ Tcp { outlet: None, .. } = arrival.stream.tcp()
+            && let Some(socket) = tcp.descriptor()
+        {
+            let outlet = tcp.outlet.insert(Arc::new(self.window.outlet(socket))).clone();
+            arrival.send_through(outlet);
+        }
         let id = arrival.id();
         let here = self.clone();
         let belongs_here = move |ThreadWish { role, goes_apart }| {

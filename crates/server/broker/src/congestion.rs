@@ -50,7 +50,7 @@ impl Congestion {
     pub fn look(&self) -> Look {
         let (now, mut standing, mut replicated_bytes) = (Instant::now(), 0, 0);
         for (&socket, queue) in self.lock().iter_mut() {
-            let Some(seen) = sending(socket) else { continue };
+            let seen = sending(socket);
             replicated_bytes += seen.acknowledged.saturating_sub(queue.last.acknowledged);
             standing += usize::from(queue.stands(now, seen));
         }

@@ -140,6 +140,9 @@ impl Outlets {
         if let Some(flush) = outbox.flush.take() {
             log.push(from, flush);
         }
+        if let Some(delay) = outbox.link_delay.take() {
+            self.node.link_delay.set(delay);
+        }
         for (to, message) in outbox.messages.drain(..) {
             self.links.send(to, message);
         }

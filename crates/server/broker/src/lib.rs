@@ -16,7 +16,8 @@
 //! | when a request came | `dating`, `versions` |
 //! | the machines, and how they are reached | `driver`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
-//! | what is nearly used up, or stuck | `alarms`, `congestion`, `link_watch`, `giving_way`, `stalls` |
+//! | what is nearly used up, or stuck | `alarms`, `congestion`, `link_watch`, `stalls` |
+//! | the bound on uploads and lagging readers | `send_window` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `connections` |
 //! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `clock` |
@@ -38,7 +39,6 @@ mod costly_sum;
 mod dating;
 mod driver;
 mod founding;
-mod giving_way;
 mod last_heard;
 mod link_watch;
 mod log_thread;
@@ -51,6 +51,7 @@ mod peers;
 mod quick_writes;
 mod read_ahead;
 mod security;
+mod send_window;
 mod settings;
 mod socket;
 mod stalls;

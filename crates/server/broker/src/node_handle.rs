@@ -14,6 +14,7 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 use crate::clock::Clock;
 use crate::congestion::Congestion;
 use crate::mailbox::Mailbox;
+use crate::send_window::LinkDelay;
 use crate::versions::Versions;
 
 /// Less than the second that Kubernetes gives a probe.
@@ -29,8 +30,7 @@ pub(crate) struct NodeHandle {
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
     pub congestion: Congestion,
-    /// The share of the link that its consumers' connections have.
-    pub fetches: weir_bucket::Uplink,
+    pub link_delay: LinkDelay,
     /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// Whether the port of `[kafka]` listens.
@@ -72,7 +72,7 @@ impl NodeHandle {
             views,
             versions,
             congestion,
-            fetches: Default::default(),
+            link_delay: LinkDelay::default(),
             probed,
             listens,
             mailboxes,

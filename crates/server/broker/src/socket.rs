@@ -20,9 +20,9 @@ use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
 use weir_process::sockets;
 
-use crate::giving_way::GivingWay;
 use crate::last_heard::LastHeard;
 use crate::read_ahead::ReadAhead;
+use crate::send_window::Outlet;
 use crate::versions::LastRead;
 
 /// A link with a wrong MTU loses only what is larger: QUIC relies on the same (RFC 9000 §14).
@@ -46,8 +46,8 @@ pub(crate) struct Tcp {
     pub last_heard: Option<LastHeard>,
     pub must_reset: Option<Arc<AtomicBool>>,
     pub last_read: Option<LastRead>,
-    /// Only a consumer's connection does.
-    pub giving_way: Option<GivingWay>,
+    /// Only a client that has logged in has one.
+    pub outlet: Option<Arc<Outlet>>,
     ahead: ReadAhead,
 }
 
@@ -86,8 +86,8 @@ impl Socket {
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
         let watcher = Handle::current().id();
-        let (last_heard, must_reset, last_read, giving_way, ahead) = Default::default();
-        Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, giving_way, ahead }
+        let (last_heard, must_reset, last_read, outlet, ahead) = Default::default();
+        Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, outlet, ahead }
     }
 
     pub fn descriptor(&self) -> Option<RawFd> {
@@ -145,6 +145,7 @@ impl Tcp {
 
 impl Drop for Tcp {
     fn drop(&mut self) {
+        self.outlet.iter().for_each(|it| it.close());
         if self.must_reset.as_ref().is_some_and(|it| it.load(Ordering::Relaxed))
             && let Some(stream) = &self.stream
         {
@@ -201,7 +202,7 @@ impl<T: UnderTls> AsyncRead for Socket<T> {
 
 impl AsyncWrite for Tcp {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        match self.giving_way {
+        match self.outlet {
             Some(_) => self.poll_write_vectored(cx, &[IoSlice::new(bytes)]),
             None => self.get_mut().stream()?.poll_write(cx, bytes),
         }
@@ -213,10 +214,10 @@ impl AsyncWrite for Tcp {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.stream()?;
-        let Self { stream, giving_way, .. } = self.get_mut();
+        let Self { stream, outlet, .. } = self.get_mut();
         let stream = Pin::new(stream.as_mut().expect("it has just been found"));
-        match giving_way {
-            Some(giving_way) => giving_way.poll_write(cx, stream, slices),
+        match outlet {
+            Some(outlet) => outlet.poll_write(cx, stream, slices),
             None => stream.poll_write_vectored(cx, slices),
         }
     }

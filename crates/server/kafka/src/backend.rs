@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request, View};
 use weir_types::{
@@ -57,6 +58,36 @@ pub trait Kernel: Send {
     fn retransmissions(&self) -> u32 {
         0
     }
+}
+
+/// One connection's part in the broker's bound on what lagging readers have in flight.
+pub trait SendWindow: Send + Sync {
+    /// Ends when a lagging reader may begin a fetch. `None` if it may now.
+    fn turn(&self, lag: Lag) -> Option<oneshot::Receiver<()>>;
+
+    /// The bytes of records that such a reader should get in one answer, just now.
+    fn largest_answer(&self, lag: Lag) -> usize;
+
+    /// So many of the next bytes that are written go through the window.
+    fn hold(&self, lag: Lag, bytes: usize);
+}
+
+/// What decides a lagging reader's place in the line.
+#[derive(Clone, Copy, Debug)]
+pub struct Lag {
+    pub kind: LagKind,
+    /// When it last got records.
+    pub served_at: Instant,
+}
+
+/// Each kind has a share of the link, so no number of replays keeps a consumer from returning to the tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LagKind {
+    /// Its connection has been at the tail, and has not gone back since.
+    FellBehind,
+    /// It has begun close to the tail, as a consumer does that was restarted.
+    StartedLate,
+    Replays,
 }
 
 /// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.

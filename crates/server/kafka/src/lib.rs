@@ -70,7 +70,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use weir_types::BrokerId;
 
 pub use accounts::{Accounts, Name, Usage};
-pub use backend::{Backend, ConnectionId, Kernel, Probed};
+pub use backend::{Backend, ConnectionId, Kernel, Lag, LagKind, Probed, SendWindow};
 pub use closed::Closed;
 pub use connection::{Arrival, Role, ThreadWish};
 pub use dispatch::routing::{Forwarded, Routes};

@@ -5,8 +5,14 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
 fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
+    Some(sized_tcp_info(socket)?.0)
+}
+
+/// Also returns how many of its bytes this kernel knows.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
+fn sized_tcp_info(socket: RawFd) -> Option<(libc::tcp_info, usize)> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds only numbers, and the call writes at most `size` bytes of it.
     let (failed, info) = unsafe {
@@ -14,7 +20,7 @@ fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
         let into = (&raw mut info).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut size), info)
     };
-    (failed == 0).then_some(info)
+    (failed == 0).then_some((info, size as usize))
 }
 
 /// How long ago bytes last reached this TCP socket, by the kernel's coarse clock. That runs on while
@@ -30,31 +36,71 @@ pub fn since_last_bytes(_socket: RawFd) -> Option<Duration> {
 }
 
 /// How a socket's sending has gone so far.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Sending {
     /// Bytes that have been written, and that TCP still holds back.
     pub unsent: u64,
+    /// Those, and the ones that are on their way.
+    pub unacknowledged: u64,
     pub acknowledged: u64,
     /// For how long in all the other end has had no room.
     pub waited_for_receiver: Duration,
+    /// The other end's window. Linux says that from 5.4 on.
+    pub receiver_room: Option<u64>,
     /// The shortest of late.
     pub round_trip: Duration,
+    pub smoothed_round_trip: Duration,
+    /// In bytes a second, when it last had enough to send.
+    pub delivery_rate: u64,
+    /// The packets that it has had to send again.
+    pub resent: u64,
+    /// The most bytes in a packet.
+    pub segment: u64,
+}
+
+impl Default for Sending {
+    /// A socket of which nothing is known takes all that it is given.
+    fn default() -> Self {
+        Self {
+            unsent: 0,
+            unacknowledged: 0,
+            acknowledged: 0,
+            waited_for_receiver: Duration::ZERO,
+            receiver_room: None,
+            round_trip: Duration::ZERO,
+            smoothed_round_trip: Duration::ZERO,
+            delivery_rate: u64::MAX,
+            resent: 0,
+            segment: 1460,
+        }
+    }
 }
 
 #[cfg(target_os = "linux")]
-pub fn sending(socket: RawFd) -> Option<Sending> {
-    let info = tcp_info(socket)?;
-    Some(Sending {
+pub fn sending(socket: RawFd) -> Sending {
+    // An ended socket has bytes that are never acknowledged, and its next write must be let fail.
+    const ENDED: u8 = 7;
+    let Some((info, size)) = sized_tcp_info(socket).filter(|(it, _)| it.tcpi_state != ENDED) else {
+        return Sending::default();
+    };
+    let has_window = size > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
+    Sending {
         unsent: info.tcpi_notsent_bytes.into(),
+        unacknowledged: unacknowledged_bytes(socket) as u64,
         acknowledged: info.tcpi_bytes_acked,
         waited_for_receiver: Duration::from_micros(info.tcpi_rwnd_limited),
-        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-    })
+        receiver_room: has_window.then_some(info.tcpi_snd_wnd.into()),
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        smoothed_round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        delivery_rate: if info.tcpi_delivery_rate > 0 { info.tcpi_delivery_rate } else { u64::MAX },
+        resent: info.tcpi_total_retrans.into(),
+        segment: info.tcpi_snd_mss.max(1).into(),
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn sending(_socket: RawFd) -> Option<Sending> {
-    None
+pub fn sending(_socket: RawFd) -> Sending {
+    Sending::default()
 }
 
 /// How many segments it has had to send again.

@@ -38,8 +38,8 @@ mod upload;
 pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
     Answer, Backoff, Bucket, BucketConfig, BucketCounts, BucketLatencies, Downlink, Faults,
-    KEYS_PER_DELETE, LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt,
-    S3Bucket, Turn, Uplink, UploadWindow, probe, retry,
+    KEYS_PER_DELETE, LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer,
+    PutWriter, PutWriters, Receipt, S3Bucket, Turn, UploadWindow, probe, retry,
 };
 pub use erasure::{Erased, SharedErasure, erase};
 pub use finding::{find_upload, list_or_read};

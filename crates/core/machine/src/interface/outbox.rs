@@ -1,6 +1,7 @@
 //! Everything that a machine wants done.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_log::Change;
 use weir_raft::TransferReason;
@@ -29,6 +30,8 @@ pub struct Outbox {
     pub bucket_jobs: Vec<BucketJob>,
     /// The last that its replica began. Nothing is to be done about it: a simulator checks the reason.
     pub transfer: Option<Transfer>,
+    /// The most that the queue of this broker's link adds, whenever the node has probed its peers.
+    pub link_delay: Option<Duration>,
 }
 
 /// A leadership transfer, in the term that it is to end.

@@ -16,6 +16,7 @@
 //! | `peer-logins` | 1 | 3 | TLS handshakes at the peer port |
 //! | `admin-requests` | 1 | 3 | Kafka's admin requests, and large Metadata |
 //! | `admin-port` | 2 | 3 | the status, the metrics and the operator's commands |
+//! | `send-window` | 1 | 0 | looking for acknowledgements, while uploads or lagging readers wait for those |
 //! | `memory` | 1 | 0 | returning free memory to the system |
 //! | `stderr` | 1 | 0 | log messages |
 //!

@@ -24,7 +24,7 @@ use crate::api::Api;
 const SHARE_OF_A_FETCH: f64 = 0.1;
 
 /// A fetch is then answered with no records. sarama sends no heartbeat meanwhile, and its session lasts 10 s.
-const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(1);
+pub const LONGEST_HOLD_OF_A_FETCH: Duration = Duration::from_secs(1);
 
 /// sarama sends no heartbeat while it is told to wait. The broker holds a consumer to its rate without its help.
 const LONGEST_TOLD_TO_A_CONSUMER: Duration = Duration::from_secs(1);

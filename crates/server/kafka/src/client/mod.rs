@@ -39,7 +39,7 @@ use crate::quirks::unheard_coordinators::VainLookups;
 use crate::version_6::forgotten_ids::Readmission;
 use crate::version_6::kept_positions::KeptPositions;
 use crate::zones::Whereabouts;
-use crate::{Backend, Closed, ConnectionId, Listener, Wire};
+use crate::{Backend, Closed, ConnectionId, Lag, Listener, SendWindow, Wire};
 
 /// A connection that changes its client id more often than this stays with its last account.
 const MOST_ACCOUNTS: u8 = 4;
@@ -87,6 +87,13 @@ pub struct FetcherState {
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
+    /// When it was last given all that its partitions had.
+    pub caught_up_at: Cell<Option<Instant>>,
+    /// That, or when it last got fresh records.
+    pub at_the_tail_at: Cell<Option<Instant>>,
+    /// `None` unless its last records went through the `window`.
+    pub lag: Cell<Option<Lag>>,
+    pub window: Option<Arc<dyn SendWindow>>,
     /// Its last fetch got records from the tail, and did not wait long for them.
     pub is_busy: Cell<bool>,
     /// Its last fetch got about as much of some partition's tail as it allows.
@@ -184,6 +191,7 @@ impl Client {
             let mut copy =
                 Self::new(self.connection, self.peer, listener, pass, self.profile.get());
             copy.producer.last_heard = self.producer.last_heard.clone();
+            copy.fetcher.window = self.fetcher.window.clone();
             copy.admin.requests = self.admin.requests.clone();
             copy.admin.moves = self.admin.moves.clone();
             copy.admin.has_read_all = self.admin.has_read_all.clone();

@@ -8,6 +8,7 @@
 
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use weir_access::Principal;
@@ -21,7 +22,7 @@ use crate::client::Client;
 use crate::client::last_heard::LastHeard;
 use crate::pass::Pass;
 use crate::quirks::profile::ClientProfile;
-use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
+use crate::{Backend, Closed, ConnectionId, Kernel, Listener, SendWindow, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
@@ -159,6 +160,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
     /// It is asked only while the socket is open.
     pub fn consult(&mut self, kernel: impl Kernel + 'static) {
         self.client.dating.kernel = Some(Box::new(kernel));
+    }
+
+    /// Call it before the first request is served.
+    pub fn send_through(&mut self, window: Arc<dyn SendWindow>) {
+        self.client.fetcher.window = Some(window);
     }
 
     pub fn user(&self) -> String {

@@ -115,7 +115,11 @@ async fn first_round<B: Backend>(
             round = round.without_waiting();
         }
         let offsets = partitions.iter().map(|it| it.offset).chain(positions.quiet.sum_of_offsets());
-        let keeps_up = round.min_bytes > 0 && fetcher.ends_told.get() == sum(offsets);
+        let had_all = fetcher.ends_told.get() == sum(offsets);
+        if had_all {
+            fetcher.caught_up_at.set(fetcher.answered.get());
+        }
+        let keeps_up = round.min_bytes > 0 && had_all;
         let subscriptions = positions.quiet.to_ask();
         let (expects_records, is_at_its_limit) =
             (fetcher.is_busy.get(), fetcher.is_at_its_limit.get());

@@ -58,7 +58,7 @@ pub(super) fn keep_within_the_room<B: Backend>(
     if bytes <= ALLOWANCE {
         return Kept::All;
     }
-    let mut limit = match call.account.has_room_for_the_answer() {
+    let limit = match call.account.has_room_for_the_answer() {
         // Twice, since the room always varies a little, and a cold batch that is left out is read again.
         true => Limit { bytes: 2 * call.account.for_response(), at_least_one: true },
         false => Limit { bytes: ALLOWANCE, at_least_one: false },
@@ -66,6 +66,12 @@ pub(super) fn keep_within_the_room<B: Backend>(
     if bytes <= limit.bytes {
         return Kept::All;
     }
+    cut(parts, limit);
+    if record_bytes(parts) > 0 { Kept::Some } else { Kept::Nothing }
+}
+
+/// Keeps the first whole batches that fit.
+pub(super) fn cut(parts: &mut [Part], mut limit: Limit) {
     for served in parts.iter_mut().flat_map(|part| &mut part.outcome) {
         let mut is_cut = false;
         served.records.retain(|records| {
@@ -75,5 +81,4 @@ pub(super) fn keep_within_the_room<B: Backend>(
             kept > 0
         });
     }
-    if record_bytes(parts) > 0 { Kept::Some } else { Kept::Nothing }
 }

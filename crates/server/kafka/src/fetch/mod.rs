@@ -1,13 +1,14 @@
 //! Fetch: the node serves the tail, the cold reader the rest, and a session spares both ends from
 //! repeating what has not changed. A consumer that names its rack may be sent to another replica.
 //!
-//! `policy` says what may be done for the client, `gather` collects the records, and `finish` makes each
-//! partition ready to leave.
+//! `lagging` has old records wait for the link, `policy` says what may be done for the client, `gather` collects
+//! the records, and `finish` makes each partition ready to leave.
 
 mod committed;
 mod continuity;
 mod finish;
 mod gather;
+mod lagging;
 mod locating;
 mod memory;
 mod passed_over;
@@ -25,12 +26,13 @@ use weir_node::{Fetch, FetchPace, FetchPartition};
 
 pub use racks::{BytesByRack, ReaderRack};
 
+use self::lagging::Verdict;
 use self::policy::Policy;
 use crate::accounts::Account;
 use crate::call::Call;
 use crate::fetcher::{Part, Positions, Quiet, Served, Session};
 use crate::quirks::reconnecting;
-use crate::response::{Response, hold_until_sent};
+use crate::response::{Response, hold_until_sent, size};
 use crate::{Backend, Closed};
 
 /// A response of this size is worth a round of heartbeats of its own.
@@ -40,8 +42,9 @@ const LEAST_REPLAYED_BYTES: usize = 64 << 10;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let account = call.client.account().clone();
+    let has_room = lagging::wait_for_turn(call).await;
     let held_since = account.has_quotas().then(Instant::now);
-    let has_turn = wait_for_turn(call, &account).await;
+    let has_turn = has_room && wait_for_turn(call, &account).await;
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let view = call.view();
@@ -87,6 +90,11 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut cold_copies = None;
     let mut parts = gather::gather(call, positions, policy.limits, &mut cold_copies).await;
     drop(in_crowd);
+    let lag = match lagging::judge(call, &mut parts, continues, began) {
+        Verdict::AtTheTail => None,
+        Verdict::Lags(lag) => Some(lag),
+        Verdict::HasNoTurn => return Ok(response::throttled(&call.frame, 0)),
+    };
     reach_compacted_ends(call, &mut parts);
     if policy.limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts, policy.limits)).await;
@@ -100,6 +108,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     count(call, &policy, &parts, taken, took);
     let mut response = respond(call, session, continues, parts);
+    if let Some((lag, window)) = lag.zip(fetcher.window.as_ref()) {
+        window.hold(lag, size(&response));
+    }
     if let Some(held) = cold_copies.filter(|it| it.num_permits() > 0) {
         hold_until_sent(&mut response, held);
     }

@@ -56,6 +56,7 @@ impl Policy {
         let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
         let fills_until = began + patience(call.client.fetcher.answered.get(), began, max_wait);
         let room = call.account.for_response().min(call.client.account().largest_fetch());
+        let room = room.min(super::lagging::largest_answer(call));
         let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
         Self {
             limits: Limits {

@@ -110,7 +110,8 @@ pub fn refuse(frame: &Frame, code: Code) -> Response {
     without_topics(frame, 0, code.code(), 0)
 }
 
-/// Kafka's answer under a quota. Clients accept it only if it names a wait. That is the shortest, since the fetch
+/// Kafka's answer under a quota, and Weir's to any fetch that got no turn.
+/// Clients accept it only if it names a wait. That is the shortest, since the fetch
 /// has waited here, and a client that stayed away would miss its turn.
 pub fn throttled(frame: &Frame, session: i32) -> Response {
     without_topics(frame, 1, 0, session)

@@ -14,6 +14,7 @@ mod flows;
 mod forgotten_ids;
 mod gaps;
 mod groups;
+mod lagging;
 mod memory;
 mod moving;
 mod offsets;

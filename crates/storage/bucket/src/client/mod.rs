@@ -7,7 +7,6 @@ mod memory;
 mod pace;
 mod s3;
 mod silence;
-mod uplink;
 mod window;
 
 use std::ops::Range;
@@ -25,7 +24,7 @@ pub use downlink::{Downlink, Turn};
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pacer;
 pub use s3::{BucketConfig, BucketLatencies, S3Bucket};
-pub use uplink::Uplink;
+pub use s3::{PutWriter, PutWriters};
 pub(crate) use window::Rank;
 pub use window::UploadWindow;
 

@@ -9,13 +9,14 @@ use std::time::Duration;
 use object_store::aws::AwsAuthorizer;
 use object_store::client::{HttpRequest, HttpRequestBody};
 use reqwest::redirect::Policy;
-use reqwest::{Body, Client, Response, Url};
+use reqwest::{Body, Client, Method, Response, Url};
 use tokio::time::timeout;
 use weir_index::BucketError;
 
 use super::config::{BucketConfig, Variables, misconfigured};
 use super::credentials::{Credentials, root_cause};
 use super::lean_client::LeanClient;
+use super::put_client::{PutClient, PutWriters};
 use super::request::{Request, Target};
 use super::resolver::Resolver;
 use crate::client::answer::Answer;
@@ -35,7 +36,9 @@ pub(super) struct Http {
     pooled: Client,
     /// `None` behind a proxy.
     for_gets: Option<LeanClient>,
+    for_puts: Option<PutClient>,
     unpooled: Client,
+    resolver: Resolver,
 }
 
 #[derive(Clone, Copy)]
@@ -66,10 +69,17 @@ impl Http {
         Ok(Self {
             pooled: client(usize::MAX)?,
             for_gets: LeanClient::new(&target.url, (*resolver).clone())?,
+            for_puts: None,
             unpooled: client(0)?,
+            resolver: (*resolver).clone(),
             credentials: Credentials::new(config, &variables, &target.region, resolver)?,
             target,
         })
+    }
+
+    pub fn write_puts_by(&mut self, writers: PutWriters) -> Result<(), BucketError> {
+        self.for_puts = PutClient::new(&self.target.url, self.resolver.clone(), writers)?;
+        Ok(())
     }
 
     /// Returns once the head of the answer has come. The caller limits the time.
@@ -91,6 +101,11 @@ impl Http {
             .try_authorize(&mut signed, None)
             .map_err(|error| misconfigured(format!("cannot sign: {}", root_cause(&error))))?;
         let (head, _) = signed.into_parts();
+        if let (Connection::Any, &Method::PUT, Some(client)) =
+            (connection, &head.method, &self.for_puts)
+        {
+            return client.put(head.uri, head.headers, body).await;
+        }
         let client = match (connection, &self.for_gets) {
             (Connection::Any, Some(lean)) if request.range.is_some() => {
                 return lean.get(head.uri, head.headers).await;

@@ -51,30 +51,12 @@ impl LeanClient {
         if !is_direct(url) {
             return Ok(None);
         }
-        let mut tcp = HttpConnector::new_with_resolver(resolver);
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        tcp.set_keepalive(Some(PROBE_EVERY));
-        tcp.set_keepalive_interval(Some(PROBE_EVERY));
-        tcp.set_keepalive_retries(Some(PROBES));
-        let cryptography = CryptoProvider::get_default().expect("Http has installed one");
-        let verifier = Verifier::new(cryptography.clone()).map_err(misconfigured)?;
-        let tls = ClientConfig::builder_with_provider(cryptography.clone());
-        let tls = tls.with_safe_default_protocol_versions().map_err(misconfigured)?;
-        // It is the system's own verifier, though rustls calls any but its own dangerous.
-        let tls = tls.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
-        let connector = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
         let handshakes = Handshakes::default();
+        let connector = Connector { tcp: tcp_connector(resolver), handshakes: handshakes.clone() };
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .http1_read_buf_exact_size(READ_BUFFER_BYTES)
-            .build(
-                connector
-                    .https_or_http()
-                    .enable_http1()
-                    .wrap_connector(Connector { tcp, handshakes: handshakes.clone() }),
-            );
+            .build(with_tls(connector)?);
         Ok(Some(Self(client, handshakes)))
     }
 
@@ -88,13 +70,7 @@ impl LeanClient {
         headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
         let mut request = Request::new(String::new());
         (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
-        match self.0.request(request).await {
-            Ok(response) => Ok(response.map(Body::wrap).into()),
-            Err(error) => Err(BucketError::Unavailable(format!(
-                "error sending request: {}",
-                root_cause(&error)
-            ))),
-        }
+        Ok(self.0.request(request).await.map_err(unsent)?.map(Body::wrap).into())
     }
 }
 
@@ -153,6 +129,32 @@ impl Service<Uri> for Connector {
     }
 }
 
+pub(super) fn tcp_connector(resolver: Resolver) -> HttpConnector<Resolver> {
+    let mut tcp = HttpConnector::new_with_resolver(resolver);
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    tcp.set_keepalive(Some(PROBE_EVERY));
+    tcp.set_keepalive_interval(Some(PROBE_EVERY));
+    tcp.set_keepalive_retries(Some(PROBES));
+    tcp
+}
+
+pub(super) fn with_tls<C>(tcp: C) -> Result<HttpsConnector<C>, BucketError> {
+    let cryptography = CryptoProvider::get_default().expect("Http has installed one");
+    let verifier = Verifier::new(cryptography.clone()).map_err(misconfigured)?;
+    let tls = ClientConfig::builder_with_provider(cryptography.clone());
+    let tls = tls.with_safe_default_protocol_versions().map_err(misconfigured)?;
+    // It is the system's own verifier, though rustls calls any but its own dangerous.
+    let tls = tls.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+    let connector = HttpsConnectorBuilder::new().with_tls_config(tls.with_no_client_auth());
+    Ok(connector.https_or_http().enable_http1().wrap_connector(tcp))
+}
+
+pub(super) fn unsent(error: hyper_util::client::legacy::Error) -> BucketError {
+    BucketError::Unavailable(format!("error sending request: {}", root_cause(&error)))
+}
+
 impl BucketConfig {
     /// The memory that a connection for GETs may come to take.
     pub fn bytes_of_a_connection(&self) -> u64 {
@@ -165,6 +167,6 @@ impl BucketConfig {
 }
 
 /// By the same rules as reqwest's.
-fn is_direct(url: &str) -> bool {
+pub(super) fn is_direct(url: &str) -> bool {
     url.parse().is_ok_and(|uri| Matcher::from_system().intercept(&uri).is_none())
 }

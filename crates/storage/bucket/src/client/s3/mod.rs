@@ -8,6 +8,7 @@ mod early_hedge;
 mod hedge;
 mod http;
 mod lean_client;
+mod put_client;
 mod request;
 mod resolver;
 
@@ -29,13 +30,12 @@ pub use self::config::BucketConfig;
 use self::early_hedge::{EarlyHedges, Standstill};
 use self::hedge::Hedges;
 use self::http::{Connection, Http};
+pub use self::put_client::{PutWriter, PutWriters};
 use self::request::{Request, checksum};
 use super::answer::{Answer, Ending, Receipt, WHOLE};
 use super::downlink::{Downlink, Line, Turn};
 use super::silence::{SHORTEST_SILENCE, SentAt, no_answer, unless_silent};
-use super::{
-    Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer, Uplink,
-};
+use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
 
 /// After many deletions S3 gives short or empty pages that are not the last. More than this is a loop.
 const MOST_SHORT_PAGES: usize = 1000;
@@ -53,7 +53,6 @@ pub struct S3Bucket {
     latencies: Mutex<BucketLatencies>,
     /// The date of the last answer that was believed.
     date: Mutex<Option<Timestamp>>,
-    uplink: Uplink,
 }
 
 /// Of the requests that have ended, well or not. A PUT that Weir paces is timed from its last byte.
@@ -71,7 +70,7 @@ type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
     pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
-        let (hedges, early_hedges, counts, latencies, date, uplink) = Default::default();
+        let (hedges, early_hedges, counts, latencies, date) = Default::default();
         Ok(Self {
             http: Http::new(config)?,
             line: None,
@@ -80,13 +79,13 @@ impl S3Bucket {
             counts,
             latencies,
             date,
-            uplink,
         })
     }
 
-    /// Its PUTs that have a pace also give way on that link, even once they are hurried.
-    pub fn behind(self, uplink: &Uplink) -> Self {
-        Self { uplink: uplink.clone(), ..self }
+    /// Not behind a proxy, nor for a hedge that needs a new connection.
+    pub fn writing_puts_by(mut self, writers: PutWriters) -> Result<Self, BucketError> {
+        self.http.write_puts_by(writers)?;
+        Ok(self)
     }
 
     /// Its GETs keep within that link's bound, together with those of its other clients.
@@ -126,11 +125,8 @@ impl S3Bucket {
         let send = |connection, pace: Option<Pacer>, sent_at: SentAt, watch: Standstill| async move {
             self.count().puts += 1;
             let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
-            let (uplink, may_wait) = (self.uplink.clone(), pace.is_some());
             let pieces = pace.unwrap_or_else(at_once).dole_out(parts.to_vec());
-            // To give way is no standstill, or a full link would get hedges too.
-            let pieces =
-                watch.watch(pieces.then(move |piece| uplink.clone().pass(piece, may_wait)));
+            let pieces = watch.watch(pieces);
             let pieces = pieces.inspect(move |_| sent_at.renew()).map(Ok::<_, Infallible>);
             let put = async {
                 let head = self.http.send(connection, request, Body::wrap_stream(pieces)).await?;

@@ -1,0 +1,256 @@
+//! Decides which connection may write how much. It has no I/O: it is told what the kernel says of a socket.
+//!
+//! Invariant: nothing is granted while the bytes in flight fill the window. Only those count that may be in this
+//! broker's link, so no distant, stopped or dead receiver keeps the others waiting.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::os::fd::RawFd;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use weir_kafka::LagKind;
+use weir_process::sockets::Sending;
+
+use super::size::{QUEUE, Size};
+
+/// Bytes that take so much longer than the link's delay are lost, or wait somewhere else.
+const OVERDUE_AFTER: Duration = Duration::from_millis(50);
+/// The kernel wakes nobody for an acknowledgement.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// A receiver that has stopped is looked at ever less often.
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+/// So much may wait in a socket for a receiver that has no room, or it would idle between two looks.
+const AHEAD_OF_A_RECEIVER: u64 = 256 << 10;
+/// A receiver delays its acknowledgement of a single segment.
+const FEWEST_SEGMENTS: u64 = 2;
+
+/// The classes take turns, so each has a quarter of the window at least, however many connections the others have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Class(pub usize);
+
+impl Class {
+    /// Each kind of lagging reader has one.
+    pub const OF_READERS: usize = 3;
+    pub const UPLOADS: Self = Self(Self::OF_READERS);
+
+    pub const fn of(kind: LagKind) -> Self {
+        Self(kind as usize)
+    }
+}
+
+const CLASSES: usize = Class::OF_READERS + 1;
+
+#[derive(Default)]
+pub(super) struct Flights {
+    flights: BTreeMap<RawFd, Flight>,
+    /// For each class, those that wait for the window alone. They take turns too.
+    lines: [VecDeque<RawFd>; CLASSES],
+    next_line: usize,
+    /// The sum of the flights' weights.
+    used: u64,
+    pub size: Size,
+    /// The queue of this broker's link is no longer than that.
+    pub link_delay: Duration,
+}
+
+/// What one connection has on its way.
+struct Flight {
+    /// It may write so many bytes.
+    granted: u64,
+    unacknowledged: u64,
+    /// The newest of those, which may still be in this link.
+    fresh: u64,
+    /// What it takes of the window.
+    weight: u64,
+    wish: Option<Wish>,
+    is_in_line: bool,
+    socket: Sending,
+    granted_at: Instant,
+    looked_at: Instant,
+    faded_at: Instant,
+    /// When bytes were last acknowledged, or it had none on their way.
+    moved_at: Instant,
+}
+
+/// What a connection waits to write.
+struct Wish {
+    class: Class,
+    bytes: u64,
+    waker: Waker,
+}
+
+impl Flights {
+    /// Asks to write `bytes`. The waker is returned by [`Self::grant`].
+    pub fn ask(&mut self, now: Instant, id: RawFd, class: Class, bytes: u64, waker: Waker) {
+        let flight = self.flights.entry(id).or_insert_with(|| Flight::new(now));
+        flight.wish = Some(Wish { class, bytes, waker });
+    }
+
+    pub fn granted(&self, id: RawFd) -> u64 {
+        self.flights.get(&id).map_or(0, |it| it.granted)
+    }
+
+    /// It has written `bytes` of its grant. Unless it `goes_on` at once, it gives up the rest.
+    pub fn wrote(&mut self, now: Instant, id: RawFd, bytes: u64, goes_on: bool) {
+        self.change(now, id, |it| {
+            it.granted = if goes_on { it.granted.saturating_sub(bytes) } else { 0 };
+            if it.unacknowledged == 0 {
+                it.moved_at = now;
+            }
+            it.unacknowledged += bytes;
+            it.fresh += bytes;
+        });
+    }
+
+    /// Takes in what the kernel says of the socket.
+    pub fn look(&mut self, now: Instant, id: RawFd, socket: Sending) {
+        let (mut acknowledged, mut lost, mut took) = (0, 0, Duration::ZERO);
+        self.change(now, id, |it| {
+            acknowledged = it.unacknowledged.saturating_sub(socket.unacknowledged);
+            lost = socket.resent.saturating_sub(it.socket.resent) * socket.segment;
+            (lost, took) = (lost.min(it.unacknowledged), now - it.looked_at);
+            if acknowledged > 0 || it.unacknowledged == 0 {
+                it.moved_at = now;
+            }
+            it.unacknowledged -= acknowledged;
+            it.fresh = it.fresh.min(it.unacknowledged);
+            (it.socket, it.looked_at) = (socket, now);
+        });
+        self.size.note(now, took, acknowledged, lost);
+        if let Some(flight) = self.flights.get_mut(&id)
+            && let Some(wish) = &flight.wish
+            && !flight.is_in_line
+            && flight.room(self.link_delay) >= flight.least_grant()
+        {
+            flight.is_in_line = true;
+            self.lines[wish.class.0].push_back(id);
+        }
+    }
+
+    /// Shares out the window's room, and returns whom to wake.
+    pub fn grant(&mut self, now: Instant) -> Vec<Waker> {
+        let (window, mut woken) = (self.size.bytes(now), Vec::new());
+        while self.used < window
+            && let Some(id) = self.next_in_line()
+        {
+            let (room, link_delay) = (window - self.used, self.link_delay);
+            self.size.least_grant = self.flights[&id].least_grant();
+            self.change(now, id, |it| {
+                let wish = it.wish.take().expect("it was in line");
+                it.granted = room.min(it.room(link_delay)).max(it.least_grant()).min(wish.bytes);
+                (it.is_in_line, it.granted_at) = (false, now);
+                woken.push(wish.waker);
+            });
+        }
+        woken
+    }
+
+    fn next_in_line(&mut self) -> Option<RawFd> {
+        (0..CLASSES).find_map(|_| {
+            self.next_line = (self.next_line + 1) % CLASSES;
+            self.lines[self.next_line].pop_front()
+        })
+    }
+
+    /// Its socket is about to be closed.
+    pub fn forget(&mut self, id: RawFd) {
+        self.used -= self.flights.remove(&id).map_or(0, |it| it.weight);
+        self.lines.iter_mut().for_each(|line| line.retain(|&it| it != id));
+    }
+
+    /// The sockets that should be looked at now.
+    pub fn due(&self, now: Instant) -> Vec<RawFd> {
+        let due = self.flights.iter().filter(|(_, it)| it.next_look().is_some_and(|at| at <= now));
+        due.map(|(&id, _)| id).collect()
+    }
+
+    /// `None` while nobody waits.
+    pub fn next_look(&self, now: Instant) -> Option<Instant> {
+        if self.lines.iter().any(|it| !it.is_empty()) {
+            return Some(now + LOOK_EVERY);
+        }
+        self.flights.values().filter(|it| it.wish.is_some()).filter_map(Flight::next_look).min()
+    }
+
+    /// How many connections wait for the window alone.
+    pub fn in_line(&self, class: Class) -> usize {
+        self.lines[class.0].len()
+    }
+
+    fn change(&mut self, now: Instant, id: RawFd, change: impl FnOnce(&mut Flight)) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        self.used -= flight.weight;
+        // Time passes first, so that it takes nothing off what is new.
+        flight.fade(now, self.link_delay, self.size.queue());
+        change(flight);
+        flight.weight = flight.weigh(now, self.link_delay);
+        self.used += flight.weight;
+    }
+}
+
+impl Flight {
+    fn new(now: Instant) -> Self {
+        Self {
+            granted: 0,
+            unacknowledged: 0,
+            fresh: 0,
+            weight: 0,
+            wish: None,
+            is_in_line: false,
+            socket: Sending::default(),
+            granted_at: now,
+            looked_at: now,
+            faded_at: now,
+            moved_at: now,
+        }
+    }
+
+    fn fade(&mut self, now: Instant, link_delay: Duration, queue: Duration) {
+        let passed = now - std::mem::replace(&mut self.faded_at, now);
+        // A distant or slow receiver's bytes leave this link long before they are acknowledged, so they count
+        // only for about this time. It is less than they earn, which lets such a receiver speed up.
+        let here = link_delay + queue * 3 / 4;
+        let is_slow = self.socket.smoothed_round_trip > 2 * link_delay + QUEUE * 3 / 2;
+        if self.is_overdue(now, link_delay) {
+            self.fresh = 0;
+        } else if is_slow || self.socket.round_trip > here {
+            self.fresh = (self.fresh as f64 / passed.div_duration_f64(here).exp()) as u64;
+        }
+    }
+
+    fn weigh(&self, now: Instant, link_delay: Duration) -> u64 {
+        let may_have_left = self.fresh.min(self.socket.receiver_room.unwrap_or(u64::MAX));
+        may_have_left + if self.is_overdue(now, link_delay) { 0 } else { self.granted }
+    }
+
+    fn is_overdue(&self, now: Instant, link_delay: Duration) -> bool {
+        now - self.granted_at > OVERDUE_AFTER + link_delay
+    }
+
+    /// How much more its own path takes. As in BBR, twice what it has carried in a round trip lets it speed up.
+    /// More would wait in that path, and keep others out of the window.
+    fn room(&self, link_delay: Duration) -> u64 {
+        let Sending { delivery_rate, round_trip, receiver_room, .. } = self.socket;
+        let round_trip = round_trip + link_delay + QUEUE / 4;
+        if self.looked_at.duration_since(self.moved_at) > round_trip + OVERDUE_AFTER {
+            return 0;
+        }
+        let path = 2.0 * delivery_rate as f64 * round_trip.as_secs_f64();
+        let receiver = receiver_room.map_or(u64::MAX, |it| it + AHEAD_OF_A_RECEIVER);
+        let most = receiver.min(path as u64).max(2 * self.least_grant());
+        most.saturating_sub(self.socket.unacknowledged)
+    }
+
+    fn least_grant(&self) -> u64 {
+        FEWEST_SEGMENTS * self.socket.segment
+    }
+
+    fn next_look(&self) -> Option<Instant> {
+        let idle_for = self.looked_at.duration_since(self.granted_at);
+        match self.weight {
+            0 if self.wish.is_none() || self.is_in_line => None,
+            0 => Some(self.looked_at + (idle_for / 8).clamp(LOOK_EVERY, LOOK_AT_LEAST_EVERY)),
+            _ => Some(self.looked_at + LOOK_EVERY),
+        }
+    }
+}

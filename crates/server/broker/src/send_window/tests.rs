@@ -1,0 +1,162 @@
+//! The window's decisions, on a model of a link with one queue.
+
+use std::collections::VecDeque;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use weir_kafka::LagKind;
+use weir_process::sockets::Sending;
+
+use super::flights::{Class, Flights};
+use super::turns::Turns;
+
+const MB: u64 = 1_000_000;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const PACKET: u64 = 9000;
+const SECONDS: u32 = 4;
+
+/// A connection that always has something to write.
+#[derive(Clone, Copy)]
+struct Sender {
+    class: Class,
+    /// Beyond the link's queue. `None` if nothing is ever acknowledged.
+    round_trip: Option<Duration>,
+    /// Its receiver reads nothing.
+    has_stopped: bool,
+    /// Of its own path, in bytes a second.
+    own_rate: u64,
+}
+
+const REPLAY: Sender = Sender {
+    class: Class::of(LagKind::Replays),
+    round_trip: Some(Duration::ZERO),
+    has_stopped: false,
+    own_rate: u64::MAX,
+};
+
+/// Of the second half of a run.
+struct Outcome {
+    longest_queue: Duration,
+    /// For each kind of sender.
+    mb_per_s: Vec<f64>,
+}
+
+/// The link carries `rate` bytes a second. A sender that finds over `buffer` bytes in its queue has a loss.
+fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
+    let of_each = kinds.iter().enumerate().flat_map(|(kind, &(count, it))| vec![(kind, it); count]);
+    let senders = Vec::from_iter(of_each);
+    let socket = |&(_, it): &(usize, Sender)| Sending {
+        round_trip: it.round_trip.unwrap_or_default(),
+        delivery_rate: it.own_rate.min(rate),
+        receiver_room: it.has_stopped.then_some(0),
+        ..Sending::default()
+    };
+    let mut sockets = Vec::from_iter(senders.iter().map(socket));
+    let mut on_the_way = vec![VecDeque::<(Instant, u64)>::new(); senders.len()];
+    let (mut flights, start) = (Flights::default(), Instant::now());
+    let mut outcome = Outcome { longest_queue: Duration::ZERO, mb_per_s: vec![0.0; kinds.len()] };
+    let mut empty_at = start;
+    for tick in 0..SECONDS * 1000 {
+        let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
+        if tick % 100 == 0 {
+            flights.link_delay = empty_at.duration_since(now);
+        }
+        for (place, &(kind, sender)) in senders.iter().enumerate() {
+            while let Some((_, bytes)) = on_the_way[place].pop_front_if(|(at, _)| *at <= now) {
+                sockets[place].unacknowledged -= bytes;
+                let share = if counts { 2.0 / f64::from(SECONDS) } else { 0.0 };
+                outcome.mb_per_s[kind] += bytes as f64 / MB as f64 * share;
+            }
+            flights.ask(now, place as i32, sender.class, MB, Waker::noop().clone());
+            flights.look(now, place as i32, sockets[place]);
+        }
+        flights.grant(now);
+        for (place, (_, sender)) in senders.iter().enumerate() {
+            let bytes @ 1.. = flights.granted(place as i32) else { continue };
+            flights.wrote(now, place as i32, bytes, false);
+            sockets[place].unacknowledged += bytes;
+            let packets = (0..bytes).step_by(PACKET as usize).map(|from| PACKET.min(bytes - from));
+            for packet in packets.filter(|_| !sender.has_stopped) {
+                let takes = |rate| Duration::from_secs_f64(packet as f64 / rate as f64);
+                empty_at = empty_at.max(now) + takes(rate);
+                let queued = (empty_at - now).as_secs_f64() * rate as f64;
+                sockets[place].resent += u64::from(queued > buffer as f64);
+                let Some(round_trip) = sender.round_trip else { continue };
+                let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
+                let arrives = (empty_at + round_trip).max(before + takes(sender.own_rate));
+                on_the_way[place].push_back((arrives, packet));
+                sockets[place].smoothed_round_trip = arrives - now;
+            }
+        }
+        if counts {
+            outcome.longest_queue = outcome.longest_queue.max(empty_at.duration_since(now));
+        }
+    }
+    outcome
+}
+
+#[test]
+fn replays_fill_a_link_of_any_speed_and_keep_its_queue_short() {
+    for mb_per_s in [5, 20, 250, 2500] {
+        let seen = run(mb_per_s * MB, u64::MAX, &[(200, REPLAY)]);
+        assert!(seen.longest_queue < 20 * MILLISECOND, "{mb_per_s}: {:?}", seen.longest_queue);
+        assert!(seen.mb_per_s[0] > 0.95 * mb_per_s as f64, "{mb_per_s}: {:?}", seen.mb_per_s);
+    }
+}
+
+#[test]
+fn a_queue_that_overflows_is_kept_shorter() {
+    let seen = run(20 * MB, 100_000, &[(200, REPLAY)]);
+    assert!(seen.longest_queue < 7 * MILLISECOND, "{:?}", seen.longest_queue);
+    assert!(seen.mb_per_s[0] > 19.0, "{:?}", seen.mb_per_s);
+}
+
+#[test]
+fn a_distant_reader_fills_the_link_too() {
+    let distant = Sender { round_trip: Some(80 * MILLISECOND), ..REPLAY };
+    let seen = run(100 * MB, u64::MAX, &[(1, distant)]);
+    assert!(seen.mb_per_s[0] > 75.0, "{:?}", seen.mb_per_s);
+    assert!(seen.longest_queue < 40 * MILLISECOND, "{:?}", seen.longest_queue);
+}
+
+#[test]
+fn distant_slow_stopped_and_dead_readers_starve_no_other() {
+    let distant = Sender { round_trip: Some(80 * MILLISECOND), ..REPLAY };
+    let stopped = Sender { has_stopped: true, ..REPLAY };
+    let [slow, crawling] = [2 * MB, 100_000].map(|own_rate| Sender { own_rate, ..REPLAY });
+    let dead = Sender { round_trip: None, ..REPLAY };
+    for (others, least) in [
+        ((1, distant), 25.0),
+        ((10, slow), 50.0),
+        ((100, crawling), 50.0),
+        ((100, stopped), 90.0),
+        ((10, dead), 90.0),
+    ] {
+        let seen = run(100 * MB, u64::MAX, &[(1, REPLAY), others]);
+        assert!(seen.mb_per_s[0] > least, "{least}: {:?}", seen.mb_per_s);
+    }
+}
+
+#[test]
+fn one_upload_and_one_reader_that_catches_up_get_their_shares_beside_200_replays() {
+    let [catching_up, upload] =
+        [Class::of(LagKind::FellBehind), Class::UPLOADS].map(|class| Sender { class, ..REPLAY });
+    let seen = run(30 * MB, u64::MAX, &[(200, REPLAY), (1, catching_up), (1, upload)]);
+    assert!(seen.mb_per_s.iter().all(|&it| it > 8.0), "{:?}", seen.mb_per_s);
+}
+
+#[test]
+fn a_few_readers_have_a_turn_at_a_time_and_the_longest_without_records_first() {
+    let (mut turns, now) = (Turns::default(), Instant::now());
+    let mut readers =
+        Vec::from_iter((0..10).map(|id| turns.join(id, now - MILLISECOND * id as u32)));
+    let mut let_in = |turns: &mut Turns, after_ms, in_line| {
+        turns.give(now + MILLISECOND * after_ms, in_line);
+        Vec::from_iter((0..10).filter(|&id| readers[id].try_recv().is_ok()))
+    };
+    assert_eq!(let_in(&mut turns, 0, 0), [7, 8, 9]);
+    assert!(let_in(&mut turns, 1, 0).is_empty(), "their answers are being built");
+    turns.built(9);
+    assert!(let_in(&mut turns, 2, 1).is_empty(), "that one waits for the window");
+    assert_eq!(let_in(&mut turns, 60, 1), [5, 6], "the other two wait for the bucket");
+}
