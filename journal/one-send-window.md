@@ -84,3 +84,13 @@ The worst generator's p99 in a typical second was about 18 ms before the replays
 The window's thread took 0.06 cores. Three brokers did not collapse without it, as nine had.
 
 **So a third question remained,** also written beforehand. Does the finished window hold the run in which nine brokers collapsed, with the whole load and their leads gathered? Only those 29 machines can say.
+
+It ran with the trial's build again, by mistake, so downloads were not yet bounded either. The replays began after 120 s and ran for 60. This is one run, and the figures of 9356b53c are from other machines of the same kind.
+
+| build | MB/s acknowledged, of 328 | ack p99 | longest gap | MB/s replayed | the slowest group's pace |
+|---|---|---|---|---|---|
+| 9356b53c | 227 | 40 s | 47 s | 2,250 | |
+| a window of 10 ms | 328 | 67 ms | 215 ms | 1,060 | 0.11 |
+
+The worst generator's p99 was no higher beside the replays than before them, and at most 207 ms in any second. No lead moved for slowness meanwhile.
+**The replays miss their target of 1,500 MB/s,** and the groups of the largest topics fall far behind their pace, since turns are shared by connection. A bare round trip took over 15 ms at p99 there, so the window was often near its floor.

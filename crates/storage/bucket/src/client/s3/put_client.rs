@@ -2,6 +2,8 @@
 //!
 //! reqwest does not show its sockets, so this is the library beneath it, as in `lean_client`.
 
+#![expect(clippy::disallowed_types, reason = "this is the real client, which no simulation runs")]
+
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
