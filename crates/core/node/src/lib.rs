@@ -46,6 +46,7 @@ pub use node::Node;
 pub use router::{Claim, RequestKey, Requests, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
+pub use weir_machine::duties::CatalogContact;
 pub use weir_machine::interface::message::Relayed;
 pub use weir_machine::interface::message::{Body, Proposal};
 pub use weir_machine::interface::query::WORK_IN_A_TURN;

@@ -429,6 +429,11 @@ impl View {
         self.own.fitness.catalog == CatalogContact::Good
     }
 
+    /// It has been out of touch with the catalog for longer than an election takes.
+    pub fn has_lost_the_catalog(&self) -> bool {
+        matches!(self.own.fitness.catalog, CatalogContact::Lost | CatalogContact::LostAlone)
+    }
+
     /// Out of touch with the catalog, it cannot tell a topic that does not exist from one that it has missed.
     pub fn may_lack_topics(&self) -> bool {
         !self.follows_the_catalog()

@@ -7,6 +7,8 @@
 //! A trim behind a transaction's offset goes only as far as no disaster can take that group back.
 //! After a disaster, no trim to an offset goes anywhere until the operator has resumed transactions:
 //! Kafka Streams trims up to the commit that it remembers, even if that is lost.
+//!
+//! A trim does not wait for a catalog that is lost, since Streams' rebalances queue behind it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -63,6 +65,9 @@ pub async fn delete<B: Backend>(
     let raises = each.map(|((question, found), offset)| {
         let ((partition, _), found) = (question?, found?);
         let (old, start) = (found.start, new_start(offset, &found)?);
+        if call.view().has_lost_the_catalog() {
+            return Err(Code::RequestTimedOut);
+        }
         if offset != EVERYTHING && start > old {
             // Otherwise the catalog names every shard that must be asked, once this broker has caught up.
             if found.has_unlisted_readers {
@@ -151,7 +156,7 @@ async fn still_needed<B: Backend>(
 /// Whether this broker's copy of the catalog has become current. It outlasts an election.
 async fn catch_up<B: Backend>(call: &Call<'_, B>, deadline: Instant) -> bool {
     while current_view(call).await.is_err() {
-        if Instant::now() >= deadline {
+        if Instant::now() >= deadline || call.view().has_lost_the_catalog() {
             return false;
         }
         sleep(RETRY_PAUSE).await;

@@ -331,6 +331,23 @@ async fn records_count_as_deleted_only_once_their_shard_says_so() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_trim_holds_its_connection_only_until_the_catalog_is_known_to_be_lost() {
+    for (offset, lost_after) in [(-1, 0), (60, 0), (60, 3)] {
+        let (fake, lost_after) = (Fake::by_hand(), Duration::from_secs(lost_after));
+        let lose = || fake.edit(|it| it.own.fitness.catalog = weir_node::CatalogContact::Lost);
+        let (mut client, began) = (Client::of(&fake), tokio::time::Instant::now());
+        lost_after.is_zero().then(lose);
+        client.send(&delete_records(offset).with_timeout_ms(30_000), 2).await;
+        fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
+        sleep(lost_after).await;
+        lose();
+        let answer = client.receive::<DeleteRecordsResponse>().await;
+        assert_eq!(answer.topics[0].partitions[0].error_code, 7);
+        assert!(began.elapsed() < Duration::from_secs(6), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn no_trim_to_an_offset_passes_a_reader_that_the_catalog_may_not_list() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
