@@ -9,6 +9,7 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Consumers at the tail fell behind on links that had room](a-tail-that-was-held-below-its-rate.md).
 - [A full way to the followers held back consumers and uploads](a-full-way-to-the-followers.md).
 - [Six readers made the leads go round](readers-that-moved-leads.md).
+- [Kafka Streams kept the state of a deleted topic](a-table-that-outlived-its-topic.md).
 - [A rebalance of Kafka Streams waited behind a trim while the catalog was down](a-rebalance-behind-a-trim.md).
 - [The offsets of two aborted attempts joined the next transaction](the-offsets-of-two-aborted-attempts.md).
 - [A member that lapsed without its topic skipped the next one's first records](a-member-that-lapsed-without-its-topic.md).

@@ -206,7 +206,7 @@ def test_a_topic_that_is_created_again_is_compacted_and_read_from_its_own_start(
         table.write(updates([1, 2, 1]))
         table.wait_to_hold(table.latest())
         absent_topic.observer.admin.delete_topics([absent_topic.name])[absent_topic.name].result()
-    assert table.written[0].offset == 3
+    assert table.written[0].offset == 4, "it begins one above the old end"
 
 
 # --- Transactions, and readers that compaction overtakes

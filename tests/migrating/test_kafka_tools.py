@@ -287,6 +287,30 @@ def test_streams_counts_each_record_once_after_a_restore_has_lost_its_last_outpu
     assert counts() == [1, 2]
 
 
+def test_a_global_table_forgets_the_keys_of_a_deleted_topic(start_cluster, tmp_path):
+    weir = Broker(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap)
+
+    def create_with(count):
+        weir.create("hubs", **{"cleanup.policy": "compact"})
+        weir.write("hubs", ((f"hub {n}", "open") for n in range(count)), partition=0)
+
+    def keys():
+        listed = tmp_path / "keys"
+        listed.unlink(missing_ok=True)
+        with java(Path(__file__).with_name("ListHubs.java"), weir.bootstrap, tmp_path / "state", listed) as program:
+            program.wait(PATIENCE_S)
+        return listed.read_text().splitlines() if listed.exists() else None
+
+    create_with(10)
+    assert len(keys()) == 10
+    weir.admin.delete_topics(["hubs"])["hubs"].result()
+    wait_until(lambda: "hubs" not in weir.admin.list_topics(timeout=60).topics, "the deletion")
+    create_with(1)
+    # As on Kafka, Streams wipes the table and asks to be started again.
+    keys()
+    assert keys() == ["hub 0"]
+
+
 def restore_would_tear_any(cluster):
     cluster.wait_sealed()
     report = json.loads(run_weir("restore", "--dry-run", "--json", f"--config={cluster.dir}/broker-0.toml"))

@@ -176,6 +176,11 @@ impl ClusterVersion {
         self >= Self::EIGHTH
     }
 
+    /// Whether a compacted topic begins above the end of its name's earlier topics, and not at it.
+    pub fn leaves_a_gap_before_recreated_tables(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether an ACL may name a user of over 255 bytes, as a certificate's subject can have.
     pub fn has_long_user_names(self) -> bool {
         self >= Self::SEVENTH

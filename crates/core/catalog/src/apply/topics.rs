@@ -28,9 +28,14 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
+        // A copy of the old table that was caught up must not look like a reader at the new one's start.
+        let has_gap = name_floor > Offset(0)
+            && settings.cleaning().is_some()
+            && self.cluster_version.leaves_a_gap_before_recreated_tables();
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        topics.get_mut(id).expect("it was just created").name_floor = name_floor;
+        topics.get_mut(id).expect("it was just created").name_floor =
+            name_floor + u64::from(has_gap);
         topics.note_twin(name);
         self.add_partitions(id, partitions, avoid);
         self.assignments_version = version;

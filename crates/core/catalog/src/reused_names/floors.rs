@@ -20,7 +20,7 @@ const COVERED_BY_ANY_HOLE: Offset = Offset(UNSEALED_OFFSET_LIMIT / 4);
 const ENDS_AT_ONCE: usize = 1024;
 
 impl Catalog {
-    /// Where a new topic of that name would begin.
+    /// No new topic of that name would begin below this.
     pub fn floor_of_name(&self, name: &str) -> Offset {
         self.topics.used_names.floor(name)
     }

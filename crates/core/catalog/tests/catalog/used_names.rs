@@ -68,6 +68,24 @@ fn next_start(catalog: &Catalog) -> u64 {
     starts(&catalog, "scans")[0]
 }
 
+fn start_after_a_table_of_50(policy: &str) -> u64 {
+    let mut catalog = scans(1);
+    delete(&mut catalog, 50);
+    catalog.apply(create("scans", 1, &[("cleanup.policy", policy)])).unwrap();
+    starts(&catalog, "scans")[0]
+}
+
+#[test]
+fn a_recreated_table_begins_above_the_position_of_a_store_that_was_caught_up() {
+    assert_eq!(["compact", "compact,delete"].map(start_after_a_table_of_50), [51, 51]);
+}
+
+#[test]
+#[should_panic(expected = "a store at the old end looks current")] // A known issue.
+fn a_recreated_topic_without_compaction_begins_above_a_store_that_was_caught_up() {
+    assert!(start_after_a_table_of_50("delete") > 50, "a store at the old end looks current");
+}
+
 #[test]
 fn every_partition_begins_at_the_highest_end_of_all_earlier_topics_of_that_name() {
     let mut catalog = scans(2);

@@ -12,7 +12,7 @@
 //! | `last_commits` | aiokafka | never join again, if it is put out while it holds a partition that no longer exists |
 //! | `reconnecting` | kafka-go | go to the back of a quota's line every second, and never be served |
 //! | `stale_metadata` | franz-go | wait up to 5 s for a partition whose leader has stopped |
-//! | `state_stores` | Kafka Streams | count input twice, if it trusted a store whose changelog has lost its end |
+//! | `state_stores` | Kafka Streams | count input twice or keep deleted keys, if it trusted a store whose topic has lost records |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
