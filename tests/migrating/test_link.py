@@ -18,7 +18,7 @@ from cluster import ROOT, SMALL_LOG, WEIR, http, wait_until, weir
 from estate import Broker
 from kits.linking import WIDEST_GAP, Link, contents
 from kits.older_clusters import finish, roll
-from kits.previous_release import PREVIOUS, needs_previous
+from kits.previous_release import PREVIOUS, VERSION_7, needs_previous, needs_version_7
 from kits.restores import lose_every_disk_and_restore
 from kits.single_links import between, catalog_leader, relays_between, within
 from survivors import follow_the_advice, replace_disks
@@ -854,6 +854,27 @@ def test_a_cluster_takes_a_link_only_once_its_upgrade_is_finished(start_cluster)
     finish(pair.target)
     pair.copy()
     assert pair.has_a_copy()
+
+
+@needs_version_7
+def test_a_link_goes_on_through_an_upgrade_and_its_promotion_can_be_repeated_afterwards(start_cluster):
+    pair = Pair(start_cluster(brokers=1, settings=QUICK), start_cluster(settings=QUICK, binary=VERSION_7))
+    pair.there.create("scans")
+    pair.target.wait_in_sync()
+
+    def check_it_follows(offset):
+        pair.write(20)
+        pair.advance("billing", offset)
+        pair.at_source("topic", "trim", "scans", "--partition=0", f"--before={offset}")
+        wait_until(lambda: pair.has_a_copy() and pair.here.committed("billing", "scans") == {0: offset}, "the link to follow")
+
+    with pair.link.running():
+        check_it_follows(5)
+        roll(pair.target, str(WEIR))
+        check_it_follows(10)
+        assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s")
+    finish(pair.target, 8)
+    assert "open for writes already" in pair.link.command("promote", "--quiet-for=0s")
 
 
 @pytest.mark.parametrize("down", ["source", "target"])

@@ -206,13 +206,13 @@ def test_no_topic_is_promoted_while_kafka_cannot_list_some_groups(start_cluster,
         create(kafka.admin, NewTopic("scans", 1, replica_assignment=[[0]]))
         # That makes Kafka create its topic of offsets.
         assert kafka.committed("billing", "scans") == {}
-        link = Link(kafka.bootstrap, cluster.bootstrap, "--timeout=5s")
+        link = Link(kafka.bootstrap, cluster.bootstrap)
         with link.running():
             link.wait_caught_up("scans")
         os.kill(int((tmp_path / "kafka/1.pid").read_text()), signal.SIGTERM)
         wait_until(lambda: has_brokers(1), "a broker to leave", PATIENCE_S)
-        assert "some groups have no coordinator" in link.command("promote", "--quiet-for=0s", succeeds=False)
-        assert "the groups cannot be compared" in link.command("status")
+        assert "some groups have no coordinator" in link.command("promote", "--quiet-for=0s", "--timeout=15s", succeeds=False)
+        assert "the groups cannot be compared" in link.command("status", "--timeout=15s")
 
 
 def test_a_link_goes_on_under_a_quota_at_its_source(start_cluster, tmp_path):
