@@ -6,7 +6,7 @@
 
 | how it showed | fix | test |
 |---|---|---|
-| An empty topic in the place of a deleted copy was "open already", since it begins at its name's old end. | From cluster version 8 a promoted topic remembers its source, in a setting that is described only by name. Any other open topic must have the source's start, end and last record. | `test_a_topic_of_the_same_name_and_length_is_not_taken_for_a_promoted_copy` |
+| An empty topic in the place of a deleted copy was "open already", since it begins at its name's old end. | From cluster version 8 a promoted topic remembers its source, in a setting that is described only by name. Any other must have the source's end, and its last record or else its start. The first form demanded both, and so advised deleting a trimmed topic that was promoted at version 7. | `test_a_topic_of_the_same_name_and_length_is_not_taken_for_a_promoted_copy` |
 | Groups whose coordinator was down at Kafka were left out. | A list of groups is whole only if each partition of `__consumer_offsets` has a leader that was asked. A user who may not describe that topic asks for the coordinators of Kafka's usual 50. | `test_no_topic_is_promoted_while_kafka_cannot_list_some_groups` |
 | A batch that Weir refuses stopped a partition, which was called "behind". | The status validates the next batch by the broker's own rules, and a dry run all that are uncopied. | `test_what_weir_cannot_take_from_kafka_is_told` |
 | Partitions that the source had added were not counted. | They count as empty. | `test_the_status_counts_the_records_of_partitions_that_weir_lacks` |

@@ -11,6 +11,8 @@ A copy that begins after a record which the retention keeps is refused, unless `
 
 **A wrong guess.** That alone would have made things worse for a lagging group. The promotion would succeed, and retention would overtake the group a second later. So the check asks where the retention is about to put the start: by a search by time at the source, and by weighing the group's backlog against `retention.bytes`. A group with no offset in one partition of its topic counts as at the start there.
 
+The tester of this fix then showed that the source's search is not enough. It stops at a young marker, which the copy lacks, so a group lost 80 of 90 records. A promotion now searches the copy too (`test_a_group_is_not_overtaken_behind_a_young_record_that_was_aborted`).
+
 **Left as it was.** A linked topic is still compacted, since a deadline of erasure holds for it too. If the source goes from `compact` back to `delete` before its own cleaner has run, the copy lacks superseded records that the source has.
 
 **Tests.** `test_a_linked_topic_keeps_what_its_source_keeps_past_its_retention`, `test_a_linked_topic_keeps_its_tombstones_for_their_whole_time_after_its_promotion`, `test_a_copy_that_lacks_the_sources_first_records_is_promoted_only_if_that_is_accepted` and `test_a_trim_is_followed_whatever_the_topics_policy_is`.

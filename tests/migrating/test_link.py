@@ -287,6 +287,17 @@ def test_a_group_with_no_offset_in_one_partition_is_not_overtaken_there(unsealed
     check_all_refuse(pair, "have not read: slow in scans.")
 
 
+def test_a_group_is_not_overtaken_behind_a_young_record_that_was_aborted(unsealed_pair):
+    pair = unsealed_pair
+    pair.there.create("scans", **{"retention.ms": str(DAY_MS)})
+    pair.there.write_and_abort("scans")
+    write_old_records(pair, 10)
+    pair.write(10)
+    pair.advance("slow", 5)
+    pair.copy()
+    assert "have not read: slow in scans." in pair.link.command("promote", "--quiet-for=0s", succeeds=False)
+
+
 def test_a_linked_topic_keeps_its_tombstones_for_their_whole_time_after_its_promotion(unsealed_pair):
     pair = unsealed_pair
     pair.there.create("table", **{"cleanup.policy": "compact", "max.compaction.lag.ms": "1", "delete.retention.ms": "0"})
@@ -760,6 +771,15 @@ def test_a_right_that_was_revoked_on_weir_is_never_copied_again(start_cluster, t
     assert users() == {"van"}
 
 
+def test_a_running_link_brings_back_no_quota_that_was_deleted_on_weir(pair):
+    quotas = lambda: json.loads(pair.at_target("quota", "list", "--json"))
+    pair.at_source("quota", "set", "--for-client=van", "producer_byte_rate=1000")
+    with pair.link.running():
+        wait_until(quotas, "the quota")
+        pair.at_target("quota", "delete", "producer_byte_rate", "--for-client=van")
+        assert not within(4, quotas)
+
+
 def test_a_denial_that_the_source_has_lifted_holds_up_the_promotion(start_cluster, tmp_path):
     pair = secured_pair(start_cluster, tmp_path)
     denial = ["van", "--operation=write", "--topic=scans", "--deny"]
@@ -874,6 +894,7 @@ def test_a_link_goes_on_through_an_upgrade_and_its_promotion_can_be_repeated_aft
         check_it_follows(10)
         assert "Topic scans was promoted" in pair.link.command("promote", "--quiet-for=0s")
     finish(pair.target, 8)
+    pair.at_target("topic", "trim", "scans", "--partition=0", "--before=20")
     assert "open for writes already" in pair.link.command("promote", "--quiet-for=0s")
 
 

@@ -78,9 +78,11 @@ pub enum Rejection {
     #[error("the topic is not linked any more, so a link may change nothing of it")]
     NotLinked,
     #[error(
-        "it may have been removed on Weir, so no link brings it back; if it is meant, run `weir acl create`"
+        "it was removed on Weir, so no link brings it back; if it is meant, run `weir acl create`"
     )]
     AclWasRemoved,
+    #[error("Weir cannot tell whether it was removed here; if it is meant, run `weir acl create`")]
+    AclMayHaveBeenRemoved,
 
     #[error("there is no shard {0}")]
     UnknownShard(ShardId),

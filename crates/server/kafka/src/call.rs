@@ -261,6 +261,9 @@ impl<'a, B: Backend> Call<'a, B> {
             Ok(linked) => linked,
             Err(rejection) => return Ok(Err(rejection)),
         };
+        if !linked.is_empty() && self.view().catalog.may_undo_a_removal_at_version_7(&command) {
+            return Ok(Err(Rejection::AclMayHaveBeenRemoved));
+        }
         let by = self.client.pass.as_ref().map(|pass| pass.requester(&self.view().catalog));
         let audited = audit::of_command(Who::of(self.client), &self.view().catalog, &command);
         let mut command = self.view().catalog.requested_by(by, command, seen);

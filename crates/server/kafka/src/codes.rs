@@ -400,6 +400,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::NameWasAnothers(_) => Code::PolicyViolation,
         Rejection::NotLinked => Code::InvalidTopicException,
+        Rejection::AclMayHaveBeenRemoved => Code::PolicyViolation,
         Rejection::AclWasRemoved => Code::DuplicateResource,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,

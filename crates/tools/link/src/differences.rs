@@ -58,7 +58,7 @@ impl Check<'_> {
         let mut starts =
             AllStarts::from_iter(known.filter(|it| it.1.next.is_ok()).map(|(id, it)| {
                 let keeping = topics.linked[&id.topic].keeping;
-                (id.clone(), Starts { source: it.source.clone(), weir: it.weir.start, keeping })
+                (id.clone(), Starts { source: it.source.clone(), weir: it.weir.clone(), keeping })
             }));
         let mut partitions =
             BTreeMap::from_iter(surveyed.iter().map(|(id, it)| (id.clone(), status_of(id, it))));
@@ -92,7 +92,7 @@ impl Check<'_> {
             let status = match &spans {
                 Ok(all) => {
                     let (source, keeping) = (all[&id].clone(), linked[&id.topic].keeping);
-                    starts.insert(id.clone(), Starts { source, weir: 0, keeping });
+                    starts.insert(id.clone(), Starts { source, weir: 0..0, keeping });
                     PartitionStatus::known(&id, all[&id].end, 0)
                 }
                 Err(error) => PartitionStatus::unknown(&id, format!("at the source: {error:#}")),
@@ -145,26 +145,32 @@ impl Check<'_> {
         let doubted = AllStarts::from_iter(doubted.map(|(id, it)| {
             (
                 id.clone(),
-                Starts { source: it.clone(), weir: here[id].start, keeping: open[&id.topic] },
+                Starts { source: it.clone(), weir: here[id].clone(), keeping: open[&id.topic] },
             )
         }));
         let mut others = overtaken::thinned(source, &doubted).await.context("at the source")?;
         let originals = last_records(source, &doubted).await.context("at the source")?;
+        let mut differing = BTreeSet::new();
         for (id, found) in last_records(weir, &doubted).await.context("in Weir")? {
-            if matches!((&found, &originals[&id]), (Found::Record(own), Found::Record(it)) if own != it)
-            {
-                others.insert(id.topic);
+            match (&found, &originals[&id]) {
+                // It was a copy, whatever has been trimmed since.
+                (Found::Record(_) | Found::Marker(_), original) if found == *original => {
+                    _ = others.remove(&id.topic)
+                }
+                (Found::Record(_), Found::Record(_)) => _ = differing.insert(id.topic),
+                _ => {}
             }
         }
+        others.append(&mut differing);
 
-        let advice = "Leave them out with --topics, or delete them on Weir and run the link";
+        let advice = "Leave them out with --topics. Only if nothing on Weir needs them, delete them there and run the link";
         let short = some_of(short).map(|names| format!(
             "these topics are open for writes on Weir, but the source has records beyond their ends: {names}. They were \
              never linked, or the source was written to after their promotion. {advice}"
         ));
         let others = some_of(others).map(|names| format!(
             "these topics are open for writes on Weir, but lack records that the source has, and are not known to be \
-             its promoted copies: {names}. {advice} with --reuse-names"
+             its promoted copies: {names}. One that was promoted before cluster version 8 and trimmed since looks the same. {advice} with --reuse-names"
         ));
         Ok(short.into_iter().chain(others).collect())
     }
@@ -210,13 +216,14 @@ impl Check<'_> {
                 ahead.extend(further.keys().map(|id| format!("{name} in {}", id.topic)));
             }
         }
-        let overtaken = overtaken::groups(source, starts, &there, self.reach == Reach::All).await;
+        let overtaken =
+            overtaken::groups(self.clusters, starts, &there, self.reach == Reach::All).await;
         let ahead = some_of(ahead).map(|names| format!(
             "these groups are further on Weir than at the source: {names}. If one was rewound or deleted there, run \
              `weir group delete GROUP --topic TOPIC`, and it gets what the source has. If it has moved to Weir \
              already, name it in --accept-groups"
         ));
-        let overtaken = some_of(overtaken.context("at the source")?).map(|names| format!(
+        let overtaken = some_of(overtaken?).map(|names| format!(
             "Weir has deleted records, or its retention would at once, that the source still has and that these groups \
              have not read: {names}. Let them catch up at the source, raise the retention there, or name them in --accept-groups"
         ));
@@ -300,8 +307,9 @@ async fn all_spans(client: &Client, topics: &[&str]) -> Result<(Layout, Spans)> 
 
 /// What lies at the source's last offset, in the partitions that have that offset on Weir too.
 async fn last_records(client: &Client, all: &AllStarts) -> Result<BTreeMap<Partition, Found>> {
-    let in_both =
-        Vec::from_iter(all.iter().filter(|(_, it)| it.weir < it.source.end).map(|it| it.0.clone()));
+    let in_both = Vec::from_iter(
+        all.iter().filter(|(_, it)| it.weir.start < it.source.end).map(|it| it.0.clone()),
+    );
     let attempt = async |_| {
         let layout = layout_of(client, &in_both).await?;
         let asked =

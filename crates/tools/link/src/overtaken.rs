@@ -11,6 +11,7 @@ use anyhow::Result;
 use weir_client::{Client, Offsets, Partition};
 
 use crate::batch::batches;
+use crate::cluster::Clusters;
 use crate::copier::Fetched;
 use crate::groups::Commits;
 use crate::linked::Keeping;
@@ -21,7 +22,7 @@ use crate::survey::offsets;
 /// One partition in the two clusters.
 pub struct Starts {
     pub source: Range<i64>,
-    pub weir: i64,
+    pub weir: Range<i64>,
     pub keeping: Keeping,
 }
 
@@ -29,20 +30,20 @@ pub type AllStarts = BTreeMap<Partition, Starts>;
 
 /// The topics that begin on Weir after a record which the source has, and which their retention keeps.
 pub async fn thinned(source: &Client, all: &AllStarts) -> Result<BTreeSet<String>> {
-    let later = all.iter().filter(|(_, it)| it.weir > it.source.start);
-    let kept = first_kept(source, later).await?;
+    let later = all.iter().filter(|(_, it)| it.weir.start > it.source.start);
+    let kept = first_kept(source, later, |it| &it.source).await?;
     let lacking =
-        kept.into_iter().filter(|(id, first)| *first < all[id].weir.min(all[id].source.end));
+        kept.into_iter().filter(|(id, first)| *first < all[id].weir.start.min(all[id].source.end));
     Ok(lacking.map(|(id, _)| id.topic).collect())
 }
 
-/// Each group, with a topic, that would skip records on Weir which it would read at the source. To weigh its backlog
-/// against `retention.bytes` takes reading that.
+/// Each group, with a topic, that would skip records on Weir which it would read at the source. Only with `is_thorough`
+/// does it read history: to search the copy, and to weigh a backlog against `retention.bytes`.
 pub async fn groups(
-    source: &Client,
+    Clusters { source, weir, .. }: &Clusters,
     all: &AllStarts,
     groups: &BTreeMap<String, Commits>,
-    weighs_backlogs: bool,
+    is_thorough: bool,
 ) -> Result<BTreeSet<String>> {
     let mut lagging = BTreeMap::<_, BTreeSet<_>>::new();
     for (group, commits) in groups {
@@ -57,12 +58,20 @@ pub async fn groups(
             }
         }
     }
-    let kept = first_kept(source, lagging.keys().map(|&id| (id, &all[id]))).await?;
+    let asked = || lagging.keys().map(|&id| (id, &all[id]));
+    let mut kept = first_kept(source, asked(), |it| &it.source).await?;
+    // The source's search stops at young markers and aborted records too, which the copy lacks.
+    let copies = asked().filter(|(_, it)| is_thorough && !it.weir.is_empty());
+    for (id, own) in first_kept(weir, copies, |it| &it.weir).await? {
+        kept.entry(id).and_modify(|it| *it = own.max(*it));
+    }
     let mut overtaken = BTreeSet::new();
     for (id, groups) in lagging {
         for (next, group) in groups {
-            let limit = all[id].keeping.retention_bytes.filter(|_| weighs_backlogs);
-            if next >= kept[id].max(all[id].weir) && !outweighs(source, id, next, limit).await? {
+            let limit = all[id].keeping.retention_bytes.filter(|_| is_thorough);
+            if next >= kept[id].max(all[id].weir.start)
+                && !outweighs(source, id, next, limit).await?
+            {
                 break;
             }
             overtaken.insert(format!("{group} in {}", id.topic));
@@ -71,10 +80,11 @@ pub async fn groups(
     Ok(overtaken)
 }
 
-/// Of the source's offsets, by `retention.ms`.
+/// Of the offsets that `span` says this cluster has, by `retention.ms`.
 async fn first_kept<'a>(
-    source: &Client,
+    client: &Client,
     all: impl Iterator<Item = (&'a Partition, &'a Starts)>,
+    span: fn(&Starts) -> &Range<i64>,
 ) -> Result<Offsets> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let (mut kept, mut by_time) = (Offsets::new(), BTreeMap::<_, Vec<_>>::new());
@@ -82,13 +92,13 @@ async fn first_kept<'a>(
         match it.keeping.retention_ms.and_then(|age| now.checked_sub(age)) {
             Some(since) => {
                 by_time.entry(since).or_default().push(id.clone());
-                kept.insert(id.clone(), it.source.end)
+                kept.insert(id.clone(), span(it).end)
             }
-            None => kept.insert(id.clone(), it.source.start),
+            None => kept.insert(id.clone(), span(it).start),
         };
     }
     for (since, partitions) in by_time {
-        let found = offsets(source, &partitions, Bound::Time(since as i64)).await?;
+        let found = offsets(client, &partitions, Bound::Time(since as i64)).await?;
         kept.extend(found.into_iter().filter(|(_, offset)| *offset >= 0));
     }
     Ok(kept)

@@ -26,6 +26,8 @@ use crate::copier::Fetched;
 /// Of each response, and of each partition in it.
 const FETCH_BYTES: i32 = 16 << 20;
 pub const PARTITION_BYTES: i32 = 2 << 20;
+/// Weir's own field. A search by time then goes by each record's age, as retention does.
+const BY_AGE_TAG: i32 = 120;
 const REQUEST_BYTES: usize = 4 << 20;
 /// Half of what Weir takes.
 const REQUEST_BATCHES: usize = 8192;
@@ -71,7 +73,7 @@ pub async fn list(
         let request = ListOffsetsRequest::default()
             .with_replica_id(BrokerId(-1))
             .with_isolation_level(matches!(bound, Bound::StableEnd).into())
-            .with_unknown_tagged_field(HOLES_TAG, Bytes::new())
+            .with_unknown_tagged_field(if time < 0 { HOLES_TAG } else { BY_AGE_TAG }, Bytes::new())
             .with_topics(topics.collect());
         let mut outcomes = Outcomes::new();
         for topic in client.call(address, &request).await?.topics {

@@ -1,7 +1,7 @@
 //! Copies ACLs and quotas, and lists the users whose passwords cannot be.
 //!
 //! Invariant: it takes away only what it has seen the source lose, so what the operator has given on Weir stays.
-//! What the operator has removed on Weir stays away: Weir refuses it from a link, and the link asks only once.
+//! An allowance that the operator has removed on Weir stays away: Weir refuses it from a link, and the link asks only once.
 //! No allowance is added while a denial is missing that Weir could have.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +22,7 @@ pub struct Rights {
     rates: Rates,
     /// Those of them that Weir has had.
     delivered: BTreeSet<Acl>,
+    delivered_rates: BTreeSet<(QuotaEntity, String)>,
     /// ACLs on Weir that the source lacks. Either it has lost them unseen, or the operator has given them.
     pub surplus: Vec<String>,
     /// Why ACLs could not be compared or copied.
@@ -109,7 +110,7 @@ impl Rights {
                 deleted.with_context(|| format!("removing {}", shown(acl)))?;
                 continue;
             }
-            let was_removed = self.delivered.contains(acl)
+            let was_removed = (acl.allow && self.delivered.contains(acl))
                 || match change(weir, &[topic], async || weir.create_acl(acl).await).await {
                     Ok(()) => false,
                     Err(error) if is_refused_as(&error, ResponseError::DuplicateResource) => true,
@@ -157,13 +158,19 @@ impl Rights {
                 set(topic, id, wanted.get(id).copied()).await?;
             }
         }
+        self.delivered_rates.retain(|id| wanted.contains_key(id));
+        self.delivered_rates.extend(had.keys().filter(|it| wanted.contains_key(it)).cloned());
         for (id @ (entity, key), &rate) in &wanted {
             let why = match (had.get(id), while_linked) {
                 (Some(own), _) if *own == rate || Some(own) == self.rates.get(id) => continue,
                 (Some(own), _) => format!("Weir has {own}"),
+                (None, _) if self.delivered_rates.contains(id) => "it was removed on Weir".into(),
                 (None, None) => "`weir link run` has not set it".into(),
                 (None, Some(topic)) => match set(topic, id, Some(rate)).await {
-                    Ok(()) => continue,
+                    Ok(()) => {
+                        self.delivered_rates.insert(id.clone());
+                        continue;
+                    }
                     Err(error) => format!("{error:#}"),
                 },
             };

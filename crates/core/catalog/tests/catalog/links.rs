@@ -50,18 +50,39 @@ fn a_promoted_topic_remembers_its_source_whatever_is_altered() {
     assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != FORMER_LINK));
 }
 
-#[test]
-fn no_link_brings_back_an_acl_that_somebody_else_has_removed() {
-    let (mut catalog, id) = with_a_link();
-    let add = Command::Access(AccessChange::AddAcl(Acl {
+fn acl(name: &str, permission: Permission) -> Command {
+    Command::Access(AccessChange::AddAcl(Acl {
         kind: ResourceKind::Topic,
         pattern: Pattern::Literal,
-        name: "payroll".into(),
+        name: name.into(),
         user: "clerk".into(),
         host: None,
         operation: Operation::Read,
-        permission: Permission::Allow,
-    }));
+        permission,
+    }))
+}
+
+#[test]
+fn a_link_may_always_deny_and_is_told_when_too_many_removals_leave_an_allowance_in_doubt() {
+    let (mut catalog, id) = with_a_link();
+    let remove = Command::Access(AccessChange::RemoveAcls(Filter::default()));
+    let denial = acl("payroll", Permission::Deny);
+    ask(&mut catalog, denial.clone(), &[id]).unwrap();
+    for n in 0..4100 {
+        catalog.apply(acl(&n.to_string(), Permission::Allow)).unwrap();
+        if n % 50 == 49 {
+            ask(&mut catalog, remove.clone(), &[]).unwrap();
+        }
+    }
+    ask(&mut catalog, denial, &[id]).unwrap();
+    let other = acl("other", Permission::Allow);
+    assert_eq!(ask(&mut catalog, other, &[id]), Err(Rejection::AclMayHaveBeenRemoved));
+}
+
+#[test]
+fn no_link_brings_back_an_acl_that_somebody_else_has_removed() {
+    let (mut catalog, id) = with_a_link();
+    let add = acl("payroll", Permission::Allow);
     let remove = Command::Access(AccessChange::RemoveAcls(Filter::default()));
     for (command, linked) in [(&add, &[id][..]), (&remove, &[id]), (&add, &[id]), (&remove, &[])] {
         ask(&mut catalog, command.clone(), linked).unwrap();
