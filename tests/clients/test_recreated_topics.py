@@ -5,10 +5,10 @@ import os
 import signal
 
 import pytest
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, wait_until, weir
-from kits import any_request
+from kits import any_request, record_requests, settling
 from kits.late_commands import Operator
 from kits.restores import HOLE, QUICK, lose_every_disk_and_restore
 from stock import CLIENTS, KAFKAJS, LIBRDKAFKA, NEW_PROTOCOL_CLIENTS, each_client
@@ -210,3 +210,32 @@ def test_a_topic_that_was_deleted_before_the_upgrade_is_not_followed_at_its_offs
     weir("upgrade", "finish", f"--dir={cluster.dir}")
     operator.run("topic create scans --partitions 1")
     assert starts(operator)[0] >= 100
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it cannot write to the new topic"),
+    reason="a topic that is back under another name leaves no leader epochs with its old one",
+)
+def test_a_running_librdkafka_writes_to_a_topic_whose_namesake_came_back_under_another_name(start_cluster):
+    def unwritten(seconds):
+        left = {0, 1}
+        for index in range(2):
+            producer.produce("scans", "a scan", partition=index, on_delivery=lambda error, it: error or left.discard(it.partition()))
+        producer.flush(seconds)
+        producer.purge()
+        return left
+
+    cluster = start_cluster(settings=SMALL_LOG | {"topics.auto_create": "false"})
+    # This leaves one shard with a higher term than the others.
+    restarted = cluster.leader(0)
+    restarted.kill(signal.SIGTERM)
+    restarted.restart()
+    settling.settle(cluster)
+    record_requests.create_topic(cluster.bootstrap, "scans", 2)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap, "log_level": 0})
+    assert not unwritten(120)
+    weir("topic", "delete", "scans", f"--dir={cluster.dir}")
+    weir("topic", "undelete", "scans", "--as=old-scans", f"--dir={cluster.dir}")
+    record_requests.create_topic(cluster.bootstrap, "scans", 2)
+    assert not unwritten(20), "it cannot write to the new topic"

@@ -5,11 +5,13 @@ import select
 import socket
 import ssl
 import subprocess
+import threading
+import time
 
 import pytest
 
 from cluster import ROOT, SMALL_LOG, wait_until
-from relay import Relay, carry
+from relay import Relay, Tap, carry
 from traffic import Topic
 
 
@@ -91,3 +93,30 @@ def test_no_record_is_asked_of_a_bucket_whose_certificate_is_not_trusted(sealed,
         assert not any(topic.read(seconds=4).values())
         wait_until(lambda: front.refusals, "a handshake to fail")
         assert not front.was_asked_for_records()
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="it keeps to the sick server"),
+    reason="a connection is used again whatever its last answer was",
+)
+def test_sealing_goes_on_beside_a_sick_server_of_the_bucket(start_cluster):
+    def answer(request):
+        """The name has several servers. The connections that have been made so far are to the one that falls sick."""
+        connections.add(connection := threading.current_thread())
+        return b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n" if connection in sick else gateways.deliver(request)
+
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "500ms"})
+    (broker,), gateways, connections, sick = cluster.brokers, Tap(cluster.bucket.url), set(), set()
+    gateways.handle = answer
+    broker.kill()
+    broker.command.append(gateways.flag)
+    broker.restart()
+    cluster.wait_in_sync()
+    topic = Topic(cluster, partitions=1)
+    topic.write(3)
+    cluster.wait_sealed()
+    sick.update(list(connections))
+    topic.write(3)
+    time.sleep(20)
+    assert cluster.status()["shards"][0]["unsealed_bytes"] == 0, "it keeps to the sick server"

@@ -32,6 +32,11 @@ extendedKeyUsage = serverAuth
 [signer]
 basicConstraints = critical,CA:TRUE
 keyUsage = keyCertSign,cRLSign
+[constrained]
+basicConstraints = critical,CA:TRUE
+nameConstraints = critical,permitted;dirName:vans
+[vans]
+OU = Vans
 [no_signer]
 basicConstraints = critical,CA:TRUE
 keyUsage = digitalSignature,cRLSign

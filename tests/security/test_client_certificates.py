@@ -298,6 +298,16 @@ def test_an_intermediate_vouches_only_if_its_key_may_sign_certificates(cluster, 
     assert not is_answered(cluster, bad)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="Kafka lets it in"),
+    reason="the library cannot check a constraint on subjects",
+)
+def test_an_intermediate_may_constrain_its_clients_subjects(cluster, authority):
+    van = authority.intermediate("constrained", "constrained").issue_with_chain("/OU=Vans/CN=a")
+    assert is_answered(cluster, van), "Kafka lets it in"
+
+
 @pytest.mark.parametrize(
     "setting, cause",
     [

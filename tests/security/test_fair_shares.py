@@ -18,6 +18,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 import raw_groups
 import raw_kafka as kafka
 from cluster import wait_until
+from kits import any_request
 from kits.elections import blame_an_election
 from kits.hostile_user import MB, MOST_GROWTH_MB, SETTINGS, ask, fetch_frame
 from secured import Secured
@@ -287,3 +288,20 @@ def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
         shards = [(it["fullness"], it["term"]) for it in cluster.status()["shards"]]
         print(f"after {sum(map(len, requests))} bytes: fullness and term {shards}; a produce gets {answers}")
         assert 0 in answers, "a user who may only create topics filled the logs"
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="one request took"),
+    reason="an answer with every topic's settings is built before it is charged",
+)
+def test_a_dry_run_of_creating_topics_stays_within_its_users_bounds(start_cluster):
+    cluster = start_cluster(brokers=1, settings={"log.capacity": "256MiB", "memory": "256MiB"})
+    cluster.wait_in_sync()
+    (broker,) = cluster.brokers
+    topics = [{"Name": f"{it:x}", "NumPartitions": 1, "ReplicationFactor": -1} for it in range(55_000)]
+    before = broker.peak_memory()
+    with contextlib.suppress(ConnectionError), any_request.Link(broker.kafka, timeout=300) as link:
+        link.send("CreateTopics", 5, Topics=topics, timeoutMs=60_000, validateOnly=True)
+        link.receive_body()
+    assert (grown := broker.peak_memory() - before) < 256 * MB, f"one request took {grown // MB} MB"

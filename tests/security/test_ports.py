@@ -554,7 +554,7 @@ def test_pages_that_nobody_reads_take_bounded_memory(start_cluster):
         wait_until(lambda: broker.open_files() <= files_before + 5, "them to time out")
 
 
-class Tap(Relay):
+class Wiretap(Relay):
     """It keeps all that passes, in both directions."""
 
     def __init__(self, target):
@@ -575,7 +575,7 @@ class Tap(Relay):
 def test_what_brokers_ask_each_other_on_the_admin_port_cannot_be_overheard(tmp_path):
     with Secured(tmp_path, **SMALL_LOG) as cluster:
         asking, tapped, _ = cluster.start().brokers
-        tap = Tap(tapped.admin)
+        tap = Wiretap(tapped.admin)
         tapped.kill(signal.SIGTERM)
         tapped.command.append(f"--set=admin.advertise={tap.address}")
         tapped.restart()

@@ -145,6 +145,14 @@ mod tests {
         assert_eq!(map(r"RULE:^CN=([*+a]+)\++$/$1@fleet/", "CN=a+").unwrap(), "a@fleet");
     }
 
+    /// A known issue, so it is expected to fail.
+    #[test]
+    #[should_panic(expected = "Java takes it")]
+    fn a_hyphen_after_a_class_is_a_hyphen_as_in_java() {
+        let rules: MappingRules = r"RULE:^CN=([\w-.]+)$/$1/".parse().expect("Java takes it");
+        assert_eq!(rules.apply("CN=van-1.a").unwrap(), "van-1.a");
+    }
+
     #[test]
     fn a_bad_mapping_rule_gets_an_error_that_names_its_cause() {
         for (rules, cause) in [

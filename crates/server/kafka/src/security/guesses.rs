@@ -127,6 +127,16 @@ mod tests {
         }
     }
 
+    /// A known issue, so it is expected to fail.
+    #[test]
+    #[should_panic(expected = "it is hung up on")]
+    fn a_right_password_gets_in_beside_old_ones_just_after_a_start() {
+        let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
+        let mut guesses = Guesses::new(now);
+        (0..150).for_each(|_| _ = guesses.attempt(now, here, "van", false));
+        assert!(guesses.attempt(now, here, "van", true).is_some(), "it is hung up on");
+    }
+
     #[test]
     fn guesses_are_limited_at_an_address_from_which_their_user_has_logged_in() {
         let (now, here) = (Instant::now(), IpAddr::from([10, 0, 0, 0]));
