@@ -674,3 +674,4 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A restore took a truncated object for present](an-object-that-was-cut-short.md).
 - [The rescue stopped at a record that had been compressed](a-rescue-that-stopped-at-a-large-record.md).
 - [A dump of a table lacked keys that had a value all along](a-dump-that-compaction-overtook.md).
+- [An unreachable provider's keys were trusted for ever](keys-that-were-trusted-for-ever.md).

@@ -303,6 +303,9 @@ def test_a_providers_keys_may_come_from_a_file_and_the_user_from_any_claim(tmp_p
         cluster.start().wait_in_sync()
         assert verdict(cluster, provider.token("admin", client_id="van")) == ACCEPTED
         assert "oauth.user_claim" in verdict(cluster, provider.token("van"))
+        file.write_text(" " * 2**20 + file.read_text())
+        Bearer(cluster).present(provider.token("van", Key(tmp_path), client_id="van"))
+        cluster.wait_for_trouble("keys.json: it has over 1048576 bytes")
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 //!
 //! Invariant: only the settings and the provider say where keys come from, and never a token.
 //!
-//! Invariant: a key is in use until the provider gives a set without it. Whatever clients send, there is
+//! Invariant: a key is in use until the provider gives a set without it, or has given none for a day. Whatever clients send, there is
 //! at most one fetch a second.
 
 use std::sync::Arc;
@@ -65,7 +65,11 @@ impl Provider {
             let why = keys.as_ref().err().and_then(|it| it.downcast_ref());
             let are_withdrawn = matches!(why, Some(BadKeys::NoneUsable));
             has_keys = keys.is_ok() || (has_keys && !are_withdrawn);
-            let effect = if has_keys { "still using the old ones" } else { "no token is accepted" };
+            let effect = if has_keys {
+                "still using the old ones for a day"
+            } else {
+                "no token is accepted"
+            };
             let trouble =
                 keys.as_ref().err().map(|why| format!("cannot get its keys, so {effect}: {why:#}"));
             let pause = if keys.is_ok() { self.refresh } else { self.refresh.min(RETRY_AFTER) };
@@ -83,8 +87,12 @@ impl Provider {
         let url = match &self.source {
             KeySource::File(file) => {
                 let path = file.clone();
-                let json = tokio::task::spawn_blocking(move || read_bytes(&path)).await?;
-                let keys = json.map_err(anyhow::Error::from).and_then(|it| Ok(Keys::parse(&it)?));
+                let json = tokio::task::spawn_blocking(move || {
+                    let size = path.metadata()?.len();
+                    ensure!(size <= LARGEST_ANSWER as u64, "it has over {LARGEST_ANSWER} bytes");
+                    Ok(read_bytes(&path)?)
+                });
+                let keys = json.await?.and_then(|it| Ok(Keys::parse(&it)?));
                 return keys.with_context(|| file.display().to_string());
             }
             KeySource::Url(url) => url.clone(),

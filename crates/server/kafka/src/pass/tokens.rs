@@ -20,6 +20,8 @@ use crate::Closed;
 
 pub const OAUTHBEARER: &str = "OAUTHBEARER";
 const WAITS_FOR_KEYS: Duration = Duration::from_secs(7);
+/// Whoever has stolen a key that was then withdrawn could otherwise keep it good, by keeping the provider away.
+const KEYS_LAST: Duration = Duration::from_secs(24 * 3600);
 /// A token may name an expiry that no `Instant` can hold.
 const LONGEST_SESSION: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -42,6 +44,8 @@ pub struct Tokens {
 struct Fetched {
     /// The last that the provider gave.
     keys: Arc<Keys>,
+    /// When the fetch that gave them began.
+    keys_are_from: Option<Instant>,
     /// When the last fetch that has ended began.
     began: Option<Instant>,
     has_failed: bool,
@@ -75,7 +79,7 @@ impl Tokens {
             (fetched.began, fetched.has_failed) =
                 (Some(began), keys.as_ref().is_none_or(Keys::is_empty));
             if let Some(keys) = keys {
-                fetched.keys = keys.into();
+                (fetched.keys, fetched.keys_are_from) = (keys.into(), Some(began));
             }
         });
     }
@@ -84,7 +88,7 @@ impl Tokens {
     pub(crate) async fn check(&self, message: &[u8]) -> Result<(Principal, Instant), Closed> {
         let (now, time) = (Instant::now(), self.time.since_1970());
         let token = self.rules.read(message, time).map_err(refusal)?;
-        let known = self.fetched.borrow().keys.clone();
+        let known = self.fetched.borrow().keys_at(now);
         let claims = match token.verify(&known) {
             Ok(claims) => claims,
             Err(_) => {
@@ -101,6 +105,13 @@ impl Tokens {
         let fresh = fetched.wait_for(|it| it.began >= Some(asked));
         let fresh = timeout(WAITS_FOR_KEYS, fresh).await.ok()?.ok()?;
         (!fresh.has_failed).then(|| fresh.keys.clone())
+    }
+}
+
+impl Fetched {
+    fn keys_at(&self, now: Instant) -> Arc<Keys> {
+        let are_good = self.keys_are_from.is_some_and(|from| now - from < KEYS_LAST);
+        if are_good { self.keys.clone() } else { Arc::default() }
     }
 }
 
@@ -143,4 +154,36 @@ pub fn lifetime_ms(expiry: Instant) -> i64 {
 
 fn refusal(why: impl Display) -> Closed {
     Closed::BadToken(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug)]
+    struct AnyTime;
+
+    impl TimeOfDay for AnyTime {
+        fn since_1970(&self) -> Duration {
+            Duration::ZERO
+        }
+    }
+
+    #[test]
+    fn a_providers_keys_outlast_its_outage_by_a_day_and_no_longer() {
+        let rules =
+            TokenRules { issuer: "idp".into(), audiences: vec![], user_claim: "sub".into() };
+        let tokens = Tokens::new(rules, ExternalUsers::default(), Arc::new(AnyTime));
+        let json = format!(
+            r#"{{"keys": [{{"kty": "OKP", "crv": "Ed25519", "x": "{}"}}]}}"#,
+            "A".repeat(43)
+        );
+        let (start, keys) = (Instant::now(), || Keys::parse(json.as_bytes()).ok());
+        let has_keys = |after| !tokens.fetched.borrow().keys_at(start + after).is_empty();
+        tokens.note_fetch(start, keys());
+        tokens.note_fetch(start + KEYS_LAST / 2, None);
+        assert!(has_keys(KEYS_LAST / 2) && !has_keys(KEYS_LAST));
+        tokens.note_fetch(start + KEYS_LAST, keys());
+        assert!(has_keys(KEYS_LAST));
+    }
 }
