@@ -21,15 +21,18 @@ It adds no threshold: the second is `PROMPT_WITHIN`, within which no stock clien
 Three details came from thinking through the ways in which an acknowledgement can lie.
 
 - **The kernel's own time of its last sending would have been simpler, and is wrong.** A closed socket acknowledges a second copy of what it already has. So the time is that of the first write.
-- **The probe itself can meet a cut.** If its acknowledgement takes over a second and TCP has sent anything again, the connection is closed. A client that is only far away is served.
+- **The probe itself can meet a cut.** If its acknowledgement takes over a second and TCP has sent anything again, a second byte is sent, which is 0 in every answer under 64 KiB. If that fares no better, the connection is closed. A client that is only far away is served.
+  At first the connection was closed at once, and an independent tester showed that a hiccup of 1.2 s then failed a waiting client's call.
 - **A proxy may close only its own direction,** and then still acknowledges. So the connection must also be open once all is acknowledged.
+  That is not enough if over about 6 KB are queued before the end of the stream, as the same tester showed behind the front. So the front now ends a half-closed connection after a second without progress.
+  `option nolinger` worked too, but would reset clients that have answers to read. Another client or proxy that half closes behind such a queue is not covered.
 
 ## What it does not cover
 
 A proxy that stays connected acknowledges for a client that has gone. So all the earlier guards stay, for such proxies and for clients that give up within a second. One was added, because a late ending loses committed records:
 a connection that a coordinator served in an earlier term is closed if it brings a classic EndTxn. Whoever still waits there asks again. KafkaJS is spared, since it never repeats an ending.
 
-An answer of over 16 MiB cannot follow a probe, since its first byte is not 0. Its connection is closed after the change is made. Only a very wide CreateTopics or DeleteAcls has such an answer.
+An answer of over 16 MiB cannot follow a probe, since its first byte is not 0, nor one of over 64 KiB a second probe. Its connection is closed after the change is made. Only a very wide CreateTopics or DeleteAcls has such an answer.
 
 Produces and classic heartbeats are exempt. The admin port was left out at first, and the independent tester of the record showed a late order there. It now sends the first byte of its answer ahead of every POST.
 

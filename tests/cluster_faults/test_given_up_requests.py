@@ -4,6 +4,7 @@ No proxy takes part. The client's own kernel sends the request again, as it does
 """
 
 import contextlib
+import ctypes
 import json
 import socket
 import ssl
@@ -17,7 +18,7 @@ from cluster import SMALL_LOG, Cluster, http, wait_until, weir
 from kits import any_request as wire
 from raw_kafka import connect
 
-TCP_MD5SIG = 14
+TCP_MD5SIG, SO_ATTACH_FILTER, SO_DETACH_FILTER = 14, 26, 27
 
 
 @pytest.fixture(scope="module")
@@ -74,6 +75,10 @@ def test_a_late_trim_takes_later_records_only_if_its_client_still_waits(broker, 
 
 @pytest.mark.parametrize(("gives_up", "left"), [(True, ["later"]), (False, [])], ids=["gone", "waiting"])
 def test_a_late_trim_over_tls_takes_later_records_only_if_its_client_still_waits(start_cluster, tmp_path, ports, gives_up, left):
+    def connected():
+        with contextlib.suppress(ConnectionRefusedError):
+            return wire.Link(f"127.0.0.1:{port}")
+
     certificate, key, port = tmp_path / "certificate.pem", tmp_path / "key.pem", next(ports)
     make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=weir -addext subjectAltName=IP:127.0.0.1"
     subprocess.run([*make.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
@@ -85,11 +90,21 @@ def test_a_late_trim_over_tls_takes_later_records_only_if_its_client_still_waits
     broker.command += [f"--set=listeners.tls.{name}={value}" for name, value in listener.items()]
     broker.restart()
     cluster.wait_in_sync()
-    link = wire.Link(f"127.0.0.1:{port}")
+    link = wait_until(connected, "the listener")
     link.stream.close()
     link.socket = ssl.create_default_context(cafile=certificate).wrap_socket(link.socket, server_hostname="127.0.0.1")
     link.stream = link.socket.makefile("rb")
     assert records_after_a_late_trim(broker.kafka, link, "scans", gives_up) == left
+
+
+def test_a_waiting_client_is_served_though_its_probe_is_lost_for_over_a_second(broker):
+    keep_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    with wire.Link(broker) as link:
+        link.socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
+        link.send("CreateTopics", 7, Topics=[{"Name": "patient", "NumPartitions": 1, "ReplicationFactor": -1}], timeoutMs=30_000)
+        time.sleep(1.2)
+        link.socket.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        assert link.receive()["Topics"][0]["ErrorCode"] == 0
 
 
 def test_a_late_deletion_takes_no_new_topic(broker):

@@ -4,7 +4,7 @@
 //!
 //! Invariant: no request that may change something is read before its caller's kernel has acknowledged new data.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -55,15 +55,24 @@ impl<S: AsyncRead + Unpin> AsyncRead for Probed<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Probed<S> {
-    fn poll_write(
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    /// Otherwise hyper would copy a page that many connections share, for each of them.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
-        bytes: &[u8],
+        slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        if !bytes.is_empty() && std::mem::take(&mut self.has_sent_ahead) {
+        if slices.iter().any(|it| !it.is_empty()) && std::mem::take(&mut self.has_sent_ahead) {
             return Poll::Ready(Ok(1));
         }
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

@@ -44,6 +44,8 @@ enum Next {
     Begin,
     Wait,
     Probe,
+    /// With the second byte, which is 0 in every response under 64 KiB.
+    ProbeAgain,
     Close,
 }
 
@@ -67,17 +69,21 @@ impl Liveness {
     ) -> Poll<Result<(), Closed>> {
         while !self.oldest_has_begun {
             let now = Instant::now();
-            match self.next(now, kernel, responses.has_sent_all_that_may_leave()) {
+            let next = self.next(now, kernel, responses.has_sent_all_that_may_leave());
+            match next {
                 Next::Begin => {
                     self.oldest_has_begun = true;
                     (self.retransmissions_before_probe, self.next_look) = (None, None);
                     break;
                 }
-                Next::Close => return Poll::Ready(Err(Closed::GivenUp)),
-                Next::Probe if responses.send_a_byte_ahead() => {
+                Next::Probe | Next::ProbeAgain
+                    if responses.send_a_byte_ahead(if next == Next::Probe { 1 } else { 2 }) =>
+                {
                     self.retransmissions_before_probe = Some(kernel.retransmissions());
                     self.next_look = Some(Box::pin(sleep(SHORTEST_PAUSE)));
                 }
+                Next::Close | Next::ProbeAgain => return Poll::Ready(Err(Closed::GivenUp)),
+                // The byte has gone ahead of an earlier response, which is held. That will serve.
                 Next::Probe | Next::Wait => {}
             }
             let waited = self.wrote_at.map_or(Duration::ZERO, |it| now - it);
@@ -107,8 +113,8 @@ impl Liveness {
             None => Next::Probe,
             // The client is far away.
             Some(before) if before == kernel.retransmissions() => Next::Begin,
-            // A closed socket does acknowledge a second copy, and no other byte is known ahead.
-            Some(_) => Next::Close,
+            // A closed socket does acknowledge a second copy.
+            Some(_) => Next::ProbeAgain,
         }
     }
 }
@@ -186,7 +192,7 @@ mod tests {
         let probed = || Liveness { retransmissions_before_probe: Some(3), ..written_at(start) };
         let (lossy, late) = (Socket { retransmissions: 4, ..WELL }, start + 5 * PROMPT_WITHIN);
         assert_eq!(probed().next(late, &WELL, true), Next::Begin);
-        assert_eq!(probed().next(late, &lossy, true), Next::Close);
+        assert_eq!(probed().next(late, &lossy, true), Next::ProbeAgain);
         assert_eq!(probed().next(start + PROMPT_WITHIN / 2, &lossy, true), Next::Begin);
     }
 }

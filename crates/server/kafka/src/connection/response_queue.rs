@@ -53,13 +53,12 @@ pub struct ResponseQueue {
     ahead: Ahead,
 }
 
-/// The first byte of the next response to leave, which `liveness` may want sent before the rest is known.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Ahead {
-    #[default]
-    No,
-    Wanted,
-    Sent,
+/// The first bytes of the next response to leave, which `liveness` may want sent before the rest is known.
+/// They are taken to be zeros of its size.
+#[derive(Default)]
+struct Ahead {
+    sent: usize,
+    wants_one_more: bool,
 }
 
 /// Nothing leaves from this `position` on, until the bucket has what the response there confirms.
@@ -167,26 +166,23 @@ impl ResponseQueue {
 
     /// Whether the kernel has all that is free to leave.
     pub fn has_sent_all_that_may_leave(&self) -> bool {
-        self.bytes_free_to_leave() == 0 && self.ahead != Ahead::Wanted && !self.unflushed
+        self.bytes_free_to_leave() == 0 && !self.ahead.wants_one_more && !self.unflushed
     }
 
-    /// False if that byte has gone already.
-    pub fn send_a_byte_ahead(&mut self) -> bool {
+    /// False if the `most` that may go ahead have gone already.
+    pub fn send_a_byte_ahead(&mut self, most: usize) -> bool {
         assert!(self.has_sent_all_that_may_leave(), "the stream is between two responses");
-        let is_new = self.ahead == Ahead::No;
-        if is_new {
-            self.ahead = Ahead::Wanted;
-        }
-        is_new
+        self.ahead.wants_one_more = self.ahead.sent < most;
+        self.ahead.wants_one_more
     }
 
-    fn skip_the_byte_ahead(&mut self) -> io::Result<()> {
+    fn skip_the_bytes_ahead(&mut self) -> io::Result<()> {
         self.close_open();
-        if self.pieces[0][0] != 0 {
-            return Err(io::Error::other("a response of over 16 MiB cannot follow a probe"));
+        let sent = std::mem::take(&mut self.ahead).sent;
+        if self.pieces.iter().flatten().take(sent).any(|&byte| byte != 0) {
+            return Err(io::Error::other("a response is too large to follow a probe"));
         }
-        self.forget(1);
-        self.ahead = Ahead::No;
+        self.forget(sent);
         Ok(())
     }
 
@@ -197,18 +193,18 @@ impl ResponseQueue {
         mut stream: Pin<&mut impl AsyncWrite>,
     ) -> io::Result<bool> {
         let mut sent = false;
-        if self.ahead == Ahead::Sent && self.bytes_free_to_leave() > 0 {
-            self.skip_the_byte_ahead()?;
+        if self.ahead.sent > 0 && self.bytes_free_to_leave() > 0 {
+            self.skip_the_bytes_ahead()?;
         }
-        if (self.ahead == Ahead::Wanted || self.bytes_free_to_leave() > 0)
+        if (self.ahead.wants_one_more || self.bytes_free_to_leave() > 0)
             && let Poll::Ready(count) = self.write(cx, stream.as_mut())?
         {
             if count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
-            match self.ahead {
-                Ahead::Wanted => self.ahead = Ahead::Sent,
-                _ => self.forget(count),
+            match std::mem::take(&mut self.ahead.wants_one_more) {
+                true => self.ahead.sent += 1,
+                false => self.forget(count),
             }
             sent = true;
             self.unflushed = true;
@@ -241,7 +237,7 @@ impl ResponseQueue {
         cx: &mut Context,
         stream: Pin<&mut impl AsyncWrite>,
     ) -> Poll<io::Result<usize>> {
-        if self.ahead == Ahead::Wanted {
+        if self.ahead.wants_one_more {
             return stream.poll_write(cx, &[0]);
         } else if self.pieces.is_empty() {
             return stream.poll_write(cx, &self.open);

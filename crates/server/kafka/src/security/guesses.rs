@@ -102,12 +102,13 @@ mod tests {
         let mut guesses = Guesses::new(now);
         assert_eq!(guesses.attempt(now, here, "van", true), AT_ONCE);
         let mut waits = |at, user| {
-            let waits = (0..1000).filter_map(|_| guesses.attempt(at, here, user, false));
+            let waits = (0..500).filter_map(|_| guesses.attempt(at, here, user, false));
             Vec::from_iter(waits.map(|it| it.as_millis() / 100))
         };
         let later = now + Duration::from_secs(1);
         assert_eq!(waits(now, "ops"), Vec::from_iter([0; 50].into_iter().chain(1..=50)));
         assert_eq!(waits(later, "ops"), Vec::from_iter(41..=50));
+        assert_eq!(waits(later, "van"), Vec::from_iter([0; 50].into_iter().chain(1..=50)));
         let mut is_let_in = |from, user| guesses.attempt(later, from, user, true) == AT_ONCE;
         assert!(is_let_in(here, "van"));
         // Any one of them may share the guesser's slot.
@@ -151,5 +152,8 @@ mod tests {
             }
             assert_eq!((verdicts.len(), verdicts.iter().flatten().count()), (judged, told));
         }
+        // Any one of them may share the guesser's slot.
+        let later = now + Duration::from_secs(2);
+        assert!(["a", "b"].iter().any(|it| guesses.attempt(later, here, it, true) == AT_ONCE));
     }
 }
