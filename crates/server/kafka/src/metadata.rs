@@ -94,7 +94,12 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         shards: BTreeMap::new(),
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
-    answer.cluster(me, controller, &unheard_coordinators::to_list(call.wire, &view));
+    let mut though_down = Vec::new();
+    if !call.client.profile.get().ends_if_it_cannot_connect() {
+        though_down = unheard_coordinators::to_list(call.wire, &view);
+        though_down.extend(&view.lingering);
+    }
+    answer.cluster(me, controller, &though_down);
     match asked {
         None => {
             let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));
@@ -268,14 +273,13 @@ struct EncodedShard {
 }
 
 impl Answer<'_> {
-    fn cluster(&mut self, me: BrokerId, controller: BrokerId, may_coordinate: &[BrokerId]) {
+    fn cluster(&mut self, me: BrokerId, controller: BrokerId, though_down: &[BrokerId]) {
         let Self { writer, version, view, listener, .. } = self;
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
         // The librdkafka that needs lingering speaks v12 or later. KafkaJS, at v6, is stalled by it.
-        let lingers =
-            |id| *version >= 12 && (view.lingering.contains(&id) || may_coordinate.contains(&id));
+        let lingers = |id| *version >= 12 && though_down.contains(&id);
         // Clients forget whoever is not listed, and would then have only this broker to ask.
         let is_cut_off = view.is_cut_off(me);
         let is_heard_of = |id| view.hearsay.values().any(|leader| leader.broker == id);

@@ -184,7 +184,7 @@ impl ClientProfile {
         self.0 == Library::FranzGo
     }
 
-    /// To the broker that it tries next, after a hang-up.
+    /// To the broker that it tries next, as it starts or after a hang-up.
     pub fn ends_if_it_cannot_connect(self) -> bool {
         self.0 == Library::KafkaPython
     }

@@ -289,6 +289,11 @@ async fn a_broker_that_has_just_died_is_still_listed_but_leads_nothing() {
     assert_eq!(response.topics[0].partitions[3].leader_id, -1);
     let older = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 6).await;
     assert_eq!(older.brokers.len(), 2);
+    // It would try that broker, and raise an exception.
+    let mut kafka_python = Client::on(&wire);
+    let greeting = ApiVersionsRequest::default().with_client_software_name("kafka-python".into());
+    kafka_python.call(&greeting, 3).await;
+    assert_eq!(kafka_python.call(&MetadataRequest::default(), 12).await.brokers.len(), 2);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
