@@ -675,3 +675,6 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [The rescue stopped at a record that had been compressed](a-rescue-that-stopped-at-a-large-record.md).
 - [A dump of a table lacked keys that had a value all along](a-dump-that-compaction-overtook.md).
 - [An unreachable provider's keys were trusted for ever](keys-that-were-trusted-for-ever.md).
+- [A follower that was named as the leader did not behave as one](a-stand-in-that-sent-its-readers-away.md).
+- [A topic that existed was called unknown](a-new-topic-called-unknown.md).
+- [kafka-python ended if it started just after a broker had stopped](kafka-python-and-a-stopped-broker.md).

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import select
 import signal
 import threading
 import time
@@ -27,6 +28,7 @@ from topic import Topic as ClientsTopic
 from traffic import Topic
 
 pytestmark = pytest.mark.weir_only
+UNKNOWN = 3
 Start = Callable[..., Cluster]
 
 
@@ -291,3 +293,41 @@ def test_a_consumer_in_its_zone_skips_nothing_of_a_topic_that_a_leader_has_not_h
                 assert producer.flush(60) == 0
                 wait_until(has_read_all, "every acknowledged record to be read")
         assert acknowledged and not errors
+
+
+def test_no_broker_calls_a_new_topic_unknown_for_a_leader_that_has_not_heard_of_it(start_cluster: Start, ports: Iterator[int]) -> None:
+    def is_listed() -> bool:
+        any_request.ask(head.kafka, "CreateTopics", 7, timeoutMs=100, Topics=[{"Name": "fresh", "NumPartitions": 6, "ReplicationFactor": -1}])
+        return bool(zoned.leaders("fresh"))
+
+    cluster = start_cluster("--racks=3", shards=3, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        cluster.wait_in_sync()
+        time.sleep(3)  # Followers are named only once they have been in sync for a while.
+        head = catalog_leader(cluster)
+        behind, near = (it for it in cluster.brokers if it is not head)
+        any_request.schema("CreateTopicsRequest")
+        with wire.Connection(near.kafka, client_id=f"app,zone={rack_of(near)}") as zoned, wire.Connection(behind.kafka) as direct:
+            with network.cut(between(head, [behind])):
+                wait_until(is_listed, "the topic")
+                look_up = direct.list_offset("fresh", 0, -2).error
+                produces = [zoned.produce("fresh", it, wire.batch(wire.record(b"a scan"))).error for it in range(6)]
+            assert (UNKNOWN in produces, look_up == UNKNOWN) == (False, False)
+            wait_until(lambda: direct.list_offset("absent", 0, -2).error == UNKNOWN, "a topic that is unknown to be called so")
+
+
+def test_a_fetch_that_waits_at_a_follower_is_answered_when_its_partition_moves(start_cluster: Start) -> None:
+    cluster = start_cluster("--racks=3", shards=2, settings=SMALL_LOG | {"balance.partitions": "false"})
+    cluster.wait_for_all(lambda seen: all(it["leader"] == it["replicas"][0] for it in seen["shards"]), "the preferred leaders")
+    cluster.wait_in_sync()
+    leaders = [cluster.brokers[it["replicas"][0]] for it in cluster.status()["shards"]]
+    (follower,) = set(cluster.brokers) - set(leaders)
+    wire.create_topic(cluster.bootstrap, "scans")
+    here = wait_until(lambda: [it for it in leaders if it.kafka == named_leader(follower.kafka, "app")], "its leader")
+    client_id = f"app,zone={rack_of(follower)}"
+    with wire.Connection(follower.kafka, client_id=client_id) as consumer:
+        wait_until(lambda: consumer.fetch("scans", 0, 0, wait=10).error == 0, "a first fetch")
+        consumer.send_fetch([("scans", 0, 0, 1 << 20)], wait=30_000)
+        weir("move", "--topic=scans", "--partition=0", f"--to={1 - leaders.index(here[0])}", f"--dir={cluster.dir}")
+        wait_until(lambda: named_leader(follower.kafka, "app") not in (None, here[0].kafka), "the move")
+        assert select.select([consumer.socket], [], [], 15)[0], "it sleeps on"

@@ -8,12 +8,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use weir_catalog::Catalog;
 use weir_machine::interface::job::{BlockingJob, ForTail, TailOwner};
 use weir_machine::interface::query::Query;
 use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{FollowerTail, RecentEntries, Shard};
-use weir_types::{LogId, Moment, ShardId, Ticket, assert_ascending, timing};
+use weir_types::{LogId, Moment, PartitionId, ShardId, Ticket, assert_ascending, timing};
 
 use crate::inflating::Inflating;
 use crate::reads::Reads;
@@ -40,6 +41,8 @@ pub(crate) struct ShardFollower {
     /// From asking to having applied that far, the last time.
     round_took: Duration,
     noted_quiet_readers: Moment,
+    /// The partitions that were moving out of the shard at the last turn.
+    leaving: Vec<PartitionId>,
 }
 
 struct Asked {
@@ -59,6 +62,7 @@ impl ShardFollower {
             asked: VecDeque::new(),
             round_took: Duration::ZERO,
             noted_quiet_readers: turn.now,
+            leaving: Vec::new(),
         }
     }
 
@@ -90,6 +94,17 @@ impl ShardFollower {
         }
     }
 
+    /// No batch will wake them here. This copy of the catalog may have passed over the hand-over.
+    fn wake_the_readers_of_what_has_left(&mut self, catalog: &Catalog, id: ShardId) {
+        let moves = catalog.moves();
+        for partition in self.leaving.drain(..) {
+            if moves.get(&partition).is_none_or(|it| it.producers.is_some()) {
+                self.reads.wake_watchers(partition);
+            }
+        }
+        self.leaving.extend(moves.iter().filter(|(_, it)| it.from == id).map(|(&it, _)| it));
+    }
+
     /// Call once `shard` has been given all that the replica has applied.
     pub fn poll(
         &mut self,
@@ -112,6 +127,7 @@ impl ShardFollower {
             self.noted_quiet_readers = now;
             self.reads.quiet_partitions().for_each(|it| self.tail.note_fetch(now, it));
         }
+        self.wake_the_readers_of_what_has_left(turn.catalog, id);
         let (catalog, tail) = (turn.catalog, ReplicaTail::Follower(&mut self.tail));
         let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);
         self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, gauge: None, work_left });

@@ -185,6 +185,10 @@ impl ShardMachine {
                     }
                 }
                 (Some(_), _) => out.answer(slot, Err(Refusal::NotLeader)),
+                // Whoever routed it has the topic, and this copy of the catalog is yet to get it.
+                (None, _) if view.catalog.version() < routed_by => {
+                    out.answer(slot, Err(Refusal::NotLeader))
+                }
                 (None, _) => out.answer(slot, Err(Refusal::UnknownPartition)),
             }
         }

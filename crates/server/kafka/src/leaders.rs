@@ -36,6 +36,11 @@ pub fn stand_in(client: Whereabouts, view: &View, shard: ShardId) -> Option<Brok
         .then_some(follower)
 }
 
+/// Whether this broker is that follower.
+pub fn stands_in<B: Backend>(wire: &Wire<B>, client: &Client, view: &View, shard: ShardId) -> bool {
+    client.whereabouts(|it| stand_in(it, view, shard)) == Some(wire.config.me)
+}
+
 /// The replicas that clients are told of: the one that is `named` as the leader, and no more in all than the topic
 /// asked for.
 pub fn listed_replicas(

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -20,9 +21,9 @@ use kafka_protocol::messages::{
     OffsetForLeaderEpochResponse,
 };
 use tokio::time::{Instant, timeout_at};
-use weir_access::Operation;
+use weir_access::{Operation, Resource};
 use weir_catalog::Catalog;
-use weir_node::{Found, Lookup};
+use weir_node::{Found, Lookup, View};
 use weir_types::timing::clients;
 use weir_types::{
     LeaderEpoch, Offset, PartitionId, RecordTime, Since, Timestamp, assert_ascending,
@@ -30,7 +31,8 @@ use weir_types::{
 
 use crate::call::{Call, distinct, side_by_side};
 use crate::codes::{self, Code};
-use crate::names::epoch;
+use crate::current_view::current_view;
+use crate::names::{epoch, locate};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -112,12 +114,28 @@ pub async fn list<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     call.encode(&response, call.version())
 }
 
+/// `None` if it lacks a partition, and may be behind. A broker cannot tell at once that it is cut from the catalog.
+async fn view_to_list_by<B: Backend>(
+    call: &Call<'_, B>,
+    request: &ListOffsetsRequest,
+) -> Option<Arc<View>> {
+    let view = call.view();
+    let lacks_one = request.topics.iter().any(|topic| {
+        let known = view.catalog.topic(&topic.name);
+        let mut asked = topic.partitions.iter().filter(|it| it.current_leader_epoch < 0);
+        asked.any(|it| locate(known, it.partition_index).is_none())
+            && call.client.can(&view, Operation::Describe, Resource::Topic(&topic.name))
+    });
+    if lacks_one { current_view(call).await.ok() } else { Some(view) }
+}
+
 async fn list_each<B: Backend>(
     call: &Call<'_, B>,
     request: ListOffsetsRequest,
     progress: &Progress,
 ) -> ListOffsetsResponse {
-    let view = call.view();
+    let view = view_to_list_by(call, &request).await;
+    let (is_sure, view) = (view.is_some(), view.unwrap_or_else(|| call.view()));
     let by_age = request.unknown_tagged_fields.contains_key(&BY_AGE_TAG);
     let since = if by_age { Since::Aging } else { Since::Dated };
     let mut questions = Vec::new();
@@ -128,7 +146,7 @@ async fn list_each<B: Backend>(
             // A client that knows an epoch may have heard of the partition before this broker has.
             // librdkafka takes "unknown" as a reason to reset, and would skip records.
             let partition = match named.partition_at(asked.partition_index, believed) {
-                Err(Code::UnknownTopicOrPartition) if believed >= 0 => {
+                Err(Code::UnknownTopicOrPartition) if believed >= 0 || !is_sure => {
                     Err(Code::NotLeaderOrFollower)
                 }
                 found => found,

@@ -56,10 +56,13 @@ pub(crate) enum ReplicaTail<'a> {
 }
 
 impl ReplicaTail<'_> {
-    fn records(&mut self) -> &mut dyn ReadTail {
+    fn records_for(&mut self, fetch: &Fetch) -> &mut dyn ReadTail {
         match self {
             Self::Leader(_, tail) => *tail,
-            Self::Follower(tail) => *tail,
+            Self::Follower(tail) => {
+                tail.stands_in = fetch.takes_it_for_the_leader;
+                *tail
+            }
         }
     }
 }
@@ -157,7 +160,7 @@ impl Source<'_> {
             if wanted.offset >= visible_end(shard, wanted.partition, bounds, fetch) {
                 continue;
             }
-            match self.tail.records().bytes_from(
+            match self.tail.records_for(fetch).bytes_from(
                 now,
                 shard,
                 wanted.partition,
@@ -189,7 +192,9 @@ impl Source<'_> {
             let bounds = Group::from_iter(group.iter().map(|wanted| self.bounds_around(wanted)));
             let behind = group.iter().zip(&bounds);
             let behind = behind.filter(|(it, bounds)| bounds.is_ok_and(|at| it.offset < at.end));
-            self.tail.records().warm_up_reads(&Group::from_iter(behind.map(|it| it.0.partition)));
+            self.tail
+                .records_for(fetch)
+                .warm_up_reads(&Group::from_iter(behind.map(|it| it.0.partition)));
             for (wanted, &bounds) in group.iter().zip(&bounds) {
                 let bounds = bounds.map_err(|why| self.as_told(fetch, why));
                 let bounds = bounds.inspect_err(|&why| self.out.metrics.refused(why));
@@ -223,7 +228,10 @@ impl Source<'_> {
                 if offset < self.catalog.history().compacted_end(partition) {
                     return Some(Records::Cold);
                 }
-                self.tail.records().read(self.now, self.shard, partition, offset, limit).ok()
+                self.tail
+                    .records_for(fetch)
+                    .read(self.now, self.shard, partition, offset, limit)
+                    .ok()
             })
             .flatten()
             .unwrap_or(Records::Tail(Slices::new()));

@@ -17,6 +17,7 @@ use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
 use crate::fetcher::Positions;
+use crate::leaders::stands_in;
 use crate::names::locate_at;
 
 /// franz-go goes wherever it is sent without a pause, and would spin while no replica has a leader.
@@ -125,7 +126,9 @@ pub(super) fn send_back<B: Backend>(call: &Call<B>, part: &mut Part) -> bool {
     // If the epoch has moved on, the hint of the new leader serves the client better.
     let current = locate_at(&view, part.topic.find(&view), part.wanted.index, part.wanted.epoch);
     let shard = current.ok().and_then(|it| view.catalog.shard_of(it));
-    let Some(shard) = shard.filter(|&it| !leads(call, &view, it)) else { return false };
+    let Some(shard) = shard.filter(|&it| !passes_for_the_leader(call, &view, it)) else {
+        return false;
+    };
     let leader = view.leader(shard).map(|leader| leader.broker);
     part.preferred = leader.or_else(|| next_replica(&view, shard, call.wire.config.me));
     leader.is_none()
@@ -135,14 +138,21 @@ pub(super) async fn pause_without_a_leader(by: Instant) {
     sleep_until(by.min(Instant::now() + PAUSE_WITHOUT_A_LEADER)).await;
 }
 
-/// `None` if this broker leads the partition, or knows no leader.
+/// `None` if this broker leads the partition, stands in for its leader, or knows no leader.
 pub(super) fn leader_elsewhere<B: Backend>(
     call: &Call<B>,
     partition: PartitionId,
 ) -> Option<BrokerId> {
     let view = call.view();
-    let leader = view.leader(view.catalog.shard_of(partition)?)?.broker;
-    (leader != call.wire.config.me).then_some(leader)
+    let shard =
+        view.catalog.shard_of(partition).filter(|&it| !passes_for_the_leader(call, &view, it))?;
+    Some(view.leader(shard)?.broker)
+}
+
+/// Whether Metadata names this broker to the client. To send it elsewhere would be in vain, or for good: it
+/// forgets a preferred replica only when Metadata names another leader.
+fn passes_for_the_leader<B: Backend>(call: &Call<B>, view: &View, shard: ShardId) -> bool {
+    leads(call, view, shard) || stands_in(call.wire, call.client, view, shard)
 }
 
 /// Metadata may not list it, if the topic has asked for fewer replicas than it has. Java does not go there then,

@@ -16,10 +16,11 @@ use kafka_protocol::messages::{
     TransactionalId,
 };
 use weir_access::{Operation, Resource};
+use weir_node::{Fetch, FetchPartition, Refusal};
 use weir_transaction::{
     DescribedProducer, Description, Participant, TransactionReply, TransactionRequest, limits,
 };
-use weir_types::{PartitionId, ShardId};
+use weir_types::{Offset, PartitionId, ShardId};
 
 use super::{ask, authorize};
 use crate::Backend;
@@ -27,6 +28,7 @@ use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::groups::admin::{listed_shards, shards_to_list};
 use crate::groups::{each_group, make_room};
+use crate::leaders::stands_in;
 
 /// Kafka's. No transaction here is ever in one of the last two.
 const STATES: [&str; 8] = [
@@ -171,6 +173,24 @@ pub async fn producers<B: Backend>(
     DescribeProducersResponse::default().with_topics(topics)
 }
 
+/// A follower answers a fetch only once it has applied all that its leader had committed (I4).
+async fn catch_up_with_the_leader<B: Backend>(
+    call: &Call<'_, B>,
+    partition: PartitionId,
+) -> Result<(), Code> {
+    let beyond_the_end = FetchPartition { partition, offset: Offset(u64::MAX), max_bytes: 0 };
+    let fetch = Fetch {
+        partitions: vec![beyond_the_end],
+        may_follow: true,
+        takes_it_for_the_leader: true,
+        ..Fetch::default()
+    };
+    match call.ask_fetch(fetch).await.remove(0) {
+        Ok(_) | Err(Refusal::OutOfRange) => Ok(()),
+        Err(refusal) => Err(codes::read(refusal)),
+    }
+}
+
 async fn producers_of<B: Backend>(
     call: &Call<'_, B>,
     partition: PartitionId,
@@ -180,6 +200,9 @@ async fn producers_of<B: Backend>(
         return Err(codes::LEFT_OUT);
     }
     let shard = view.catalog.shard_of(partition).ok_or(Code::NotLeaderOrFollower)?;
+    if stands_in(call.wire, call.client, &view, shard) {
+        catch_up_with_the_leader(call, partition).await?;
+    }
     let reply = call.ask_transaction(shard, TransactionRequest::Producers(partition)).await;
     let TransactionReply::Producers(producers) = reply.map_err(codes::read)? else {
         return Err(Code::NotLeaderOrFollower);

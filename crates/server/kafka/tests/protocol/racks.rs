@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
+use kafka_protocol::messages::describe_producers_request::TopicRequest;
+use kafka_protocol::messages::{
+    ApiVersionsRequest, DescribeProducersRequest, DescribeProducersResponse, FetchRequest,
+    FetchResponse,
+};
 use tokio::time::sleep;
 use weir_catalog::{BrokerInfo, Command, REPLICATION_FACTOR};
-use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
+use weir_kafka::{Backend, Listener, ReaderRack, Wire, WireConfig};
 use weir_node::{
     BucketStanding, Condition, Fetched, Records, Refusal, Reply, Request, Symptom, View,
 };
@@ -137,6 +141,48 @@ async fn a_follower_that_cannot_read_the_bucket_sends_its_reader_to_the_leader()
     client.send(&from("rack-0", &[(0, 20)]), 12).await;
     fake.answer(Reply::Fetched(vec![cold()])).await;
     assert_eq!(said(client.receive().await), [(6, -1, 2)]);
+}
+
+/// A follower, and a client in its zone.
+fn standing_in() -> (Fake, Client) {
+    let fake = in_racks(Fake::by_hand());
+    fake.move_leaders(Some(BrokerId(2)), TERM);
+    let listener = Listener { has_transactions: true, ..Listener::default() };
+    let client = Client::through(listener, &Wire::new(fake.clone(), WireConfig::default()));
+    (fake, client.named("app,zone=rack-0"))
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_stands_in_waits_for_the_bucket_as_a_leader_does() {
+    for answers_after in [Duration::from_millis(50), Duration::from_secs(80)] {
+        let (fake, mut client) = standing_in();
+        *fake.cold_read.borrow_mut() = (answers_after, None);
+        for _ in 0..4 {
+            client.send(&from("rack-0", &[(0, 20), (1, 89)]), 12).await;
+            fake.answer(Reply::Fetched(vec![cold(), tail(&[batch(1)])])).await;
+            assert_eq!(said(client.receive().await), [(0, 90, -1); 2]);
+            sleep(Duration::from_secs(3)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_stands_in_names_no_other_replica() {
+    let (fake, mut client) = standing_in();
+    client.send(&from("rack-0", &[(0, 60)]), 12).await;
+    fake.answer(Reply::Fetched(vec![Err(Refusal::NotLeader)])).await;
+    assert_eq!(said(client.receive().await), [(6, -1, -1)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_stands_in_describes_no_producers_unless_its_leader_confirms_it() {
+    let (fake, mut client) = standing_in();
+    let topic = TopicRequest::default().with_name(name("scans")).with_partition_indexes(vec![0]);
+    client.send(&DescribeProducersRequest::default().with_topics(vec![topic]), 0).await;
+    let asked = fake.answer(Reply::Fetched(vec![Err(Refusal::NotLeader)])).await;
+    assert!(matches!(asked, Request::Fetch(fetch) if fetch.may_follow));
+    let response: DescribeProducersResponse = client.receive().await;
+    assert_eq!(response.topics[0].partitions[0].error_code, 6);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

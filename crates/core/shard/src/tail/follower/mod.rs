@@ -3,7 +3,7 @@
 //! A partition is kept from its first fetch on. What came before that is `missing`, and is got for
 //! that partition alone. A follower uploads nothing, so what it holds need not be whole ranges.
 //!
-//! Invariant (I9): an offset that exists is served, sent to the bucket or the leader, or briefly waited
+//! Invariant (I9): an offset that exists is served, sent to the bucket or the leader, or waited
 //! for. A run has no gap, since a partition is given up only when the newest portion ends.
 
 mod missing;
@@ -36,6 +36,8 @@ const WAIT_FOR_THE_MISSING: Duration = Duration::from_millis(500);
 pub struct FollowerTail {
     /// The most memory that all its records may take.
     pub budget: u64,
+    /// The reader that it now serves takes this replica for the leader, and so waits as it would there.
+    pub stands_in: bool,
     readers: FxHashMap<PartitionId, Readers>,
     last_fetch: Moment,
     applied: LogIndex,
@@ -70,6 +72,7 @@ impl FollowerTail {
         let (readers, newest, earlier, from_recent, from_log, alive, scraps) = Default::default();
         Self {
             budget,
+            stands_in: false,
             readers,
             last_fetch: now,
             applied,
@@ -245,7 +248,7 @@ impl Runs for FollowerTail {
             &self.earlier[place].contents
         } else if let Some((cut, _)) = shard.span_holding(partition, offset) {
             let waited = now - self.want(now, shard, partition, offset, cut);
-            return if waited < WAIT_FOR_THE_MISSING {
+            return if self.stands_in || waited < WAIT_FOR_THE_MISSING {
                 Err(Loading)
             } else {
                 Ok(Whereabouts::Leader)

@@ -205,6 +205,19 @@ fn a_reader_is_sent_to_the_leader_while_the_disk_is_slow_and_is_served_when_it_r
 }
 
 #[test]
+fn a_reader_that_takes_the_follower_for_its_leader_waits_for_the_disk() {
+    let mut follower = Follower::new();
+    follower.tail.stands_in = true;
+    follower.write(10);
+    follower.miss(0);
+    let slow = follower.start_read_backs(follower.last());
+    follower.now = follower.now + 10 * WAIT_FOR_THE_MISSING;
+    assert_eq!(follower.fetch(0), Err(Loading));
+    slow.into_iter().for_each(|range| follower.finish(range));
+    follower.read_through(0..10);
+}
+
+#[test]
 fn nothing_is_read_back_before_the_disk_has_it() {
     let mut follower = Follower::new();
     follower.write(10);
