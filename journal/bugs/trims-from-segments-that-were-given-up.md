@@ -10,4 +10,7 @@ The independent tester of backups found it.
 
 **Cost.** Records that were trimmed or purged in the segments that are given up come back, so repeat such a trim. The restore asks for one byte of each old object that they released. No format changes.
 
+**What that leaves.** A trim in a segment that is restored still stands, though the copy may lack the output behind it. To undo it, the restore would have to lower a start, and find the records again in the revisions from before any erasure or regrouping. That was not built.
+`test_a_copy_that_lacks_a_transactions_output_keeps_the_input_that_was_trimmed_behind_it` is expected to fail.
+
 **Test.** `going_back_to_before_a_trim_or_a_purge_keeps_every_record_whose_object_is_there`.

@@ -91,6 +91,27 @@ def test_a_group_goes_back_to_before_any_output_that_a_copy_lacks(start_cluster,
         assert offset_of(cluster, "plain") == ORDERS
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="neither its input nor its output"),
+    reason="a restore keeps every trim in the segments that it has",
+)
+def test_a_copy_that_lacks_a_transactions_output_keeps_the_input_that_was_trimmed_behind_it(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    for topic in "orders", "payments":
+        wire.create_topic(cluster.bootstrap, topic)
+    weir("produce", "orders", f"--dir={cluster.dir}", input="order")
+    wait_until(lambda: cluster.verify()["records"] == 1, "the input's seal")
+    of_the_input, producer = set(cluster.bucket.files()), begin(cluster, "copier", "order")
+    with member_of(cluster, "copiers") as member:
+        producer.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], member.consumer_group_metadata(), 120)
+    producer.commit_transaction(120)
+    weir("topic", "trim", "orders", "--partition=0", "--before=1", "--timeout=2m", f"--dir={cluster.dir}")
+
+    restore(cluster, [*lose_the_broker_and(cluster, lambda: set(cluster.bucket.files()) - of_the_input), "--abort-undecided"])
+    assert read(cluster) or weir("consume", "orders", f"--dir={cluster.dir}").split(), "an order has neither its input nor its output"
+
+
 def test_no_aborted_record_is_read_if_a_copy_has_only_a_checkpoint_from_after_its_abort(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     wire.create_topic(cluster.bootstrap, "payments")
