@@ -85,12 +85,17 @@ The window's thread took 0.06 cores. Three brokers did not collapse without it, 
 
 **So a third question remained,** also written beforehand. Does the finished window hold the run in which nine brokers collapsed, with the whole load and their leads gathered? Only those 29 machines can say.
 
-It ran with the trial's build again, by mistake, so downloads were not yet bounded either. The replays began after 120 s and ran for 60. This is one run, and the figures of 9356b53c are from other machines of the same kind.
+The replays began after 120 s and ran for 60. Each row is one run, on machines of its own. The second had the trial's build again, by mistake.
 
 | build | MB/s acknowledged, of 328 | ack p99 | longest gap | MB/s replayed | the slowest group's pace |
 |---|---|---|---|---|---|
 | 9356b53c | 227 | 40 s | 47 s | 2,250 | |
-| a window of 10 ms | 328 | 67 ms | 215 ms | 1,060 | 0.11 |
+| the trial's window, with downloads unbounded | 328 | 67 ms | 215 ms | 1,060 | 0.11 |
+| the finished window, and the bound on downloads | 328 | 83 ms | 245 ms | 669 | 0.07 |
 
-The worst generator's p99 was no higher beside the replays than before them, and at most 207 ms in any second. No lead moved for slowness meanwhile.
-**The replays miss their target of 1,500 MB/s,** and the groups of the largest topics fall far behind their pace, since turns are shared by connection. A bare round trip took over 15 ms at p99 there, so the window was often near its floor.
+In both, the worst generator's p99 was about the same beside the replays as before them, and at most 232 ms in any second. No lead moved for slowness meanwhile.
+
+**The replays miss their target of 1,500 MB/s,** and the slowest groups fall far behind their pace. A bare round trip took 16 to 37 ms at p99, so the window was probably often near its floor. Which of the two windows held the last run back was not measured.
+
+**Consumers at the tail fell 28 s behind in the last run's warm-up,** with no replay. That began in the second in which a limping broker got a shard back, and they caught up about 10 s after it had lost it again. The likely cause is the same floor, and there was no control.
+The next thing to try is a longer time than 10 ms for the consumers that were at the tail, or one that follows the round trips which the window has not caused.

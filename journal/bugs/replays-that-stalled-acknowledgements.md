@@ -8,6 +8,6 @@
 
 **Fix.** Answers to lagging readers go through [one send window](../one-send-window.md), which bounds their bytes in flight at all times. The downloads of replays fill the other direction, and are a bug of their own.
 
-**Cost.** On separate machines the replays got 68 to 73% of what they took with no bound.
+**Cost.** The replays got 68 to 73% of what they took with no bound on three separate machines, and 30 to 47% on nine.
 
 **Tests.** `test_200_replays_that_fill_the_links_stall_no_producer_and_no_consumer_at_the_tail`, whose usual ack p99 was 4.4 s before. Also `broker/src/send_window/tests.rs` and `kafka/tests/protocol/lagging.rs`.

@@ -333,6 +333,25 @@ mod tests {
         assert!(!monitor.quarantines.conditions().is_empty());
     }
 
+    /// A known issue, so it is expected to fail. Its stand-in's 60 ms say nothing of its own health.
+    #[test]
+    #[should_panic(expected = "it is fit again at once")]
+    fn a_broker_that_keeps_limping_does_not_get_its_lead_back_because_its_stand_in_is_busy() {
+        let ill = Suspects::from([(BrokerId(0), Symptom::Pauses)]);
+        let log = LogId::Shard(ShardId(0), Incarnation(0));
+        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
+        let traffic =
+            Traffic { rate: 1000, ack_wait: Duration::from_millis(60), ..Traffic::default() };
+        peers.logs.get_mut(&log).unwrap().traffic = Some(traffic);
+        for _ in 0..3 {
+            monitor.quarantines.update(now, &ill, |_| true);
+            monitor.quarantines.update(now, &Suspects::new(), |_| true);
+            peers.health.unfit = monitor.quarantines.conditions();
+            monitor.relieve_stand_in(now, log, BrokerId(0), &Suspects::new(), &peers);
+        }
+        assert!(!monitor.quarantines.conditions().is_empty(), "it is fit again at once");
+    }
+
     #[test]
     fn a_quarantine_ends_if_the_stand_in_limps_or_is_strained() {
         let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowLargeMessages)]);

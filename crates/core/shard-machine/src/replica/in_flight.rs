@@ -56,7 +56,17 @@ impl InFlight {
     }
 
     pub fn has_room_for_bytes(&self) -> bool {
-        self.bytes() < self.queue_bytes.clamp(*BYTES_IN_FLIGHT.start(), *BYTES_IN_FLIGHT.end())
+        self.bytes() < self.most_bytes()
+    }
+
+    fn most_bytes(&self) -> u64 {
+        self.queue_bytes.clamp(*BYTES_IN_FLIGHT.start(), *BYTES_IN_FLIGHT.end())
+    }
+
+    fn note_commit(&mut self, bytes_in_flight: u64, took: Duration) {
+        // By Little's law.
+        let rate = bytes_in_flight as f64 / took.as_secs_f64();
+        self.queue_bytes = (rate * LONGEST_QUEUE.as_secs_f64()) as u64;
     }
 
     pub fn new_rows(&self) -> usize {
@@ -96,9 +106,7 @@ impl InFlight {
         let own = self.entries.pop_front_if(|own| own.position == position)?;
         let took = turn.now - own.proposed.at;
         self.window.committed(turn.now, own.share, took);
-        // By Little's law.
-        let rate = (self.bytes() + own.bytes) as f64 / took.as_secs_f64();
-        self.queue_bytes = (rate * LONGEST_QUEUE.as_secs_f64()) as u64;
+        self.note_commit(self.bytes() + own.bytes, took);
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge {
@@ -111,5 +119,22 @@ impl InFlight {
         self.window = Window::default();
         let slots = self.entries.drain(..).flat_map(|own| own.slots);
         turn.out.refuse(slots, Refusal::FateUnknown);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue, so it is expected to fail.
+    #[test]
+    #[should_panic(expected = "MB/s at most")]
+    fn a_commit_that_always_takes_200_ms_does_not_cap_a_shard() {
+        let (mut in_flight, took) = (InFlight::default(), Duration::from_millis(200));
+        for _ in 0..100 {
+            in_flight.note_commit(in_flight.most_bytes(), took);
+        }
+        let mb_per_s = in_flight.most_bytes() as f64 / took.as_secs_f64() / 1e6;
+        assert!(mb_per_s >= 35.0, "{mb_per_s} MB/s at most");
     }
 }

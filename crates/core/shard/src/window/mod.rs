@@ -272,6 +272,14 @@ mod tests {
         }
     }
 
+    /// A known issue, so it is expected to fail. The nearer follower has died, and the other is 40 ms away.
+    #[test]
+    #[should_panic(expected = "it has fallen behind")]
+    fn a_shard_keeps_its_rate_when_its_commits_come_to_take_longer() {
+        let seconds_behind = after_a_hiccup(40_000, 40, 2000, 25_000) / 40_000_000;
+        assert_eq!(seconds_behind, 0, "it has fallen behind");
+    }
+
     /// A load of 100 MB/s comes in a `burst` at a time, and its link slows to `slow` bytes a second. Returns the longest
     /// wait at the link in each of the next 20 seconds.
     fn waits_at_a_slowed_link(burst: usize, slow: f64) -> [Duration; 20] {

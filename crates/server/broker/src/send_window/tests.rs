@@ -25,6 +25,8 @@ struct Sender {
     has_stopped: bool,
     /// Of its own path, in bytes a second.
     own_rate: u64,
+    /// What busy machines add to its shortest round trip, and to the probes of every peer.
+    noise: Duration,
 }
 
 const REPLAY: Sender = Sender {
@@ -32,6 +34,7 @@ const REPLAY: Sender = Sender {
     round_trip: Some(Duration::ZERO),
     has_stopped: false,
     own_rate: u64::MAX,
+    noise: Duration::ZERO,
 };
 
 /// Of the second half of a run.
@@ -59,7 +62,7 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
     for tick in 0..SECONDS * 1000 {
         let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
         if tick % 100 == 0 {
-            flights.link_delay = empty_at.duration_since(now);
+            flights.link_delay = empty_at.duration_since(now) + senders[0].1.noise;
         }
         for (place, &(kind, sender)) in senders.iter().enumerate() {
             while let Some((_, bytes)) = on_the_way[place].pop_front_if(|(at, _)| *at <= now) {
@@ -83,7 +86,8 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
                 sockets[place].resent += u64::from(queued > buffer as f64);
                 let Some(round_trip) = sender.round_trip else { continue };
                 let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
-                let arrives = (empty_at + round_trip).max(before + takes(sender.own_rate));
+                let arrives =
+                    (empty_at + round_trip + sender.noise).max(before + takes(sender.own_rate));
                 on_the_way[place].push_back((arrives, packet));
                 sockets[place].smoothed_round_trip = arrives - now;
             }
@@ -102,6 +106,14 @@ fn replays_fill_a_link_of_any_speed_and_keep_its_queue_short() {
         assert!(seen.longest_queue < 20 * MILLISECOND, "{mb_per_s}: {:?}", seen.longest_queue);
         assert!(seen.mb_per_s[0] > 0.95 * mb_per_s as f64, "{mb_per_s}: {:?}", seen.mb_per_s);
     }
+}
+
+/// A known issue, so it is expected to fail.
+#[test]
+#[should_panic(expected = "most of the link is unused")]
+fn replays_fill_a_link_whose_round_trips_are_longer_for_another_reason() {
+    let seen = run(250 * MB, u64::MAX, &[(200, Sender { noise: 15 * MILLISECOND, ..REPLAY })]);
+    assert!(seen.mb_per_s[0] > 125.0, "most of the link is unused: {:?}", seen.mb_per_s);
 }
 
 #[test]
