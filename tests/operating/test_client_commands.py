@@ -17,6 +17,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 import raw_kafka as kafka
 from cluster import ROOT, SMALL_LOG, WEIR, wait_until, weir
 from kits import any_request as wire
+from kits.restores import lose_every_disk_and_restore
 
 
 class Commands:
@@ -456,20 +457,27 @@ def test_a_copy_of_a_record_is_compressed_if_only_that_makes_it_fit(start_cluste
     assert "max.message.bytes" in weir("produce", "scans", "--from-json", at, input=noise, succeeds=False)
 
 
-def test_consume_prints_the_keys_of_a_table_that_were_updated_and_compacted_while_it_ran(start_cluster):
+@pytest.mark.parametrize("before_a_hole", [False, True])
+def test_consume_prints_the_keys_of_a_table_that_were_updated_and_compacted_while_it_ran(start_cluster, before_a_hole):
     quick = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "500ms"}
-    at, keys = f"--dir={start_cluster(brokers=1, settings=quick).dir}", 4000
+    cluster = start_cluster(brokers=1, shards=1, settings=quick)
+    at, keys = f"--dir={cluster.dir}", 4000
     weir("topic", "create", "parcels", "--partitions=1", "--set=cleanup.policy=compact", "--set=max.compaction.lag.ms=1000", at)
     produce, consume = ([verb, "parcels", "--key-separator=:", at] for verb in ["produce", "consume"])
-    weir(*produce, input="".join(f"{key}:{'a' * 1000}\n" for key in range(keys)))
+    weir(*produce, input="".join(f"{key}:{'a' * 1000}\n" for key in range(keys - 1)))
+    if before_a_hole:
+        wait_until(lambda: cluster.verify()["records"] == keys - 1, "a seal")
+        lose_every_disk_and_restore(cluster)
+        weir("resume", at)
+    weir(*produce, input=f"{keys - 1}:last")
     with subprocess.Popen([WEIR, *consume], stdout=subprocess.PIPE, text=True) as dump:
         # The full pipe holds it back, as a slow copy would.
         first = dump.stdout.readline()
-        weir(*produce, input="".join(f"{key}:{'b' * 1000}\n" for key in range(keys // 2, keys)))
+        weir(*produce, input="".join(f"{key}:{'b' * 1000}\n" for key in range(keys // 2, keys - 1)))
         wait_until(lambda: len(weir(*consume).splitlines()) == keys, "a round of compaction", every=1)
         assert len({line.partition(":")[0] for line in [first, *dump.stdout]}) == keys
     assert dump.returncode == 0
-    cut_off = subprocess.run([WEIR, *consume, f"--until={keys}"], capture_output=True, text=True, check=True)
+    cut_off = subprocess.run([WEIR, *consume, f"--until={keys - 1}"], capture_output=True, text=True, check=True)
     assert len(cut_off.stdout.splitlines()) == keys // 2 and "some keys may have only later records" in cut_off.stderr
 
 

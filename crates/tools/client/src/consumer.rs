@@ -21,8 +21,6 @@ use crate::{Client, Offsets, Partition, Position, Record, Topic};
 
 const BYTES_OF_A_PARTITION: i32 = 1 << 20;
 const BYTES_OF_A_BROKER: i32 = 8 << 20;
-/// No hole that a disaster leaves is narrower, and no batch reaches so far.
-const HOLE: i64 = 1 << 32;
 const WAIT_MS: i32 = 250;
 const FETCH_BY_TOPIC_ID: i16 = 13;
 
@@ -222,11 +220,12 @@ impl<'a> Consumer<'a> {
     }
 }
 
-/// Whether the batches, which were fetched from the start of `offsets`, may leave out any of those. A hole does not count.
+/// Whether the batches, which were fetched from the start of `offsets`, may leave out any of those.
+/// A disaster's hole counts too, since nothing shows whether compaction has widened it.
 fn has_gap(batches: &[Batch], mut offsets: Range<i64>) -> bool {
     batches.iter().any(|batch| {
         let from = std::mem::replace(&mut offsets.start, batch.end);
         let width = batch.end - from.min(batch.base);
-        from < offsets.end && (batch.count + 1..HOLE).contains(&width)
+        from < offsets.end && batch.count < width
     })
 }
