@@ -10,6 +10,9 @@ The command also reported success whenever it found the group where it should be
 **Fix.** A commit that lowers a group gets REQUEST_TIMED_OUT unless it is sealed. Every replica notes such commits as it applies them, so each leader knows of those since the last seal, and no format changes.
 The command confirms a rewind that it finds in force by committing the same offsets, which waits like any repeat.
 
-**Cost.** During an outage a rewind is in force, but its command fails. So does an outsider's commit in that group that raises no offset. One that goes further succeeds, or a consumer that uses `assign` could not run.
+**Cost.** During an outage a rewind is in force, but its command fails. So does every outsider's commit in that group, such as those of a consumer that uses `assign`, though they are in force too.
+
+**What the independent tester of this fix found.** At first a higher commit was confirmed in an outage, to spare such consumers. But a tool's second try for an age names a later offset, so a restore could still undo a confirmed reset. That exemption is gone.
+And the command's repeat failed for good if it named an age, or if some partition had been left alone. It now confirms the present offsets there too.
 
 **Tests.** `test_no_rewind_succeeds_while_the_bucket_is_down_however_often_it_is_repeated` and `test_a_restore_keeps_a_rewind_that_has_just_been_answered`.

@@ -422,17 +422,19 @@ def test_no_rewind_succeeds_while_the_bucket_is_down_however_often_it_is_repeate
         return weir(*line.split(), f"--dir={cluster.dir}", **options)
 
     cluster = start_cluster(brokers=1, shards=1, settings=restores.QUICK)
-    run("topic create scans --partitions 1")
-    run("produce scans", input="scan\n" * 10)
-    run("group advance billing --topic scans --to 8")
+    run("topic create scans --partitions 2")
+    for partition, offset in (0, 8), (1, 1):
+        run(f"produce scans --partition {partition}", input="scan\n" * 10)
+        run(f"group advance billing --topic scans --partition {partition} --to {offset}")
     cluster.bucket.set_faults(down=True)
     wait_until(lambda: not cluster.status()["brokers"][0]["reaches_bucket"], "the outage to be known")
     for _ in range(2):
         assert "a restore may still undo it" in run("group rewind billing --to 3", succeeds=False)
-    assert wire.commit(cluster.bootstrap, "billing", "scans", 0, 4) == 0, "a consumer cannot go on from there"
+    assert wire.commit(cluster.bootstrap, "billing", "scans", 0, 4) == 7, "a second try for a later offset was confirmed"
     cluster.bucket.set_faults()
     wait_until(lambda: cluster.status()["brokers"][0]["reaches_bucket"], "the bucket")
     run("group rewind billing --to 4")
+    run("group rewind billing --to 0s")
 
 
 @pytest.mark.parametrize("line", ["group rewind billing --topic scans --to 3", "group delete billing", "group delete billing --topic scans"])

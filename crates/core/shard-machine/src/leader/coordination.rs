@@ -120,7 +120,7 @@ impl Coordination {
         {
             self.deletions.insert(ticket, group.clone());
         }
-        self.lowerings.asked(turn, shard, ticket, &call.request);
+        self.lowerings.asked(ticket, &call.request);
         self.coordinator.set_version(turn.out.version);
         self.coordinator.request(
             turn.now,

@@ -1,13 +1,13 @@
 //! Has an outsider's commit wait for the bucket while an earlier one that took its group back is not there yet.
 //!
 //! Such a commit is confirmed only once it is sealed. Its repeat lowers nothing, so it would be confirmed at once.
-//! A later commit waits too, but not through an outage, which would stop a consumer that has only gone on reading.
+//! A higher commit waits too, since a tool's second try may work out a later position.
 //!
-//! Invariant: until that seal, every leader answers a repeat as a commit that lowers the group.
+//! Invariant: until that seal, every leader answers each outsider's commit in the group as one that lowers it.
 
 use std::collections::BTreeMap;
 
-use weir_group::{GroupReply, GroupRequest, KnownTopics};
+use weir_group::{GroupReply, GroupRequest};
 use weir_shard::Shard;
 use weir_types::{Incarnation, ShardId, Ticket};
 
@@ -16,7 +16,7 @@ use crate::turn::Turn;
 pub(super) struct Lowerings {
     shard: ShardId,
     incarnation: Incarnation,
-    /// The group of each outsider's commit that is unanswered, and may have to wait.
+    /// The group of each outsider's commit that is unanswered.
     asked: BTreeMap<Ticket, String>,
 }
 
@@ -25,17 +25,10 @@ impl Lowerings {
         Self { shard, incarnation, asked: BTreeMap::new() }
     }
 
-    pub fn asked(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, request: &GroupRequest) {
-        let GroupRequest::Commit(commit) = request else { return };
-        let goes_on = || {
-            commit.offsets.iter().any(|(id, new)| {
-                let old = shard.groups().committed(&commit.group, *id).cloned();
-                old.is_none_or(|it| it.as_read(turn.catalog.log_start(*id)).offset < new.offset)
-            })
-        };
-        if commit.caller.is_none()
+    pub fn asked(&mut self, ticket: Ticket, request: &GroupRequest) {
+        if let GroupRequest::Commit(commit) = request
+            && commit.caller.is_none()
             && commit.transactor.is_none()
-            && (turn.view.is_archiving() || !goes_on())
         {
             self.asked.insert(ticket, commit.group.clone());
         }

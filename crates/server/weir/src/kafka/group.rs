@@ -345,6 +345,10 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
             Direction::Forward => {
                 bail!("{name} is past that, and this never goes back; use `weir group rewind`")
             }
+            // It may be a repeat. An age names a later offset each time.
+            Direction::Back
+                if matches!(to, Position::Time(_))
+                    || wanted.iter().any(|(it, to)| before.get(it) == Some(to)) => {}
             Direction::Back => bail!("{name} has not come that far; use `weir group advance`"),
         }
     }
@@ -371,7 +375,9 @@ async fn seek(client: &Client, args: Seek, direction: Direction, json: bool) -> 
         }
     } else if !dry_run && direction == Direction::Back {
         // It may be run again because the bucket lacked it.
-        client.rewind(name, &topics, &before, &wanted).await?;
+        let mut present = before.clone();
+        present.retain(|it, _| wanted.contains_key(it));
+        client.rewind(name, &topics, &before, &present).await?;
     }
     if json {
         let entry = |(it, to): (&Partition, _)| json!({"topic": it.topic, "partition": it.index, "from": before.get(it), "to": to});
