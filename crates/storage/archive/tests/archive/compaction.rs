@@ -315,7 +315,6 @@ async fn a_compaction_is_refused_once_its_topic_keeps_everything_and_its_objects
     let compactor = paused.compactor();
     sleep(Duration::from_secs(5)).await;
     drop(compactor);
-    settle().await;
     assert_eq!(table.cluster.keys(PREFIXES).len(), 1);
     sleep(DAY).await;
     assert_eq!(table.cluster.keys(PREFIXES), [""; 0]);
