@@ -4,13 +4,14 @@
 //! - It goes by one *archived* catalog, so no revival or restore can take back what it has read.
 //! - A prefix is proposed only after it has been read back through its own index, and found to cover its input.
 //!   Its objects must also have been found beside the archive, since the originals are deleted for them.
+//! - A partition that fails holds up no other, and leaves no uploads. Its own erasure goes on if its old prefix allows.
 //! - Tombstones begin to age only after their prefix is recorded. So no pause shortens `delete.retention.ms`.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tokio::time::Instant;
 use weir_catalog::Catalog;
 use weir_cleaner::{Check, Filter, Outcome, Round, Survey};
@@ -41,23 +42,51 @@ pub(super) struct Ending {
     pub trouble: Option<String>,
 }
 
+/// The partitions that a job could not compact.
+#[derive(Default)]
+struct SetAside {
+    /// How often each has failed. After once, only its old prefix is rewritten, and after twice it is left alone.
+    failures: BTreeMap<PartitionId, u8>,
+    /// The partitions, failed or not, that may have given their name to an upload.
+    written: BTreeSet<PartitionId>,
+}
+
+impl SetAside {
+    fn failures(&self, partition: PartitionId) -> u8 {
+        self.failures.get(&partition).copied().unwrap_or(0)
+    }
+}
+
 pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) -> Ending {
     store_ages(context, job).await;
-    let mut ending = Ending::default();
+    let (mut ending, mut aside) = (Ending::default(), SetAside::default());
     let catalog = context.broker.archived_catalog().await;
-    let Some(now) = context.broker.wall() else { return ending };
-    let run = Run {
-        context,
-        catalog: &catalog,
-        now,
-        memory_bytes,
-        cleaned: Vec::new(),
-        uploaded: Vec::new(),
-        expired_below: BTreeMap::new(),
-    };
-    if let Err((partition, trouble)) = run.compact(job, &mut ending).await {
-        ending.trouble = context.explain(&catalog, partition, trouble).await.or(ending.trouble);
+    while let Some(now) = context.broker.wall() {
+        let run = Run {
+            context,
+            catalog: &catalog,
+            now,
+            memory_bytes,
+            cleaned: Vec::new(),
+            uploaded: Vec::new(),
+            expired_below: BTreeMap::new(),
+            aside: &mut aside,
+        };
+        match run.compact(job, &mut ending).await {
+            Ok(ControlFlow::Continue(())) => continue,
+            Ok(ControlFlow::Break(())) => {}
+            Err((partition, trouble)) => {
+                ending.trouble =
+                    context.explain(&catalog, partition, trouble).await.or(ending.trouble);
+            }
+        }
+        break;
     }
+    // A revision that changes nothing lets their uploads be deleted, which each try would otherwise add to.
+    let is_stranded =
+        |it: &PartitionId| aside.written.contains(it) && !context.is_outdated(&catalog, *it);
+    let stranded = aside.failures.keys().copied().filter(is_stranded);
+    record(context, &catalog, stranded.map(|it| aged(context, &catalog, it)).collect()).await;
     ending
 }
 
@@ -66,12 +95,15 @@ async fn store_ages(context: &Context<'_>, job: Job) {
     let catalog = context.broker.catalog();
     let partitions = job.partitions(&catalog);
     if partitions.iter().any(|&it| context.stopwatches().should_store(&catalog, it)) {
-        let aged = partitions.into_iter().map(|partition| Prefix {
-            tombstones: context.stopwatches().tombstones(&catalog, partition).0,
-            ..catalog.history().next_prefix(partition)
-        });
+        let aged = partitions.into_iter().map(|partition| aged(context, &catalog, partition));
         record(context, &catalog, aged.filter(|it| !it.tombstones.is_empty()).collect()).await;
     }
+}
+
+/// The partition's next revision, in which only its tombstones' ages have changed.
+fn aged(context: &Context<'_>, catalog: &Catalog, partition: PartitionId) -> Prefix {
+    let tombstones = context.stopwatches().tombstones(catalog, partition).0;
+    Prefix { tombstones, ..catalog.history().next_prefix(partition) }
 }
 
 async fn record(context: &Context<'_>, catalog: &Catalog, prefixes: Vec<Prefix>) -> bool {
@@ -97,14 +129,15 @@ struct Run<'a> {
     uploaded: Vec<ObjectKey>,
     /// Each of those has lost its tombstones below this.
     expired_below: BTreeMap<PartitionId, Offset>,
+    aside: &'a mut SetAside,
 }
 
+/// It ends the job.
+type Failure = (PartitionId, Trouble);
+
 impl<'a> Run<'a> {
-    async fn compact(
-        mut self,
-        job: Job,
-        ending: &mut Ending,
-    ) -> Result<(), (PartitionId, Trouble)> {
+    /// Says whether to begin again, because a partition has failed after it was written beside the others.
+    async fn compact(mut self, job: Job, ending: &mut Ending) -> Result<ControlFlow<()>, Failure> {
         let Self { context, catalog, now, .. } = self;
         // The one object of the small prefixes.
         let mut shared = None;
@@ -117,14 +150,16 @@ impl<'a> Run<'a> {
             if has_done_enough(&self) {
                 break;
             }
-            let result = match standing {
-                Ok(standing) if standing.is_due => self.clean(partition, false, &mut shared).await,
-                standing => standing.map(drop).map_err(Trouble::from),
+            let is_due = match standing {
+                Ok(standing) => standing.is_due,
+                Err(why) => self.set_aside(partition, why.into(), ending).await.map(|()| true)?,
             };
-            self.note(partition, result, ending).await?;
+            if is_due {
+                self.clean_what_it_can(partition, false, &mut shared, ending).await?;
+            }
         }
         let cleaned = Vec::from_iter(self.cleaned.iter().map(|(it, _)| it.partition));
-        let Some(&first) = cleaned.first() else { return Ok(()) };
+        let Some(&first) = cleaned.first() else { return Ok(ControlFlow::Break(())) };
         let object_of = |it: &PartitionId| catalog.history().prefix(*it).and_then(Prefix::name);
         let replaced = Vec::from_iter(cleaned.iter().filter_map(object_of));
         partitions.retain(|it| {
@@ -135,14 +170,25 @@ impl<'a> Run<'a> {
             if has_done_enough(&self) {
                 break;
             }
-            let result = self.clean(neighbour, true, &mut shared).await;
-            self.note(neighbour, result, ending).await?;
+            self.clean_what_it_can(neighbour, true, &mut shared, ending).await?;
         }
 
-        let checked = self.check(shared).await.map_err(|trouble| (first, trouble))?;
+        let (mut checked, wanted) = (Vec::new(), self.cleaned.len());
+        for (prefix, outcome) in self.check(shared).await.map_err(|trouble| (first, trouble))? {
+            match outcome {
+                Ok(outcome) => checked.push((prefix, outcome)),
+                Err(why) if context.is_outdated(catalog, prefix.partition) => {
+                    return Err((prefix.partition, why));
+                }
+                Err(why) => self.set_aside(prefix.partition, why, ending).await?,
+            }
+        }
+        if checked.len() < wanted {
+            return Ok(ControlFlow::Continue(()));
+        }
         let found = find(context.bucket, context.broker, std::mem::take(&mut self.uploaded));
         if !found.await.map_err(|trouble| (first, trouble))? {
-            return Ok(());
+            return Ok(ControlFlow::Break(()));
         }
         let (mut prefixes, outcomes): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
         for (prefix, outcome) in prefixes.iter_mut().zip(&outcomes) {
@@ -163,24 +209,40 @@ impl<'a> Run<'a> {
             stats.removed_records +=
                 outcomes.iter().map(|it| it.records_read - it.records_kept).sum::<u64>();
         }
-        Ok(())
+        Ok(ControlFlow::Break(()))
     }
 
-    /// A damaged partition holds up no other. But a bucket that fails would fail them all, and so ends the job.
-    async fn note(
-        &self,
+    /// A bucket that fails would fail every partition, and so ends the job instead.
+    async fn set_aside(
+        &mut self,
         partition: PartitionId,
-        result: Result<(), Trouble>,
+        trouble: Trouble,
         ending: &mut Ending,
-    ) -> Result<(), (PartitionId, Trouble)> {
-        let Err(trouble) = result else { return Ok(()) };
+    ) -> Result<(), Failure> {
         if trouble.is::<BucketError>()
             || matches!(trouble.downcast_ref(), Some(ReadFailure::Bucket(..)))
         {
             return Err((partition, trouble));
         }
+        let failures = self.aside.failures(partition).saturating_add(1);
+        self.aside.failures.insert(partition, failures);
         ending.trouble =
             self.context.explain(self.catalog, partition, trouble).await.or(ending.trouble.take());
+        Ok(())
+    }
+
+    async fn clean_what_it_can(
+        &mut self,
+        partition: PartitionId,
+        must_move: bool,
+        shared: &mut Option<Writer<'a>>,
+        ending: &mut Ending,
+    ) -> Result<(), Failure> {
+        while self.aside.failures(partition) < 2
+            && let Err(trouble) = self.clean(partition, must_move, shared).await
+        {
+            self.set_aside(partition, trouble, ending).await?;
+        }
         Ok(())
     }
 
@@ -218,10 +280,11 @@ impl<'a> Run<'a> {
         let sealed_end = catalog.history().sealed_end(old.partition);
         let tombstones = self.context.stopwatches().tombstones(catalog, old.partition);
         let expired = policy.map(|it| tombstones.expired_below(&it));
+        let grows = policy.is_some() && self.aside.failures(old.partition) == 0;
         Round {
             start: catalog.start(old.partition).unwrap_or_default().min(sealed_end),
             dirty_from: old.end,
-            limit: policy.map_or(old.end, |_| sealed_end),
+            limit: if grows { sealed_end } else { old.end },
             expired_below: expired.unwrap_or_default(),
             policy: policy.unwrap_or_default(),
             now,
@@ -295,11 +358,13 @@ impl<'a> Run<'a> {
                 Some(&extent),
             )?;
             for full in filter.clean(&batches, extent.arrival)? {
+                self.aside.written.insert(partition);
                 own.push(partition, full?);
                 own.put_if_full().await?;
             }
         }
         let (last, check) = filter.finish()?;
+        self.aside.written.insert(partition);
         let is_small =
             matches!(&last[..], [only] if only.batches.len() as u64 <= context.config.shared_bytes);
         let writer = match own.is_empty() && is_small {
@@ -313,7 +378,7 @@ impl<'a> Run<'a> {
     async fn check(
         &mut self,
         shared: Option<Writer<'a>>,
-    ) -> Result<Vec<(Prefix, Outcome)>, Trouble> {
+    ) -> Result<Vec<(Prefix, Result<Outcome, Trouble>)>, Trouble> {
         if let Some(shared) = shared {
             let shared = shared.finish(&mut self.uploaded).await?;
             for (prefix, _) in self.cleaned.iter_mut().filter(|(it, _)| it.name().is_none()) {
@@ -326,29 +391,31 @@ impl<'a> Run<'a> {
             }
         }
         let mut history = History::clone(self.catalog.history());
-        for (prefix, _) in &self.cleaned {
-            history.compact(vec![prefix.clone()])?;
-        }
-        let mut checks = Vec::new();
+        let mut entered = Vec::new();
         for (prefix, check) in std::mem::take(&mut self.cleaned) {
-            checks.push(self.read_back(&history, prefix, check));
+            entered.push((history.compact(vec![prefix.clone()]).map(|()| check), prefix));
         }
-        try_join_all(checks).await
+        let (run, history) = (&*self, &history);
+        let checks = entered.into_iter().map(|(check, prefix)| async move {
+            let outcome = async { run.read_back(history, &prefix, check?).await }.await;
+            (prefix, outcome)
+        });
+        Ok(join_all(Vec::from_iter(checks)).await)
     }
 
     async fn read_back(
         &self,
         history: &History,
-        prefix: Prefix,
+        prefix: &Prefix,
         mut check: Check,
-    ) -> Result<(Prefix, Outcome), Trouble> {
+    ) -> Result<Outcome, Trouble> {
         let offsets = self.catalog.start(prefix.partition).unwrap_or_default()..prefix.end;
         let mut reader =
             Reader::new(self.context, (self.catalog, history), prefix.partition, offsets);
         while let Some(Read { batches, .. }) = reader.next().await? {
             check.read(&batches)?;
         }
-        Ok((prefix, check.finish()?))
+        Ok(check.finish()?)
     }
 
     fn reader(&self, partition: PartitionId, offsets: Range<Offset>) -> Reader<'a> {

@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_bucket::{LISTING_PAGE, retry};
+use weir_catalog::Catalog;
 use weir_index::{ObjectKey, PREFIXES, PrefixName, SPREAD};
+use weir_types::PartitionId;
 
 use super::deletion::Pace;
 use super::{Maintenance, Trouble};
 
 /// An interrupted compaction's objects go once its partition has another revision. That is soon, unless
-/// nothing is left to compact. So after this long it gets one that changes nothing.
+/// no round is due. So it gets one that changes nothing: at once if no round could write anything, or after this long.
 const LONGEST_COMPACTION: Duration = Duration::from_secs(24 * 3600);
 
 /// The names that may yet be recorded, and when each was first listed.
@@ -26,13 +28,29 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
     let (mut pending, mut first) = (Pending::new(), somewhere(maintenance));
     loop {
         let result = search(maintenance, &pending, first.take()).await.map(|found| pending = found);
-        for (&name, _) in pending.iter().filter(|(_, at)| at.elapsed() > LONGEST_COMPACTION) {
-            if let Some(command) = maintenance.broker.catalog().void_compaction(name) {
+        for (&name, listed_at) in &pending {
+            let catalog = maintenance.broker.catalog();
+            let is_over = listed_at.elapsed() > LONGEST_COMPACTION
+                || !may_get_a_round(&catalog, name.partition);
+            if is_over && let Some(command) = catalog.void_compaction(name) {
                 maintenance.broker.propose(command).await;
             }
         }
         maintenance.rest("old prefixes", result, maintenance.config.orphan_interval).await;
     }
+}
+
+/// Whether the partition has records that a round could write.
+fn may_get_a_round(catalog: &Catalog, partition: PartitionId) -> bool {
+    let history = catalog.history();
+    let end = match catalog
+        .stored_topic(partition.topic)
+        .is_some_and(|it| it.settings.cleaning().is_some())
+    {
+        true => history.sealed_end(partition),
+        false => history.compacted_end(partition),
+    };
+    catalog.start(partition).is_some_and(|start| start < end)
 }
 
 /// A long listing may outlast its leader. So each begins somewhere else, or the last keys might never have their turn.

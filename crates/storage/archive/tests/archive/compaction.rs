@@ -437,6 +437,57 @@ async fn a_damaged_extent_stops_only_its_own_partitions_compaction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_partition_that_cannot_be_compacted_holds_up_no_erasure_and_leaves_no_garbage() {
+    let mut table = Table::new(2, 10, &[AT_ONCE]);
+    let _running = [table.cluster.maintenance(), table.cluster.compactor()];
+    table.seal(2).await;
+    settle().await;
+    let (stuck, now) = (table.first(), table.cluster.wall().unwrap());
+    let large = |key: u8| {
+        let value = weir_types::sample::noise(key.into(), 600_000);
+        BatchBuilder::default().keyed_record(now, Some(&[key]), Some(&value), &[]).build()
+    };
+    // The last batch loses a record, so it is written anew and ends too early.
+    let last = BatchBuilder::default().keyed_record(now, Some(b"last"), None, &[]);
+    let last = last.keyed_record(now, Some(b"last"), None, &[]).gap(1).build();
+    table.seal_batches(stuck, &[large(1), large(2), large(3), large(4), last]).await;
+    let healthy = *table.written.keys().last().unwrap();
+    let old_object = table.cluster.keys(PREFIXES).remove(0);
+    table.cluster.apply(Command::RaiseStart(vec![(healthy, Offset(10))])).unwrap();
+    sleep(Duration::from_secs(1000)).await;
+
+    assert!(table.cluster.trouble("compaction").contains("partition 0 of parcels stays as it is"));
+    assert_eq!(table.cluster.bucket.peek(&old_object), None);
+    // The search for those runs once a minute.
+    assert!(table.cluster.keys(PREFIXES).len() < 100, "{}", table.cluster.keys(PREFIXES).len());
+    table.read(stuck).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_upload_of_an_interrupted_round_goes_once_no_round_can_follow() {
+    for is_trimmed in [false, true] {
+        let mut table = Table::new(1, 10, &[("retention.ms", "-1")]);
+        let _maintenance = table.cluster.maintenance();
+        table.seal(6).await;
+        let mut unheard = table.cluster.clone();
+        unheard.doubt = 2.0;
+        let compactor = unheard.compactor();
+        sleep(Duration::from_secs(5)).await;
+        drop(compactor);
+        settle().await;
+        assert_eq!(table.cluster.keys(PREFIXES).len(), 1);
+        match is_trimmed {
+            true => {
+                drop(table.cluster.apply(Command::RaiseStart(vec![(table.first(), Offset(30))])))
+            }
+            false => table.set("cleanup.policy", "delete"),
+        }
+        settle().await;
+        assert_eq!(table.cluster.keys(PREFIXES), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prefix_that_could_not_be_read_when_its_neighbours_moved_follows_them() {
     let mut table = Table::new(3, 10, &[AT_ONCE]);
     let _running = [table.cluster.maintenance(), table.cluster.compactor()];
