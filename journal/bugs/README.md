@@ -29,6 +29,8 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A look-up reached a leader that lacked the topic](a-look-up-at-a-leader-that-lacked-the-topic.md).
 - [A low replication factor sent reads across zones](a-low-factor-crossed-zones.md).
 - [Regrouping stood still while the clocks disagreed](regrouping-without-a-time.md).
+- [One record that was dated ahead put off the deadline of erasure](a-deadline-behind-a-fast-clock.md).
+- [Tombstones aged during an outage](tombstones-that-aged-in-an-outage.md).
 - [A partition that could not be compacted held up others, and rounds left their uploads](a-partition-that-held-up-its-neighbours.md).
 - [After a restore from a copy, compaction deleted a committed record](a-later-abort-took-a-commit-back.md).
 - [Compaction made a table 13 times larger, and `retention.bytes` then deleted its keys](compaction-that-made-a-table-larger.md).

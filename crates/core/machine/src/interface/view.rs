@@ -493,6 +493,13 @@ impl View {
         self.brokers.iter().filter(move |(_, report)| is_fit(report)).map(|(&id, _)| id)
     }
 
+    /// Whether the partition has a leader that reaches the bucket, and knows of its newest prefix.
+    pub fn serves_history_of(&self, partition: PartitionId) -> bool {
+        let leader = self.catalog.shard_of(partition).and_then(|shard| self.leader(shard));
+        let report = leader.and_then(|it| self.brokers.get(&it.broker));
+        report.is_some_and(|it| it.reaches_catalog && it.bucket.is_in_reach)
+    }
+
     /// Whether this broker may write to its bucket at all (I13).
     pub fn may_compact(&self) -> bool {
         self.own.fitness.may(Duty::Seal).is_ok()

@@ -2,7 +2,7 @@
 
 use weir_archive::CompactingBroker;
 use weir_node::LogReport;
-use weir_types::BrokerId;
+use weir_types::{BrokerId, PartitionId};
 
 use crate::maintenance::ThisBroker;
 
@@ -20,6 +20,10 @@ impl CompactingBroker for ThisBroker {
 
     fn has_the_bucket(&self) -> bool {
         self.node.view().may_compact()
+    }
+
+    fn is_served(&self, partition: PartitionId) -> bool {
+        self.node.view().serves_history_of(partition)
     }
 
     fn is_sealing_behind(&self) -> bool {

@@ -85,9 +85,9 @@ impl Backlogs {
             let from = catalog.uncompacted_start(partition).unwrap_or_default();
             let tops = top_extents(catalog.history(), partition).collect();
             let dirt = self.sum_up(pages, tops, from, policy, now).await?;
-            // A record from the future must not put off the erasure of what it supersedes.
-            backlog.oldest_cleanable =
-                dirt.oldest.map(|it| if it > now + policy.max_lag { since } else { it });
+            // The index dates many records by one, which may be from the future. But each may have come just
+            // after the last round, so no producer's clock can put off the erasure of what they supersede.
+            backlog.oldest_cleanable = dirt.oldest.map(|it| it.min(since));
             backlog.cleanable_bytes = dirt.bytes;
             let tombstones = context.stopwatches().tombstones(catalog, partition);
             let is_a_trickle = dirt.bytes < TRICKLE_BYTES && now < since + trickle_rest;

@@ -26,6 +26,11 @@ pub trait CompactingBroker: LocalBroker {
     /// Whether its bucket is known to be the cluster's (I13).
     fn has_the_bucket(&self) -> bool;
 
+    /// Whether a consumer can now read the partition's history, as far as this broker knows.
+    fn is_served(&self, _: PartitionId) -> bool {
+        true
+    }
+
     /// While this holds, compaction leaves the bucket to the uploads that producers depend on.
     fn is_sealing_behind(&self) -> bool {
         false
@@ -99,7 +104,8 @@ impl<'a> Context<'a> {
     ) -> Self {
         let random = StdRng::from_seed(config.seed).into();
         let pages = Pages::new(bucket);
-        Self { bucket, broker, pages, stats, random, config, stopwatches: Mutex::default() }
+        let stopwatches = Stopwatches::new(config.interval).into();
+        Self { bucket, broker, pages, stats, random, config, stopwatches }
     }
 
     pub fn stats(&self) -> MutexGuard<'_, CompactionStats> {

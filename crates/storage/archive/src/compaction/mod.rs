@@ -63,7 +63,7 @@ pub async fn compact(
     let compactor = Compactor { context, queue: Mutex::default(), news: Notify::new() };
     let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
     let workers = join_all(Vec::from_iter(lanes.map(|lane| compactor.work(lane))));
-    futures::join!(compactor.look_for_work(), workers);
+    futures::join!(compactor.look_for_work(), compactor.age_tombstones(), workers);
 }
 
 struct Compactor<'a> {
@@ -101,12 +101,20 @@ impl Compactor<'_> {
             sleep(self.context.config.interval).await;
             let (due, unread) = self.find_due(&backlogs).await;
             backlogs.forget_unused();
-            self.context.stopwatches().forget_gone(&self.context.broker.catalog());
             let trouble = self.enqueue(due).or(unread);
             if trouble != raised {
                 self.context.broker.alarm(TASK, trouble.clone());
                 raised = trouble;
             }
+        }
+    }
+
+    /// By itself, since a look for work may wait for the bucket.
+    async fn age_tombstones(&self) {
+        let Context { broker, config, .. } = &self.context;
+        loop {
+            sleep(config.interval).await;
+            self.context.stopwatches().look(&broker.catalog(), |it| broker.is_served(it));
         }
     }
 

@@ -53,6 +53,8 @@ pub struct Cluster {
     pub records_are_late_by: Duration,
     pub clock_is_off_by_ms: i64,
     pub knows_the_time: bool,
+    /// No consumer can read anything.
+    pub is_down: Arc<std::sync::atomic::AtomicBool>,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -139,6 +141,7 @@ impl Cluster {
             records_are_late_by: Duration::ZERO,
             clock_is_off_by_ms: 0,
             knows_the_time: true,
+            is_down: Arc::default(),
             doubt: 0.0,
             stale_view: None,
         };
@@ -373,5 +376,9 @@ impl CompactingBroker for Cluster {
 
     fn has_the_bucket(&self) -> bool {
         true
+    }
+
+    fn is_served(&self, _: PartitionId) -> bool {
+        !self.is_down.load(std::sync::atomic::Ordering::Relaxed)
     }
 }

@@ -1,6 +1,7 @@
 //! Compaction keeps each key's latest value, and erases the others, whatever happens meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -249,6 +250,60 @@ async fn an_idle_partitions_tombstones_go_a_retention_after_their_first_compacti
             table.read(table.first()).await.values().any(|it| it.value.is_none()),
             has_tombstones
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tombstones_do_not_age_while_nobody_can_read_them() {
+    let long = Duration::from_secs(1000);
+    for outage in ["of the shard", "of this broker", "of the topic"] {
+        let mut table = Table::new(1, 100, &[AT_ONCE, ("delete.retention.ms", "600000")]);
+        let (cluster, _running) =
+            (table.cluster.clone(), [table.cluster.maintenance(), table.cluster.compactor()]);
+        table.seal(5).await;
+        settle().await;
+        if outage == "of the shard" {
+            cluster.is_down.store(true, Ordering::Relaxed);
+            sleep(long).await;
+            cluster.is_down.store(false, Ordering::Relaxed);
+        } else if outage == "of this broker" {
+            tokio::time::advance(long).await;
+        } else {
+            cluster.apply_only(Command::DeleteTopic { name: "parcels".into() }).unwrap();
+            sleep(long).await;
+            let (deletion, _) = cluster.now().deleted_topics().next().unwrap();
+            cluster.apply(Command::FreeNames { through: deletion.version }).unwrap();
+            cluster.apply(Command::UndeleteTopic { deletion, name: "found".into() }).unwrap();
+        }
+        for has_tombstones in [true, false] {
+            sleep(Duration::from_secs(250)).await;
+            let rows = table.read(table.first()).await;
+            let is_any = rows.values().rev().skip(1).any(|it| it.value.is_none());
+            assert_eq!(is_any, has_tombstones, "after an outage {outage}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_records_date_puts_off_the_deadline_of_a_tombstone_behind_it() {
+    for ahead in [0, 90, 190, 3000] {
+        let mut table = Table::new(1, 1000, &[("max.compaction.lag.ms", "100000")]);
+        let _running = [table.cluster.maintenance(), table.cluster.compactor()];
+        table.seal(1).await;
+        settle().await;
+        let (partition, now) = (table.first(), table.cluster.wall().unwrap());
+        let rows = table.read(partition).await;
+        let (offset, row) = rows.iter().find(|(_, it)| it.value.is_some()).unwrap();
+        let early = BatchBuilder::default().keyed_record(
+            now + Duration::from_secs(ahead),
+            Some(b"van"),
+            None,
+            &[],
+        );
+        let tombstone = BatchBuilder::default().keyed_record(now, Some(&row.key), None, &[]);
+        table.seal_batches(partition, &[early.build(), tombstone.build()]).await;
+        sleep(Duration::from_secs(110)).await;
+        assert!(!table.read(partition).await.contains_key(offset), "{ahead} s ahead");
     }
 }
 

@@ -139,4 +139,8 @@ impl CompactingBroker for ThisBroker {
     fn has_the_bucket(&self) -> bool {
         self.node_client.view().may_compact()
     }
+
+    fn is_served(&self, partition: weir_types::PartitionId) -> bool {
+        self.node_client.view().serves_history_of(partition)
+    }
 }
