@@ -157,7 +157,7 @@ In a simulated run, 116 steps were recorded while a pass of erasure stood still,
 
 - **A long pass of erasure holds its shard's regrouping up.** Regrouping gets at most every other step, and must still win the race for it. Before that rule, it won 3 of 27 steps in the worst of six trials with 60 topics.
 - **A pass that meets a backlog can take twice as long,** since each step that regrouping wins wastes one of erasure's.
-- **A restore takes the old objects or the new, and does not mix them.** If a copy lacks some of each, it gives up a missing shared object's records though some are in regrouped ones.
+- **A restore took the old objects or the new, and did not mix them.** [It now does](bugs/a-copy-with-some-of-each.md).
 - **A shard has one worker.** It copies at most 250 MB/s by default, and by arithmetic about 130 at a steady 2 s. A step of 17 GB was never run.
 - **A wide step computes for seconds,** 5.5 in the wide run on a busy machine with a debug build.
 - **One topic's many quiet partitions are not regrouped,** if the topic has objects of its own.

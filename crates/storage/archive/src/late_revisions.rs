@@ -2,7 +2,8 @@
 //!
 //! Erasure moves old records into new objects, which may reach a copy after the segment that names them.
 //! What they replace stays for a backup window, so the copy has that instead. A regrouped object has no earlier
-//! revision, but the index object above it has, and that names the shared objects.
+//! revision, but the index object above it has, and that names the shared objects. If the copy lacks some of each kind,
+//! every extent is taken from whichever it has.
 //!
 //! Invariant (P2): a revision is taken only if it has every record that is still wanted. If none has, the
 //! object's range is left unfolded, where `late_objects` finds that it is missing.
@@ -69,19 +70,22 @@ struct Search<'a> {
 /// The roots to have instead, or `None` if nothing is missing.
 type Mended = Result<Option<Vec<Root>>, ArchiveError>;
 
-/// Of the ways to the records under one index object, the first that lacks the fewest.
+/// The ways to the records under one index object, and how many offsets each lacks.
 #[derive(Default)]
-struct Best(Option<(u64, Vec<Root>)>);
+struct Ways(Vec<(u64, Vec<Root>)>);
 
-impl Best {
+impl Ways {
     fn offer(&mut self, lacking: u64, roots: Vec<Root>) {
-        if self.0.as_ref().is_none_or(|(least, _)| lacking < *least) {
-            self.0 = Some((lacking, roots));
-        }
+        self.0.push((lacking, roots));
     }
 
-    fn is_whole(&self) -> bool {
-        matches!(self.0, Some((0, _)))
+    fn has_a_whole_one(&self) -> bool {
+        self.0.iter().any(|(lacking, _)| *lacking == 0)
+    }
+
+    /// The first that lacks the fewest.
+    fn best(self) -> Option<Vec<Root>> {
+        self.0.into_iter().min_by_key(|(lacking, _)| *lacking).map(|(_, roots)| roots)
     }
 }
 
@@ -151,19 +155,29 @@ impl Search<'_> {
             return Ok(None);
         }
         let is_in_doubt = !is_original && doubt == Doubt::Under(key.revision);
-        let mut best = Best::default();
+        let mut ways = Ways::default();
         let failure = match read_index(self.bucket, index).await {
             Ok(_) if !is_recent && !is_in_doubt => return Ok(None),
             Ok(below) if below.is_regrouped() => {
                 let Some(mended) = self.mend_all(&unfold(&below), Doubt::Each).await? else {
                     return Ok(None);
                 };
-                best.offer(self.lacking(&mended).await?, mended);
+                ways.offer(self.lacking(&mended).await?, mended);
                 None
             }
             Ok(below) => {
                 let doubt = if is_in_doubt { doubt } else { Doubt::None };
-                return self.mend_all(&unfold(&below), doubt).await;
+                let (roots, is_lowest) = (unfold(&below), key.kind.level() == 1);
+                let mended = self.mend_all(&roots, doubt).await?;
+                // The copy may have the objects of a regrouping that its archive has yet to hear of.
+                let may_be_regrouped =
+                    is_lowest && self.other_revisions(key).await?.iter().any(|&it| it > key);
+                let ranges = mended.clone().unwrap_or(roots);
+                match if may_be_regrouped { self.lacking(&ranges).await? } else { 0 } {
+                    0 => return Ok(mended),
+                    lacking => ways.offer(lacking, ranges),
+                }
+                None
             }
             Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => Some(failure),
             Err(failure) => return Err(archive_error(failure)),
@@ -179,24 +193,50 @@ impl Search<'_> {
         };
         let (others, mut inputs) =
             (&mut self.other_revisions(key).await?, self.recent.inputs_of(key.into()));
-        while !best.is_whole() {
+        while !ways.has_a_whole_one() {
             let other = self.next_revision(others, &open).await?;
             let Some((roots, doubt)) = other.or_else(|| Some((inputs.take()?, Doubt::Each))) else {
                 break;
             };
             match self.mend_all(&roots, doubt).await? {
                 Some(mended) if key.kind.level() == 1 => {
-                    best.offer(self.lacking(&mended).await?, mended)
+                    ways.offer(self.lacking(&mended).await?, mended)
                 }
-                mended => best.offer(0, mended.unwrap_or(roots)),
+                mended => ways.offer(0, mended.unwrap_or(roots)),
             }
         }
-        match (best.0, failure) {
+        if !ways.has_a_whole_one()
+            && let Some(mixed) = self.mix(&ways).await?
+        {
+            ways.offer(self.lacking(&mixed).await?, mixed);
+        }
+        match (ways.best(), failure) {
             (None, Some(failure)) if !self.recent.is_older(root.name) => {
                 Err(archive_error(failure))
             }
-            (best, _) => Ok(best.map(|(_, roots)| roots)),
+            (best, _) => Ok(best),
         }
+    }
+
+    /// A regrouped way, with each extent that it lacks taken from another that has it.
+    async fn mix(&self, ways: &Ways) -> Result<Option<Vec<Root>>, ArchiveError> {
+        let all = || ways.0.iter().flat_map(|(_, roots)| roots);
+        let Some(regrouped) = all().find(|it| it.table.is_regrouped()) else { return Ok(None) };
+        let wanted = self.wanted(all().flat_map(|it| it.table.extents()));
+        let missing = missing(self.bucket, wanted.iter().map(|it| it.object).collect()).await?;
+        let present = wanted.into_iter().filter(|it| !missing.contains(&it.object));
+        let present = BTreeMap::from_iter(present.map(|it| ((it.partition, it.end), it)));
+        let extents = regrouped.table.extents().map(|own| {
+            let other =
+                present.get(&(own.partition, own.end)).filter(|it| self.begins_in_time(it, &own));
+            other.copied().filter(|_| missing.contains(&own.object)).unwrap_or(own)
+        });
+        // As regrouping leaves them: its own objects first, and then the others as they were sealed.
+        let mut objects = Vec::from_iter(all().flat_map(|it| it.table.objects()).copied());
+        objects.sort_by_key(|it| (!it.key.is_regrouped(), it.key.range.from, it.key));
+        objects.dedup();
+        let table = Table::new(objects, extents.collect());
+        Ok(table.map(|table| vec![Root { name: regrouped.name, table: Arc::new(table) }]))
     }
 
     /// How many wanted offsets of these ranges lie in objects that are missing.

@@ -17,14 +17,14 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_bucket::{Bucket, Found, Pacer, find_unit, has_landed, make_objects, retry, store};
 use weir_catalog::{Catalog, Command};
 use weir_index::{Closed, Erasure, Extent, ObjectKey, Pace, Policy, ReadFailure, TopicObject};
 use weir_types::{LogIndex, ShardId};
 
 use crate::maintenance::find;
-use crate::{Absence, CompactingBroker};
+use crate::{Absence, CompactingBroker, check_holds_archive};
 
 const TASK: &str = "regrouping";
 /// It copies as fast as would clear its backlog in so many intervals, and so takes little more of the link than it needs.
@@ -36,6 +36,8 @@ const SLICES_AT_ONCE: u64 = 6;
 const MEMORY_PER_INDEX_BYTE: u64 = 40;
 const PUTS_IN_A_SLICE: usize = 16;
 const LOOKS_AT_ONCE: usize = 64;
+/// An object counts as damaged once it has failed for this long, while no other has begun to.
+const DAMAGED_AFTER: Duration = Duration::from_secs(120);
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
@@ -115,7 +117,11 @@ pub async fn regroup(
             match worker.step(shard, memo, random.next_u64()).await {
                 Ok(is_recorded) => has_progressed |= is_recorded,
                 Err(why) => {
-                    *memo = Memo { given_up: memo.given_up, ..Memo::default() };
+                    *memo = Memo {
+                        given_up: memo.given_up,
+                        suspects: memo.suspects.take(),
+                        ..Memo::default()
+                    };
                     worker.stats().failures += 1;
                     trouble = Some(format!(
                         "the history of shard {shard} stays in shared objects for now: {why}"
@@ -149,6 +155,8 @@ struct Memo {
     found: BTreeSet<ObjectKey>,
     /// Something up to here is lost or damaged, and must not hold up all that is later.
     given_up: LogIndex,
+    /// The objects that have failed their checksums, and when the last of them first did.
+    suspects: Option<(BTreeSet<ObjectKey>, Instant)>,
     /// Where regrouping stands, and the shard's count of steps when it was first seen there.
     stands: Option<(LogIndex, u32)>,
 }
@@ -281,11 +289,22 @@ impl Worker<'_> {
                 Absence::Missing(key) => key,
                 absence @ Absence::Unexplained(_) => return Err(absence.to_string().into()),
             },
-            ReadFailure::Corrupt(key) => key,
+            ReadFailure::Corrupt(key) if self.is_damaged(key, memo).await => key,
             _ => return Err(failure.into()),
         };
         memo.given_up = unit.unwrap_or(lost.range.to);
         Err(failure.into())
+    }
+
+    /// What is given up stays shared for good, so damage on the way must not pass for damage in the bucket.
+    async fn is_damaged(&self, key: ObjectKey, memo: &mut Memo) -> bool {
+        let (keys, since) = memo.suspects.get_or_insert_with(|| (BTreeSet::new(), Instant::now()));
+        let others_are_sound =
+            check_holds_archive(self.bucket, &self.broker.catalog()).await.is_ok();
+        if keys.insert(key) || !others_are_sound {
+            *since = Instant::now();
+        }
+        since.elapsed() >= DAMAGED_AFTER
     }
 
     /// Sees to it that all the objects are in the bucket. They are made in slices, in order.

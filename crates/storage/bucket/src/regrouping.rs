@@ -125,10 +125,10 @@ impl Search<'_> {
         Ok(None)
     }
 
-    /// `None` if it is damaged, since that must not hold up all the later ones.
+    /// `None` if its bytes are as they were written and make no sense, since that must not hold up all the later ones.
     async fn read(&mut self, index: &ObjectRef) -> Result<Option<Table>, ReadFailure> {
         match read_index(self.bucket, index).await {
-            Err(why @ (ReadFailure::Corrupt(_) | ReadFailure::Unreadable(..))) => {
+            Err(why @ ReadFailure::Unreadable(..)) => {
                 self.damage = Some(why);
                 Ok(None)
             }

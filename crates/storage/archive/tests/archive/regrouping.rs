@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 use weir_archive::{Arrived, Plan, Round, Verification, restore_what_has_arrived, verify};
 use weir_bucket::{Faults, MemoryBucket, sweep};
 use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding};
+use weir_index::ObjectKey;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogIndex, Offset, PartitionId};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
@@ -376,6 +377,64 @@ async fn a_restore_loses_nothing_whichever_regrouped_objects_have_not_reached_th
             assert_tidy(&new).await;
             assert!(read(&new, &partitions).await == before);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_loses_only_the_records_that_it_has_in_neither_a_shared_nor_a_regrouped_object() {
+    for archive_lags in [false, true] {
+        let (old, partitions) = sealed(3, 3, WINDOW).await;
+        let (maintenance, regrouper) = (old.maintenance(), old.regrouper());
+        settle().await;
+        drop(regrouper);
+        old.seal(SHARD, 4).await;
+        settle().await;
+        let (archived, regrouper) = (BTreeSet::from_iter(old.keys("")), old.regrouper());
+        settle().await;
+        drop((maintenance, regrouper));
+        let mut expected = Vec::new();
+        for &partition in &partitions {
+            expected.push(old.read(partition).await);
+        }
+        expected[..2].iter_mut().for_each(|it| drop(it.remove(&Offset(4))));
+
+        // The fifth range's shared object is late, and so is the first topic's that has those records.
+        let is_late = |key: &String| match ObjectKey::parse(key) {
+            Some(it) if it.is_regrouped() => {
+                it.range.to == LogIndex(60) && key.ends_with(".topic-0")
+            }
+            Some(it) => {
+                key.contains(".checkpoint") || key.contains(SHARED) && it.range.to == LogIndex(50)
+            }
+            None => archive_lags && !archived.contains(key),
+        };
+        let copy = copy(&old, old.bucket.keys().into_iter().filter(|it| !is_late(it)));
+        let arrived = Arrived::find(&copy.bucket, WINDOW).await.unwrap();
+        let restored = restore_what_has_arrived(&copy.bucket, &arrived, Era(1), 3, BootId(1)).await;
+        let new = copy.succeeded_by(restored.unwrap());
+        let _running = [new.maintenance(), new.regrouper()];
+        new.apply(Command::Resume).unwrap();
+        for _ in 0..2 {
+            for (&partition, expected) in partitions.iter().zip(&expected) {
+                assert!(new.read(partition).await == *expected, "{partition}, {archive_lags}");
+            }
+            sleep(4 * WINDOW).await;
+        }
+        assert_tidy(&new).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_answers_make_regrouping_give_up_no_sound_history() {
+    for (rate, seconds) in [(0.5, 600), (0.7, 100), (1.0, 600)] {
+        let (cluster, _) = sealed(3, 27, Duration::ZERO).await;
+        cluster.bucket.set_faults(Faults { corrupt_get_rate: rate, ..Faults::default() });
+        let _running = [cluster.maintenance(), cluster.regrouper()];
+        sleep(Duration::from_secs(seconds)).await;
+        cluster.bucket.set_faults(Faults::default());
+        settle().await;
+        settle().await;
+        assert_eq!((cluster.keys(SHARED).len(), behind(&cluster)), (0, 0), "at {rate}");
     }
 }
 
