@@ -325,3 +325,16 @@ fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole()
     assert!(bases.eq([100, 101]));
     assert_eq!(read(0), Err(Loading));
 }
+
+#[test]
+fn a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_disks() {
+    // It has no assignment, so it refuses every batch.
+    let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+    let rules = SealRules { size: 1 << 30, interval: Duration::from_secs(60) };
+    let mut sealer = Sealer::new(Moment::START, rules, &shard);
+    shard.apply(&entry(1, one_record()), |_, _, _| {}).unwrap();
+    assert!(!shard.is_dirty());
+    let mut is_cut =
+        |after| sealer.cut_if_due(Moment::START + after, &shard, 1 << 30, false).is_some();
+    assert_eq!([is_cut(Duration::ZERO), is_cut(rules.interval)], [false, true]);
+}

@@ -507,7 +507,8 @@ async fn a_purge_after_a_restore_reaches_the_regrouped_objects_that_were_never_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_lacks_both_a_shared_object_and_what_was_made_of_it_loses_only_what_was_in_both() {
+async fn a_copy_that_lacks_both_a_shared_object_and_what_was_made_of_it_loses_only_what_was_in_both()
+ {
     let (old, partitions) = sealed(2, 9, WINDOW).await;
     let running = [old.maintenance(), old.regrouper()];
     settle().await;
@@ -521,7 +522,10 @@ async fn a_copy_that_lacks_both_a_shared_object_and_what_was_made_of_it_loses_on
     let copy = copy(&old, old.bucket.keys().into_iter().filter(|it| !is_late(it)));
     let arrived = Arrived::find(&copy.bucket, WINDOW).await.unwrap();
     let skipped = Vec::from_iter(arrived.rehearse(3).skipped_records());
-    assert_eq!(skipped, Vec::from_iter(partitions[..2].iter().map(|&it| (it, Offset(4)..Offset(5)))));
+    assert_eq!(
+        skipped,
+        Vec::from_iter(partitions[..2].iter().map(|&it| (it, Offset(4)..Offset(5))))
+    );
 }
 
 #[tokio::test(start_paused = true)]
