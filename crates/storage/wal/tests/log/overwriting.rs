@@ -97,3 +97,21 @@ fn a_busy_log_writes_over_an_old_backlog_with_its_own_entries() {
     // A look at each replica in two rounds, and one at each segment's end. Filler would take four a segment.
     assert!(steps <= 2 * 2 + segments, "{steps} steps for {segments} files");
 }
+
+#[test]
+fn a_quiet_log_writes_over_an_old_backlog_only_once() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=600, 1000);
+    truncate(&mut log, A, 600);
+    let (segments, now) = (disk.files().len(), &mut Duration::default());
+    run(&mut log, now, |_| {});
+    assert_eq!(on_disk(&disk, A, 1..=600), [0; 0]);
+    for index in 1..=3 {
+        append(&mut log, B, 1, index..=index, 30);
+        truncate(&mut log, B, index);
+        let steps = run(&mut log, now, |_| {});
+        assert_eq!(on_disk(&disk, B, 1..=index), [0; 0]);
+        // There is a look at each segment's end. Filler would take four more steps a segment.
+        assert!(steps < 2 * segments, "{steps} steps for {segments} files");
+    }
+}
