@@ -34,7 +34,7 @@ const PIECE_COMMANDS: usize = 256;
 pub(crate) struct Backlog {
     pieces: VecDeque<Arc<VecDeque<Unarchived>>>,
     bytes: usize,
-    /// Of those, the encodings of seals.
+    /// Of those, the encodings of the commands with index rows.
     row_bytes: usize,
     shares: ByUser<usize>,
 }
@@ -69,6 +69,8 @@ pub(crate) enum Reveals {
     Nothing,
     /// That the shard's log is sealed this far.
     Sealed(ShardId, LogIndex),
+    /// Nothing, but it has index rows as a seal has. Since cluster version 8.
+    Rows,
     /// That a resumed, revived or added shard may take records, and the holes that it must skip.
     Writable,
     /// That partitions are to leave, or have been handed over.
@@ -93,7 +95,7 @@ pub(crate) enum Urgency {
     RevokesAsSuperUser,
     /// A cluster whose bucket has been down for long needs it in order to recover.
     DigsOut,
-    /// Likewise, and it has index rows.
+    /// It has index rows, of which one command may have more than ordinary ones have room for.
     Seals,
 }
 
@@ -200,7 +202,7 @@ impl Backlog {
 }
 
 fn row_bytes(applied: &Applied, reveals: &Reveals) -> usize {
-    if matches!(reveals, Reveals::Sealed(..)) { applied.command.len() } else { 0 }
+    if matches!(reveals, Reveals::Sealed(..) | Reveals::Rows) { applied.command.len() } else { 0 }
 }
 
 pub(crate) fn charge(command: &Bytes) -> usize {

@@ -171,6 +171,11 @@ impl ClusterVersion {
         self >= Self::SEVENTH
     }
 
+    /// Whether a fold or a step of erasure may carry as many rows as a seal.
+    pub fn has_wide_folds(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether a compacted prefix says by how much it has grown, so that retention by size leaves that out.
     pub fn notes_growth_of_prefixes(self) -> bool {
         self >= Self::EIGHTH

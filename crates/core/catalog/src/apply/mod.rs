@@ -64,9 +64,11 @@ impl Catalog {
         let user = if is_for_producers { Some(PRODUCERS.to_owned()) } else { user };
         let topic = command.outlined_topic().map(str::to_owned);
         let version = self.version.next();
+        let replaces_rows = self.replaces_rows(&command);
         let Accepted::Changed(outcome, reveals) = self.execute(command, version)? else {
             return Ok(Outcome::Done);
         };
+        let reveals = if replaces_rows { Reveals::Rows } else { reveals };
         self.version = version;
         if is_kept {
             let share = user.map(|user| {
@@ -125,8 +127,15 @@ impl Catalog {
             )
     }
 
+    /// Whether it carries a root of the index, and takes the room that is kept for rows.
+    fn replaces_rows(&self, command: &Command) -> bool {
+        matches!(command, Command::Fold(_) | Command::Erase(_))
+            && self.cluster_version.has_wide_folds()
+    }
+
     fn urgency(&self, command: &Command) -> Urgency {
         match command.limited_user() {
+            _ if self.replaces_rows(command) => Urgency::Seals,
             _ if !self.revokes(command) => command.urgency(),
             Some(_) => Urgency::Revokes,
             None => Urgency::RevokesAsSuperUser,
@@ -325,7 +334,8 @@ impl Catalog {
         self.archive.through = through;
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {
-                Reveals::Nothing | Reveals::Topic(_) | Reveals::Deletion { .. } => {}
+                Reveals::Nothing | Reveals::Rows | Reveals::Topic(_) | Reveals::Deletion { .. } => {
+                }
                 Reveals::Writable => self.assignments_version = version,
                 Reveals::Moves => self.reveal_moves(version),
                 Reveals::Sealed(shard, to) => {

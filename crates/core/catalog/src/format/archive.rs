@@ -171,6 +171,7 @@ impl Format for Reveals {
                 through_index: through.to_proto(),
             }),
             Self::Writable => unarchived::Reveals::Writable(Unit {}),
+            Self::Rows => unarchived::Reveals::Rows(Unit {}),
             Self::Moves => unarchived::Reveals::Moves(Unit {}),
             Self::Deletion { id, purged } => unarchived::Reveals::Deletion(unarchived::Deletion {
                 topic: id.to_proto(),
@@ -187,6 +188,7 @@ impl Format for Reveals {
                 Self::Sealed(live(it.shard)?, live(it.through_index)?)
             }
             Some(unarchived::Reveals::Writable(Unit {})) => Self::Writable,
+            Some(unarchived::Reveals::Rows(Unit {})) => Self::Rows,
             Some(unarchived::Reveals::Moves(Unit {})) => Self::Moves,
             Some(unarchived::Reveals::Deletion(it)) => {
                 Self::Deletion { id: live(it.topic)?, purged: live(it.purged_topics)? }

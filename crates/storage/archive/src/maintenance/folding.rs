@@ -5,7 +5,7 @@
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use weir_bucket::fold;
-use weir_catalog::Command;
+use weir_catalog::{Command, Rejection};
 use weir_index::{Attempt, Kind, ObjectKey, RootName};
 use weir_types::ShardId;
 
@@ -68,6 +68,13 @@ impl Folder<'_> {
             let shard = due.root().name.range.shard;
             match broker.propose(Command::Fold(due)).await {
                 Some(Ok(_)) => shards.push(shard),
+                Some(Err(why @ Rejection::BacklogFull)) => {
+                    self.was_refused = true;
+                    result = result
+                        .and(
+                            Err(format!("the index of shard {shard} is not folded: {why}").into()),
+                        );
+                }
                 _ => self.was_refused = true,
             }
         }

@@ -268,3 +268,32 @@ async fn only_a_leader_whose_commands_are_answered_calls_its_disks_old() {
         assert_eq!(behind.now().version(), before.version());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_root_with_a_row_for_each_of_a_million_partitions_is_recorded_and_crowds_out_no_change() {
+    let cluster = Cluster::found(1);
+    cluster.topic("scans", 1, &[]);
+    cluster.seal(SHARD, 1).await;
+    let mut catalog = weir_catalog::Catalog::clone(&cluster.now());
+    let old = catalog.history().roots(SHARD)[0].clone();
+    let extent = old.table.extents().next().unwrap();
+    let row = |index| weir_index::Extent {
+        partition: weir_types::PartitionId { index, ..extent.partition },
+        ..extent
+    };
+    let table =
+        weir_index::Table::new(old.table.objects().to_vec(), (0..1_000_000).map(row).collect());
+    let name = weir_index::RootName { attempt: weir_index::Attempt(1), ..old.name };
+    let step = weir_index::ErasureStep {
+        shard: SHARD,
+        generation: catalog.generation(),
+        number: 1,
+        through: Default::default(),
+        skipped: Default::default(),
+        replaces: Some((old.name, weir_index::Root { name, table: table.unwrap().into() })),
+        regrouped: None,
+    };
+    catalog.apply(Command::Erase(step)).unwrap();
+    let mut catalog = weir_catalog::Catalog::decode(&catalog.encode()).unwrap();
+    catalog.apply(crate::cluster::create("routes", 1, &[])).unwrap();
+}
