@@ -34,7 +34,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use weir_bucket::Bucket;
 
@@ -46,7 +46,9 @@ use self::job::Job;
 
 const TASK: &str = "compaction";
 /// These wait mostly for the bucket. Beside them runs one large job, so that it holds up no other topic.
-const SMALL_JOBS_AT_ONCE: usize = 4;
+const SMALL_JOBS_AT_ONCE: usize = 64;
+/// As many of those run as have room for their keys, and each is given room for so many more bytes than it reads.
+const MEMORY_PER_BYTE: u64 = 16;
 const SMALL_JOB_BYTES: u64 = 16 << 20;
 /// A job that failed, or found only an open transaction, rests for up to this many times as long as it took.
 const REST_PER_WORK: u32 = 4;
@@ -60,7 +62,10 @@ pub async fn compact(
     stats: Arc<Mutex<CompactionStats>>,
 ) {
     let context = Context::new(&*bucket, &*broker, config, &stats);
-    let compactor = Compactor { context, queue: Mutex::default(), news: Notify::new() };
+    // Together with the large job's they stay within the whole.
+    let small_memory = Semaphore::new((context.config.memory_bytes / 4).div_ceil(1 << 20).max(1));
+    let compactor =
+        Compactor { context, queue: Mutex::default(), news: Notify::new(), small_memory };
     let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
     let workers = join_all(Vec::from_iter(lanes.map(|lane| compactor.work(lane))));
     futures::join!(compactor.look_for_work(), compactor.age_tombstones(), workers);
@@ -70,6 +75,8 @@ struct Compactor<'a> {
     context: Context<'a>,
     queue: Mutex<Queue>,
     news: Notify,
+    /// In MiB.
+    small_memory: Semaphore,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +96,8 @@ struct Queue {
 struct Due {
     /// Since when it has made no progress.
     since: Instant,
+    /// What it would read.
+    bytes: u64,
     last_rest: Duration,
     rests_until: Instant,
     trouble: Option<String>,
@@ -119,7 +128,7 @@ impl Compactor<'_> {
     }
 
     /// This broker's jobs that are due, and why any partition could not be looked at.
-    async fn find_due(&self, backlogs: &Backlogs) -> (Vec<(Job, Lane)>, Option<String>) {
+    async fn find_due(&self, backlogs: &Backlogs) -> (Vec<(Job, u64)>, Option<String>) {
         let broker = self.context.broker;
         let (catalog, mut due, mut trouble) = (broker.catalog(), Vec::new(), None);
         let may_run = catalog.may_compact() && broker.has_the_bucket();
@@ -143,7 +152,7 @@ impl Compactor<'_> {
                 }
             }
             if due_partitions > due_before {
-                due.push((job, if bytes > SMALL_JOB_BYTES { Lane::Large } else { Lane::Small }));
+                due.push((job, bytes));
             }
         }
         let mut stats = self.context.stats();
@@ -152,18 +161,24 @@ impl Compactor<'_> {
     }
 
     /// Returns the trouble of some job that is still due.
-    fn enqueue(&self, mut jobs: Vec<(Job, Lane)>) -> Option<String> {
+    fn enqueue(&self, mut jobs: Vec<(Job, u64)>) -> Option<String> {
         let (queue, now) = (&mut *self.queue(), Instant::now());
         let mut earlier = std::mem::take(&mut queue.due);
-        for &(job, _) in &jobs {
-            let new =
-                Due { since: now, last_rest: Duration::ZERO, rests_until: now, trouble: None };
-            queue.due.insert(job, earlier.remove(&job).unwrap_or(new));
+        for &(job, bytes) in &jobs {
+            let new = Due {
+                since: now,
+                bytes,
+                last_rest: Duration::ZERO,
+                rests_until: now,
+                trouble: None,
+            };
+            queue.due.insert(job, Due { bytes, ..earlier.remove(&job).unwrap_or(new) });
         }
         jobs.retain(|(job, _)| queue.due[job].rests_until <= now && !queue.running.contains(job));
         jobs.sort_by_key(|(job, _)| queue.due[job].since);
         queue.waiting = Default::default();
-        for &(job, lane) in jobs.iter().rev() {
+        for &(job, bytes) in jobs.iter().rev() {
+            let lane = if bytes > SMALL_JOB_BYTES { Lane::Large } else { Lane::Small };
             queue.waiting[lane as usize].push(job);
         }
         if !jobs.is_empty() {
@@ -181,15 +196,21 @@ impl Compactor<'_> {
     }
 
     async fn work(&self, lane: Lane) {
-        // Together they stay within the whole.
-        let memory_bytes = match lane {
-            Lane::Large => self.context.config.memory_bytes / 4 * 3,
-            Lane::Small => self.context.config.memory_bytes / 4 / SMALL_JOBS_AT_ONCE,
-        };
+        let whole = self.context.config.memory_bytes;
         loop {
             let Some(job) = self.take(lane) else {
                 self.news.notified().await;
                 continue;
+            };
+            let (memory_bytes, _room) = match lane {
+                Lane::Large => (whole / 4 * 3, None),
+                Lane::Small => {
+                    let bytes = self.queue().due.get(&job).map_or(0, |it| it.bytes);
+                    let wanted =
+                        (bytes.saturating_mul(MEMORY_PER_BYTE).max(1 << 20)).min(whole as u64 / 16);
+                    let room = self.small_memory.acquire_many(wanted.div_ceil(1 << 20) as u32);
+                    (wanted as usize, room.await.ok())
+                }
             };
             let began = Instant::now();
             let ending = run::run(&self.context, job, memory_bytes).await;

@@ -282,6 +282,26 @@ async fn a_long_backlog_is_compacted_over_a_slow_bucket_though_no_broker_lasts()
 }
 
 #[tokio::test(start_paused = true)]
+async fn hundreds_of_small_tables_are_compacted_side_by_side() {
+    let mut table = Table::new(1, 4, &[AT_ONCE]);
+    for number in 1..200 {
+        table.cluster.topic(&format!("t{number}"), 1, &[("cleanup.policy", "compact"), AT_ONCE]);
+    }
+    let _maintenance = table.cluster.maintenance();
+    table.seal(1).await;
+    settle().await;
+    let latency = SLOW / 10;
+    table.cluster.bucket.set_faults(Faults {
+        latency_p50: latency,
+        latency_p99: latency,
+        ..Faults::default()
+    });
+    let _compactor = table.cluster.compactor();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(table.cluster.now().history().prefixes().count(), 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_old_prefix_goes_though_no_leader_lasts_for_a_whole_listing() {
     let mut table = Table::new(3 * LISTING_PAGE as u32, 2, &[AT_ONCE]);
     table.seal(1).await;
