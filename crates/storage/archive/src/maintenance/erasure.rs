@@ -79,19 +79,23 @@ impl Eraser<'_> {
         let trimmer = archived.cluster_version().trims_extents().then_some(&trim as _);
         let erased =
             erase(*bucket, erasure, history, shard, &starts, trimmer, (generation, random)).await;
-        if !self.maintenance.find(erased.uploaded).await? {
-            return Ok(false);
+        let number = erased.step.number;
+        let is_overtaken = || broker.catalog().history().erasure(shard).steps >= number;
+        match self.maintenance.find(erased.uploaded).await {
+            Ok(true) => {}
+            // What a rival's step does not name may have been deleted already.
+            Err(why) if !is_overtaken() => return Err(why),
+            Ok(false) | Err(_) => return Ok(is_overtaken()),
         }
 
         let goes_on = erased.step.through < history.recorded_end(shard);
-        let number = erased.step.number;
         let turn = replacing_roots.lock().await;
         let answer = broker.propose(Command::Erase(erased.step)).await;
         drop(turn);
         match (erased.damage, answer) {
             (Some(damage), _) => Err(damage.into()),
             (None, Some(Ok(_))) => Ok(goes_on),
-            (None, _) => Ok(broker.catalog().history().erasure(shard).steps >= number),
+            (None, _) => Ok(is_overtaken()),
         }
     }
 }

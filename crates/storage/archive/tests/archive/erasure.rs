@@ -517,3 +517,36 @@ async fn rival_and_deposed_leaders_erase_all_that_is_released_and_nothing_else()
         assert!(cluster.keys(REVISED).len() > 60, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_whose_uploads_were_deleted_for_a_rivals_raises_no_alarm() {
+    let cluster = Cluster::found(1);
+    let (_, _maintenance) = (crowd(&cluster), cluster.maintenance());
+    cluster.seal(SHARD, 1).await;
+    settle().await;
+    let latency = Duration::from_millis(100);
+    cluster.bucket.set_faults(Faults {
+        latency_p50: latency,
+        latency_p99: latency,
+        ..Faults::default()
+    });
+    purge(&cluster, "t64");
+    while cluster.keys(REVISED).is_empty() {
+        sleep(latency / 10).await;
+    }
+    let (shard, generation, through, skipped, replaces, regrouped) = Default::default();
+    let rivals = weir_index::ErasureStep {
+        shard,
+        generation,
+        number: 1,
+        through,
+        skipped,
+        replaces,
+        regrouped,
+    };
+    cluster.apply(Command::Erase(rivals)).unwrap();
+    cluster.keys(REVISED).iter().for_each(|key| cluster.bucket.replace(key, None));
+    settle().await;
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+    assert_tidy(&cluster).await;
+}

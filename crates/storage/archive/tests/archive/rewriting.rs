@@ -64,7 +64,14 @@ async fn rewrite_and_read(seed: u64) -> (u64, u64) {
     settle().await;
     histories.check_each().await;
     histories.check_that_all_else_is_erased().await;
-    assert_eq!(verify(&histories.cluster.bucket).await.problems, [""; 0]);
+    let (report, mut stored) = (verify(&histories.cluster.bucket).await, 0);
+    for &partition in histories.written.keys() {
+        let all = histories.cluster.read(partition).await.into_values();
+        stored += all
+            .map(|it| batches(&it).map(|it| u64::from(it.record_count())).sum::<u64>())
+            .sum::<u64>();
+    }
+    assert_eq!((report.problems, report.counts.records), (vec![], stored));
     assert_eq!(*histories.cluster.raised.lock().unwrap(), [""; 0]);
     (histories.cluster.now().history().prefixes().map(|it| it.revision).sum(), regrouped)
 }

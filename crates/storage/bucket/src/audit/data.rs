@@ -14,7 +14,7 @@ use crate::Bucket;
 use crate::read::read_whole;
 
 /// Checks a whole data object against its own contents, and the `live` extents against those.
-/// Returns how many records the compacted ones have, which the index does not say.
+/// Returns how many records the live ones have. The index says only how many offsets.
 pub(super) async fn check_data(
     bucket: &dyn Bucket,
     object: &ObjectRef,
@@ -24,6 +24,7 @@ pub(super) async fn check_data(
         let Parts::Data(contents) = contents else {
             return Err(ReadFailure::malformed(object.key));
         };
+        let is_live = BTreeSet::from_iter(live);
         // One at a time, since a packed extent is inflated.
         let (mut described, mut records) = (BTreeSet::new(), 0);
         for extent in contents {
@@ -32,7 +33,7 @@ pub(super) async fn check_data(
             if describes(&extent, &unpacked) {
                 described.insert(extent);
             }
-            if extent.is_compacted() && live.contains(&extent) {
+            if is_live.contains(&extent) {
                 records += batches(&unpacked).map(|it| u64::from(it.record_count())).sum::<u64>();
             }
         }

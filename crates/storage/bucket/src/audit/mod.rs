@@ -198,9 +198,9 @@ impl Audit {
         let reads = to_read.into_iter().map(|(object, wanted)| self.read(bucket, object, wanted));
         let mut reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(self.parallel);
         while let Some((object, wanted, outcome)) = reads.next().await {
-            let compacted_records = self.tally(&mut found, &object, &wanted, true, outcome);
-            found.counts.records += compacted_records.unwrap_or(0);
-            is_sound &= compacted_records.is_some();
+            let records = self.tally(&mut found, &object, &wanted, true, outcome);
+            found.counts.records += records.unwrap_or(0);
+            is_sound &= records.is_some();
             if self.is_cut_short() {
                 return false;
             }
@@ -268,7 +268,7 @@ impl Audit {
         }
         for extent in wanted.iter().filter(|extent| !extent.is_pointer()) {
             found.counts.extents += 1;
-            if !extent.is_compacted() {
+            if !was_read && !extent.is_compacted() {
                 found.counts.records += extent.end.0 - extent.base.0;
             }
             found.counts.batch_bytes += extent.bytes;
