@@ -425,6 +425,25 @@ async fn a_copy_loses_only_the_records_that_it_has_in_neither_a_shared_nor_a_reg
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "whole index objects are unfolded")] // A known issue.
+async fn a_restore_leaves_folded_what_is_whole_after_a_range_that_the_copy_lacks() {
+    let mut old = Cluster::found(1);
+    (old.config.backup_window, old.config.segments_per_snapshot) = (WINDOW, 1000);
+    let (_, maintenance) = (crowd(&mut old, 3, 2), old.maintenance());
+    old.seal(SHARD, 26).await;
+    settle().await;
+    drop(maintenance);
+    let is_late = |key: &String| {
+        key.contains(".checkpoint") || key.contains("/00000000000010-") && key.contains(SHARED)
+    };
+    let copy = copy(&old, old.bucket.keys().into_iter().filter(|it| !is_late(it)));
+    let catalog = Arrived::find(&copy.bucket, WINDOW).await.unwrap().rehearse(3);
+    assert_eq!(catalog.skipped_records().count(), 6);
+    let ranges = catalog.history().roots(SHARD).iter().filter(|it| it.name.level == 0).count();
+    assert!(ranges <= 9 + 2, "whole index objects are unfolded");
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_answers_make_regrouping_give_up_no_sound_history() {
     for (rate, seconds) in [(0.5, 600), (0.7, 100), (1.0, 600)] {
         let (cluster, _) = sealed(3, 27, Duration::ZERO).await;
