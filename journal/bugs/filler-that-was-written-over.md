@@ -6,8 +6,8 @@
 
 **Cause.** Filler is put into the log as a stream and dropped at once. That marked its segments as holding dropped bytes, so each round found due all that the last had written over.
 
-**Fix.** Dropping filler marks nothing.
+**It is still open.** We had dropped filler mark nothing, and the test took 178 steps for 43 segments, just as before. That was only one of three causes.
+Filler goes through the active segment, so whatever else is written meanwhile lands in each segment in turn. Relocation carries the live checkpoints along, since it always clears a segment that is all but empty, and a trickle of records does the same.
+Those copies must really be written over later. A cure has to clean a free segment without making it the active one, which [recovery's chain of manifests](the-last-places-of-erased-records.md) does not allow today.
 
-**What is left.** The first round after a start still writes over every segment that is not blank, since nothing stored says which are clean.
-
-**Test.** `a_quiet_log_writes_over_an_old_backlog_only_once`.
+**Test.** `a_quiet_log_writes_over_an_old_backlog_only_once`, which is expected to fail.

@@ -41,8 +41,6 @@ pub struct SegmentMap {
     /// Once the fragments take this much, a stream gets about one for each MiB of the log, and is read
     /// together with all that lies between its frames.
     pub memory: u64,
-    /// The stream of the latest filler, which leaves nothing that must be written over.
-    pub filler: Option<StreamId>,
 }
 
 #[derive(Default)]
@@ -248,7 +246,7 @@ impl SegmentMap {
             }
             let segment = &mut self.segments[fragment.segment.place()];
             segment.live -= u64::from(lost.len);
-            segment.has_dropped_bytes |= Some(id) != self.filler;
+            segment.has_dropped_bytes = true;
             if segment.live == 0 && self.unreadable.lets_go_of(fragment.segment) {
                 self.empty.insert(fragment.segment);
             }

@@ -199,7 +199,6 @@ impl SegmentWriter {
     pub fn write_filler(&mut self, bytes: usize) -> Result<(), LogError> {
         self.prepare()?;
         let filler = self.new_stream();
-        self.volume.segment_map().filler = Some(filler);
         self.put(filler, 0, &vec![0; bytes])?;
         self.keep_only(filler, 0..0);
         self.flush()
