@@ -223,7 +223,8 @@ impl Search<'_> {
         let all = || ways.0.iter().flat_map(|(_, roots)| roots);
         let Some(regrouped) = all().find(|it| it.table.is_regrouped()) else { return Ok(None) };
         let wanted = self.wanted(all().flat_map(|it| it.table.extents()));
-        let missing = missing(self.bucket, wanted.iter().map(|it| it.object).collect()).await?;
+        let objects = objects_of(&Vec::from_iter(all().cloned()), &wanted);
+        let missing = missing(self.bucket, objects).await?;
         let present = wanted.into_iter().filter(|it| !missing.contains(&it.object));
         let present = BTreeMap::from_iter(present.map(|it| ((it.partition, it.end), it)));
         let extents = regrouped.table.extents().map(|own| {
