@@ -63,7 +63,7 @@ pub async fn compact(
 ) {
     let context = Context::new(&*bucket, &*broker, config, &stats);
     // Together with the large job's they stay within the whole.
-    let small_memory = Semaphore::new((context.config.memory_bytes / 4).div_ceil(1 << 20).max(1));
+    let small_memory = Semaphore::new(context.config.memory_bytes / 4 / 1024);
     let compactor =
         Compactor { context, queue: Mutex::default(), news: Notify::new(), small_memory };
     let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
@@ -75,7 +75,7 @@ struct Compactor<'a> {
     context: Context<'a>,
     queue: Mutex<Queue>,
     news: Notify,
-    /// In MiB.
+    /// In KiB.
     small_memory: Semaphore,
 }
 
@@ -208,7 +208,7 @@ impl Compactor<'_> {
                     let bytes = self.queue().due.get(&job).map_or(0, |it| it.bytes);
                     let wanted =
                         (bytes.saturating_mul(MEMORY_PER_BYTE).max(1 << 20)).min(whole as u64 / 16);
-                    let room = self.small_memory.acquire_many(wanted.div_ceil(1 << 20) as u32);
+                    let room = self.small_memory.acquire_many((wanted / 1024) as u32);
                     (wanted as usize, room.await.ok())
                 }
             };

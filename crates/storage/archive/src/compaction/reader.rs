@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
@@ -110,14 +110,15 @@ async fn read(
     extent: Extent,
     aborts_of: Option<Range<Offset>>,
 ) -> Result<Read, ReadFailure> {
-    let (batches, mut aborts) = (read_extent(context.bucket, &extent).await?, Vec::new());
-    let has_transactions = weir_types::batches(&batches).any(|it| it.is_transactional());
-    if let Some(offsets) = aborts_of.filter(|_| has_transactions) {
-        for list in find_aborts(history, &context.pages, extent.partition, &offsets).await? {
-            let listed = read_aborts(context.bucket, &list).await?;
-            aborts.extend(listed.into_iter().filter(|it| it.touches(&offsets)));
-        }
-    }
+    // All at once, since over a slow bucket each read in a row makes every round seconds longer.
+    let aborts = async {
+        let Some(offsets) = &aborts_of else { return Ok(Vec::new()) };
+        let lists = find_aborts(history, &context.pages, extent.partition, offsets).await?;
+        let reads = Vec::from_iter(lists.iter().map(|it| read_aborts(context.bucket, it)));
+        let listed = try_join_all(reads).await?.into_iter().flatten();
+        Ok(listed.filter(|it| it.touches(offsets)).collect())
+    };
+    let (batches, aborts) = try_join(read_extent(context.bucket, &extent), aborts).await?;
     Ok(Read { extent, batches, aborts })
 }
 

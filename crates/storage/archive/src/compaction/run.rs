@@ -224,10 +224,14 @@ impl<'a> Run<'a> {
         {
             return Err((partition, trouble));
         }
-        let failures = self.aside.failures(partition).saturating_add(1);
+        let explained = self.context.explain(self.catalog, partition, trouble).await;
+        // Work that was only overtaken needs a newer catalog. A revision without progress would outdate a rival's.
+        let failures = explained.as_ref().map_or(2, |_| self.aside.failures(partition).min(1) + 1);
+        if explained.is_none() {
+            self.aside.written.remove(&partition);
+        }
         self.aside.failures.insert(partition, failures);
-        ending.trouble =
-            self.context.explain(self.catalog, partition, trouble).await.or(ending.trouble.take());
+        ending.trouble = explained.or(ending.trouble.take());
         Ok(())
     }
 
