@@ -689,3 +689,4 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A follower that was named as the leader did not behave as one](a-stand-in-that-sent-its-readers-away.md).
 - [A topic that existed was called unknown](a-new-topic-called-unknown.md).
 - [kafka-python ended if it started just after a broker had stopped](kafka-python-and-a-stopped-broker.md).
+- [A distant consumer that was once behind never catches up](a-distant-consumer-that-never-caught-up.md).

@@ -27,6 +27,8 @@ struct Sender {
     own_rate: u64,
     /// What busy machines add to its shortest round trip, and to the probes of every peer.
     noise: Duration,
+    /// As a consumer does, it asks for the next megabyte only once it has the last.
+    waits_for_each_answer: bool,
 }
 
 const REPLAY: Sender = Sender {
@@ -35,6 +37,7 @@ const REPLAY: Sender = Sender {
     has_stopped: false,
     own_rate: u64::MAX,
     noise: Duration::ZERO,
+    waits_for_each_answer: false,
 };
 
 /// Of the second half of a run.
@@ -58,7 +61,7 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
     let mut on_the_way = vec![VecDeque::<(Instant, u64)>::new(); senders.len()];
     let (mut flights, start) = (Flights::default(), Instant::now());
     let mut outcome = Outcome { longest_queue: Duration::ZERO, mb_per_s: vec![0.0; kinds.len()] };
-    let mut empty_at = start;
+    let (mut empty_at, mut unwritten) = (start, vec![0; senders.len()]);
     for tick in 0..SECONDS * 1000 {
         let (now, counts) = (start + MILLISECOND * tick, tick >= SECONDS * 500);
         if tick % 100 == 0 {
@@ -70,7 +73,13 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
                 let share = if counts { 2.0 / f64::from(SECONDS) } else { 0.0 };
                 outcome.mb_per_s[kind] += bytes as f64 / MB as f64 * share;
             }
-            flights.ask(now, place as i32, sender.class, MB, Waker::noop().clone());
+            let has_the_last = unwritten[place] == 0 && sockets[place].unacknowledged == 0;
+            if has_the_last || !sender.waits_for_each_answer {
+                unwritten[place] = MB;
+            }
+            if let bytes @ 1.. = unwritten[place] {
+                flights.ask(now, place as i32, sender.class, bytes, Waker::noop().clone());
+            }
             flights.look(now, place as i32, sockets[place]);
         }
         flights.grant(now);
@@ -78,6 +87,7 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
             let bytes @ 1.. = flights.granted(place as i32) else { continue };
             flights.wrote(now, place as i32, bytes, false);
             sockets[place].unacknowledged += bytes;
+            unwritten[place] = unwritten[place].saturating_sub(bytes);
             let packets = (0..bytes).step_by(PACKET as usize).map(|from| PACKET.min(bytes - from));
             for packet in packets.filter(|_| !sender.has_stopped) {
                 let takes = |rate| Duration::from_secs_f64(packet as f64 / rate as f64);
@@ -129,6 +139,16 @@ fn a_distant_reader_fills_the_link_too() {
     let seen = run(100 * MB, u64::MAX, &[(1, distant)]);
     assert!(seen.mb_per_s[0] > 75.0, "{:?}", seen.mb_per_s);
     assert!(seen.longest_queue < 40 * MILLISECOND, "{:?}", seen.longest_queue);
+}
+
+/// A known issue, so it is expected to fail. Without a window it would get 14 MB/s.
+#[test]
+#[should_panic(expected = "each answer starts slowly")]
+fn a_distant_consumer_gets_an_answer_in_each_round_trip() {
+    let round_trip = Some(70 * MILLISECOND);
+    let consumer = Sender { round_trip, waits_for_each_answer: true, ..REPLAY };
+    let seen = run(1000 * MB, u64::MAX, &[(1, consumer)]);
+    assert!(seen.mb_per_s[0] > 10.0, "each answer starts slowly: {:?}", seen.mb_per_s);
 }
 
 #[test]
