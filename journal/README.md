@@ -89,6 +89,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 
 ## The bucket
 
+- [Sparing what Kafka's active segment would](sparing-the-active-segment.md). Why compaction waits for `segment.ms` or `segment.bytes`.
 - [Retention for records with no usable date](records-with-no-usable-date.md).
 - [Seeking into history, with big ranges](seeking-into-history.md). Why a replay began late with big ranges.
 - [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.

@@ -1,5 +1,6 @@
 //! The promises of the catalog and its archive, shown on a bucket in memory with time paused.
 
+mod active_segment;
 mod archive;
 mod called_off;
 mod cluster;
