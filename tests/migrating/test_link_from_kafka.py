@@ -94,7 +94,7 @@ def test_a_live_kafka_moves_exactly_while_the_link_and_the_leaders_of_both_are_k
         here, there = contents(cluster.bootstrap, topic), contents(kafka.bootstrap, topic)
         if not topic.endswith("-changelog"):
             return here == there
-        # The two need not compact it at the same time.
+        # Weir compacts it sooner.
         latest = lambda records: {it[2]: it for it in records}
         return all(here[index][1] == end and latest(here[index][0]) == latest(records) for index, (records, end) in there.items())
 

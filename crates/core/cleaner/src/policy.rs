@@ -11,8 +11,6 @@ pub struct Policy {
     pub max_lag: Duration,
     pub delete_retention: Duration,
     pub min_dirty_ratio: DirtyRatio,
-    pub segment_time: Duration,
-    pub segment_bytes: u64,
 }
 
 /// The share of a partition's bytes that is not yet compacted.
@@ -36,8 +34,6 @@ pub struct Backlog {
     /// The size of the sealed records after that which are [old enough](Policy::is_old_enough).
     pub cleanable_bytes: u64,
     pub oldest_cleanable: Option<Timestamp>,
-    /// Those records have been gathering for at least this long.
-    pub gathered_for: Duration,
 }
 
 impl Backlog {
@@ -55,23 +51,9 @@ impl Policy {
     }
 
     pub fn is_due(&self, backlog: &Backlog, tombstones: &Tombstones, now: Timestamp) -> bool {
-        let is_worth_it =
-            backlog.cleanable_bytes > 0 && backlog.dirty_ratio() >= self.min_dirty_ratio;
-        (is_worth_it && !self.spares(backlog, now))
-            || self.is_overdue(backlog, now)
+        (backlog.cleanable_bytes > 0 && backlog.dirty_ratio() >= self.min_dirty_ratio)
+            || backlog.oldest_cleanable.is_some_and(|oldest| oldest + self.max_lag <= now)
             || tombstones.expired_below(self) > Offset(0)
-    }
-
-    /// Whether Kafka would still have these records in its active segment, where they supersede nothing.
-    /// Kafka Streams and MirrorMaker rely on that to find a key's earlier values when they lag or restart.
-    pub fn spares(&self, backlog: &Backlog, now: Timestamp) -> bool {
-        backlog.cleanable_bytes < self.segment_bytes
-            && backlog.gathered_for < self.segment_time
-            && !self.is_overdue(backlog, now)
-    }
-
-    fn is_overdue(&self, backlog: &Backlog, now: Timestamp) -> bool {
-        backlog.oldest_cleanable.is_some_and(|oldest| oldest + self.max_lag <= now)
     }
 }
 
@@ -120,7 +102,6 @@ mod tests {
             max_lag: 10 * SECOND,
             delete_retention: 100 * SECOND,
             min_dirty_ratio: DirtyRatio::new(0.5).unwrap(),
-            ..Policy::default()
         }
     }
 
@@ -128,12 +109,7 @@ mod tests {
     fn a_partition_is_due_by_its_ratio_or_its_lag_or_an_expired_tombstone() {
         let is_due = |cleanable_bytes, marks: &[_], now| {
             let oldest_cleanable = (cleanable_bytes > 0).then_some(Timestamp(0));
-            let backlog = Backlog {
-                clean_bytes: 100,
-                cleanable_bytes,
-                oldest_cleanable,
-                ..Backlog::default()
-            };
+            let backlog = Backlog { clean_bytes: 100, cleanable_bytes, oldest_cleanable };
             policy().is_due(&backlog, &Tombstones(marks.to_vec()), Timestamp(now))
         };
         assert_eq!([99, 100].map(|bytes| is_due(bytes, &[], 5000)), [false, true]);

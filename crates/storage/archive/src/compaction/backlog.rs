@@ -23,8 +23,6 @@ const TURNS_PER_TRICKLE: u32 = 30;
 pub(super) struct Standing {
     pub backlog: Backlog,
     pub is_due: bool,
-    /// A round that is due for another reason must leave its dirty records alone.
-    pub is_spared: bool,
 }
 
 #[derive(Default)]
@@ -43,7 +41,6 @@ struct Known {
 struct Dirt {
     bytes: u64,
     oldest: Option<Timestamp>,
-    newest: Option<Timestamp>,
     /// The time of the extent that ends the row, if one does.
     too_young: Option<Timestamp>,
 }
@@ -92,9 +89,6 @@ impl Backlogs {
             // after the last round, so no producer's clock can put off the erasure of what they supersede.
             backlog.oldest_cleanable = dirt.oldest.map(|it| it.min(since));
             backlog.cleanable_bytes = dirt.bytes;
-            if let Some((oldest, newest)) = dirt.oldest.zip(dirt.newest) {
-                backlog.gathered_for = context.gathering().time(partition, from, [oldest, newest]);
-            }
             let tombstones = context.stopwatches().tombstones(catalog, partition);
             let is_a_trickle = dirt.bytes < TRICKLE_BYTES && now < since + trickle_rest;
             let counted =
@@ -102,8 +96,7 @@ impl Backlogs {
             is_due |= policy.is_due(&counted, &tombstones, now)
                 || context.stopwatches().should_store(catalog, partition);
         }
-        let is_spared = policy.is_some_and(|it| it.spares(&backlog, now));
-        Ok(Standing { backlog, is_due, is_spared })
+        Ok(Standing { backlog, is_due })
     }
 
     /// Call it after each turn.
@@ -136,17 +129,12 @@ impl Backlogs {
                 Box::pin(self.open(pages, extent, from, policy, now)).await?
             } else if is_old_enough {
                 let oldest = arrival.or(Some(extent.first_timestamp));
-                Dirt { bytes: extent.bytes, oldest, newest: Some(newest), too_young: None }
+                Dirt { bytes: extent.bytes, oldest, too_young: None }
             } else {
                 Dirt { too_young: Some(newest), ..Dirt::default() }
             };
             let oldest = sum.oldest.into_iter().chain(dirt.oldest).min();
-            sum = Dirt {
-                bytes: sum.bytes + dirt.bytes,
-                oldest,
-                newest: sum.newest.max(dirt.newest),
-                ..dirt
-            };
+            sum = Dirt { bytes: sum.bytes + dirt.bytes, oldest, ..dirt };
             if sum.too_young.is_some() {
                 break;
             }

@@ -11,7 +11,6 @@ use weir_catalog::Catalog;
 use weir_index::ReadFailure;
 use weir_types::{BrokerId, PartitionId};
 
-use super::gathering::Gathering;
 use super::pages::Pages;
 use super::stopwatches::Stopwatches;
 use crate::{Absence, LocalBroker};
@@ -92,7 +91,6 @@ pub(super) struct Context<'a> {
     pub pages: Pages<'a>,
     pub config: CompactionConfig,
     stats: &'a Mutex<CompactionStats>,
-    gathering: Mutex<Gathering>,
     random: Mutex<StdRng>,
     stopwatches: Mutex<Stopwatches>,
 }
@@ -107,16 +105,7 @@ impl<'a> Context<'a> {
         let random = StdRng::from_seed(config.seed).into();
         let pages = Pages::new(bucket);
         let stopwatches = Stopwatches::new(config.interval).into();
-        Self {
-            bucket,
-            broker,
-            pages,
-            stats,
-            gathering: Mutex::default(),
-            random,
-            config,
-            stopwatches,
-        }
+        Self { bucket, broker, pages, stats, random, config, stopwatches }
     }
 
     pub fn stats(&self) -> MutexGuard<'_, CompactionStats> {
@@ -125,10 +114,6 @@ impl<'a> Context<'a> {
 
     pub fn stopwatches(&self) -> MutexGuard<'_, Stopwatches> {
         self.stopwatches.lock().expect("no holder panics")
-    }
-
-    pub fn gathering(&self) -> MutexGuard<'_, Gathering> {
-        self.gathering.lock().expect("no holder panics")
     }
 
     pub fn draw<const N: usize>(&self) -> [u8; N] {

@@ -21,7 +21,6 @@
 
 mod backlog;
 mod context;
-mod gathering;
 mod job;
 mod pages;
 mod reader;
@@ -111,7 +110,6 @@ impl Compactor<'_> {
             sleep(self.context.config.interval).await;
             let (due, unread) = self.find_due(&backlogs).await;
             backlogs.forget_unused();
-            self.context.gathering().forget_gone(&self.context.broker.catalog());
             let trouble = self.enqueue(due).or(unread);
             if trouble != raised {
                 self.context.broker.alarm(TASK, trouble.clone());
@@ -142,7 +140,7 @@ impl Compactor<'_> {
                 backlogs.standings(&self.context, &catalog, &partitions, now).await
             {
                 match standing {
-                    Ok(Standing { backlog, is_due, .. }) => {
+                    Ok(Standing { backlog, is_due }) => {
                         bytes += backlog.clean_bytes + backlog.cleanable_bytes;
                         dirty_bytes += backlog.cleanable_bytes;
                         due_partitions += u64::from(is_due);

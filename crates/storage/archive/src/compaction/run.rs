@@ -70,7 +70,6 @@ pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) ->
             cleaned: Vec::new(),
             uploaded: Vec::new(),
             expired_below: BTreeMap::new(),
-            spared: BTreeSet::new(),
             aside: &mut aside,
         };
         match run.compact(job, &mut ending).await {
@@ -130,8 +129,6 @@ struct Run<'a> {
     uploaded: Vec<ObjectKey>,
     /// Each of those has lost its tombstones below this.
     expired_below: BTreeMap<PartitionId, Offset>,
-    /// Those whose prefixes may be rewritten, but must not grow.
-    spared: BTreeSet<PartitionId>,
     aside: &'a mut SetAside,
 }
 
@@ -152,9 +149,6 @@ impl<'a> Run<'a> {
         {
             if has_done_enough(&self) {
                 break;
-            }
-            if standing.as_ref().is_ok_and(|it| it.is_spared) {
-                self.spared.insert(partition);
             }
             let is_due = match standing {
                 Ok(standing) => standing.is_due,
@@ -290,9 +284,7 @@ impl<'a> Run<'a> {
         let sealed_end = catalog.history().sealed_end(old.partition);
         let tombstones = self.context.stopwatches().tombstones(catalog, old.partition);
         let expired = policy.map(|it| tombstones.expired_below(&it));
-        let grows = policy.is_some()
-            && !self.spared.contains(&old.partition)
-            && self.aside.failures(old.partition) == 0;
+        let grows = policy.is_some() && self.aside.failures(old.partition) == 0;
         Round {
             start: catalog.start(old.partition).unwrap_or_default().min(sealed_end),
             dirty_from: old.end,

@@ -57,7 +57,6 @@ impl Table {
         (cluster.key_count, cluster.batches_per_run) = (Some(keys), keys / 2);
         let mut settings = BTreeMap::from_iter(settings.iter().copied());
         settings.entry("cleanup.policy").or_insert("compact");
-        settings.entry("segment.ms").or_insert("1");
         let topic = cluster.topic("parcels", partitions, &Vec::from_iter(settings));
         let written =
             (0..partitions).map(|it| (PartitionId::new(topic, it), Rows::new())).collect();
@@ -801,7 +800,7 @@ async fn check_tombstones_under_clocks(days: [i64; 3]) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn at_the_default_ratio_a_table_is_restored_from_at_most_three_times_its_keys() {
+async fn on_default_settings_a_table_is_restored_from_at_most_three_times_its_keys() {
     let mut table = Table::new(1, 1000, &[]);
     table.cluster.batches_per_run = 50;
     let _running = [table.cluster.maintenance(), table.cluster.compactor()];

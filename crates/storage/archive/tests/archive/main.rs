@@ -1,6 +1,5 @@
 //! The promises of the catalog and its archive, shown on a bucket in memory with time paused.
 
-mod active_segment;
 mod archive;
 mod called_off;
 mod cluster;
