@@ -2,6 +2,9 @@
 
 Weir compacted whatever was sealed, which [gave Kafka Streams wrong results](bugs/compaction-that-came-too-soon.md) after a lag of 62 s. Kafka has the same hazard, but only when a segment rolls: once in 7 days or 1 GiB.
 
+**This rule is not in the product yet.** It was built in the commit "compaction: spare what Kafka's active segment would", and reverted. It cured the testers' cases, but it changes a documented default, and had no independent test.
+Three earlier reproductions of compaction also wait for a round on default settings, and need `segment.ms=1` beside it.
+
 ## The options
 
 Only the last was built. The others were judged by reasoning.

@@ -7,8 +7,10 @@ MirrorMaker gave no offset to a group that lagged, since only its newest offset 
 
 **Cause.** `segment.ms` and `segment.bytes` had no effect, so a record superseded others as soon as it was sealed. These programs rely on Kafka's active segment for a key's earlier values.
 
-**Fix.** [Dirty records are spared until they would have closed a segment](../sparing-the-active-segment.md), or `max.compaction.lag.ms` is up.
+**It is open.** A cure was built and reverted, as [its entry](../sparing-the-active-segment.md) says.
+
+**That cure.** [Dirty records are spared until they would have closed a segment](../sparing-the-active-segment.md), or `max.compaction.lag.ms` is up.
 
 **Cost.** On the defaults, a table that is restored reads up to 1 GiB more for each partition, as on Kafka.
 
-**Tests.** `an_idle_table_keeps_every_update_for_segment_ms`, and the others in its file.
+**Test.** `on_default_settings_a_reader_that_lags_by_minutes_sees_every_update`, which is expected to fail.

@@ -770,6 +770,18 @@ async fn tombstones_go_on_time_from_a_partition_that_is_compacted_on_every_turn(
     assert!((95..150).contains(&seconds_old), "{seconds_old}");
 }
 
+/// A known issue, so it is expected to fail. Kafka would still have these records in its active segment.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "misses updates")]
+async fn on_default_settings_a_reader_that_lags_by_minutes_sees_every_update() {
+    let mut table = Table::new(1, 10, &[]);
+    let _running = [table.cluster.maintenance(), table.cluster.compactor()];
+    table.seal(20).await;
+    sleep(Duration::from_secs(900)).await;
+    let has_all = table.read(table.first()).await == table.written[&table.first()];
+    assert!(has_all, "a reader that lags misses updates");
+}
+
 /// The clocks are off by each number of days for 200 s, and tombstones last for 1,000 s.
 async fn check_tombstones_under_clocks(days: [i64; 3]) {
     let mut table = Table::new(1, 1000, &[AT_ONCE, ("delete.retention.ms", "1000000")]);
