@@ -23,6 +23,9 @@ const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
 const AHEAD_OF_A_RECEIVER: u64 = 256 << 10;
 /// A receiver delays its acknowledgement of a single segment.
 const FEWEST_SEGMENTS: u64 = 2;
+/// So few make next to no queue of their own, as in BBR's ProbeRTT. To grow past them takes some round trips, in
+/// which the kernel's average comes to show the path's.
+const FEW_SEGMENTS: u64 = 32;
 
 /// The classes take turns, so each has a quarter of the window at least, however many connections the others have.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,6 +68,9 @@ struct Flight {
     wish: Option<Wish>,
     is_in_line: bool,
     socket: Sending,
+    /// The shortest since it last had next to nothing on its way. The kernel remembers its own shortest for five
+    /// minutes, though the path may have become longer.
+    recent_round_trip: Duration,
     granted_at: Instant,
     looked_at: Instant,
     faded_at: Instant,
@@ -105,6 +111,7 @@ impl Flights {
     /// Takes in what the kernel says of the socket.
     pub fn look(&mut self, now: Instant, id: RawFd, socket: Sending) {
         let (mut acknowledged, mut lost, mut took) = (0, 0, Duration::ZERO);
+        let link_delay = self.link_delay;
         self.change(now, id, |it| {
             acknowledged = it.unacknowledged.saturating_sub(socket.unacknowledged);
             lost = socket.resent.saturating_sub(it.socket.resent) * socket.segment;
@@ -115,6 +122,11 @@ impl Flights {
             it.unacknowledged -= acknowledged;
             it.fresh = it.fresh.min(it.unacknowledged);
             (it.socket, it.looked_at) = (socket, now);
+            it.recent_round_trip = match it.path_bytes(link_delay) <= FEW_SEGMENTS * socket.segment
+            {
+                true => socket.smoothed_round_trip,
+                false => socket.smoothed_round_trip.min(it.recent_round_trip),
+            };
         });
         self.size.note(now, took, acknowledged, lost);
         if let Some(flight) = self.flights.get_mut(&id)
@@ -198,6 +210,7 @@ impl Flight {
             wish: None,
             is_in_line: false,
             socket: Sending::default(),
+            recent_round_trip: Duration::ZERO,
             granted_at: now,
             looked_at: now,
             faded_at: now,
@@ -227,17 +240,24 @@ impl Flight {
         now - self.granted_at > OVERDUE_AFTER + link_delay
     }
 
-    /// How much more its own path takes. As in BBR, twice what it has carried in a round trip lets it speed up.
+    fn round_trip(&self, link_delay: Duration) -> Duration {
+        self.recent_round_trip.max(self.socket.round_trip + link_delay) + QUEUE / 4
+    }
+
+    /// What its own path takes. As in BBR, twice what it has carried in a round trip lets it speed up.
     /// More would wait in that path, and keep others out of the window.
+    fn path_bytes(&self, link_delay: Duration) -> u64 {
+        (2.0 * self.socket.delivery_rate as f64 * self.round_trip(link_delay).as_secs_f64()) as u64
+    }
+
+    /// How much more it may have on its way.
     fn room(&self, link_delay: Duration) -> u64 {
-        let Sending { delivery_rate, round_trip, receiver_room, .. } = self.socket;
-        let round_trip = round_trip + link_delay + QUEUE / 4;
-        if self.looked_at.duration_since(self.moved_at) > round_trip + OVERDUE_AFTER {
+        let stood_for = self.looked_at.duration_since(self.moved_at);
+        if stood_for > self.round_trip(link_delay) + OVERDUE_AFTER {
             return 0;
         }
-        let path = 2.0 * delivery_rate as f64 * round_trip.as_secs_f64();
-        let receiver = receiver_room.map_or(u64::MAX, |it| it + AHEAD_OF_A_RECEIVER);
-        let most = receiver.min(path as u64).max(2 * self.least_grant());
+        let receiver = self.socket.receiver_room.map_or(u64::MAX, |it| it + AHEAD_OF_A_RECEIVER);
+        let most = receiver.min(self.path_bytes(link_delay)).max(2 * self.least_grant());
         most.saturating_sub(self.socket.unacknowledged)
     }
 

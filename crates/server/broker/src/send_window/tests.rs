@@ -27,6 +27,8 @@ struct Sender {
     own_rate: u64,
     /// What busy machines add to its shortest round trip, and to the probes of every peer.
     noise: Duration,
+    /// What its path has gained since the kernel noted that shortest round trip.
+    detour: Duration,
     /// As a consumer does, it asks for the next megabyte only once it has the last.
     waits_for_each_answer: bool,
 }
@@ -37,6 +39,7 @@ const REPLAY: Sender = Sender {
     has_stopped: false,
     own_rate: u64::MAX,
     noise: Duration::ZERO,
+    detour: Duration::ZERO,
     waits_for_each_answer: false,
 };
 
@@ -96,10 +99,14 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
                 sockets[place].resent += u64::from(queued > buffer as f64);
                 let Some(round_trip) = sender.round_trip else { continue };
                 let before = on_the_way[place].back().map_or(now, |&(at, _)| at);
-                let arrives =
-                    (empty_at + round_trip + sender.noise).max(before + takes(sender.own_rate));
+                let arrives = (empty_at + round_trip + sender.noise + sender.detour)
+                    .max(before + takes(sender.own_rate));
                 on_the_way[place].push_back((arrives, packet));
                 sockets[place].smoothed_round_trip = arrives - now;
+                if !sender.detour.is_zero() {
+                    let carried = sockets[place].unacknowledged as f64;
+                    sockets[place].delivery_rate = (carried / (arrives - now).as_secs_f64()) as u64;
+                }
             }
         }
         if counts {
@@ -149,6 +156,13 @@ fn a_distant_consumer_gets_an_answer_in_each_round_trip() {
     let consumer = Sender { round_trip, waits_for_each_answer: true, ..REPLAY };
     let seen = run(1000 * MB, u64::MAX, &[(1, consumer)]);
     assert!(seen.mb_per_s[0] > 10.0, "each answer starts slowly: {:?}", seen.mb_per_s);
+}
+
+#[test]
+fn an_upload_keeps_its_rate_when_its_path_becomes_longer() {
+    let upload = Sender { class: Class::UPLOADS, detour: 50 * MILLISECOND, ..REPLAY };
+    let seen = run(100 * MB, u64::MAX, &[(1, upload)]);
+    assert!(seen.mb_per_s[0] > 20.0, "{:?}", seen.mb_per_s);
 }
 
 #[test]
