@@ -691,3 +691,5 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A topic that existed was called unknown](a-new-topic-called-unknown.md).
 - [kafka-python ended if it started just after a broker had stopped](kafka-python-and-a-stopped-broker.md).
 - [A distant consumer that was once behind never catches up](a-distant-consumer-that-never-caught-up.md).
+- [Sealing all but stopped when the way to the bucket became longer](a-path-that-became-longer.md).
+- [A leader that stalls for a second still reorders librdkafka](a-leader-that-stalled-for-a-second.md).

@@ -117,6 +117,41 @@ def test_librdkafka_streams_past_a_frozen_leader_and_keeps_its_order(start_clust
         assert (list(dict.fromkeys(serials_stored)) if may_repeat else serials_stored) == sorted(set(serials_stored))
 
 
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="newer records were stored first"),
+    reason="Metadata names the successor as soon as the old leader wakes, and before that has refused what it holds",
+)
+def test_one_request_in_flight_keeps_its_order_past_a_leader_that_stalls_for_a_second(start_cluster):
+    def write(seconds):
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            serial = next(serials)
+            for (number, producer), partition in itertools.product(enumerate(producers), range(3)):
+                producer.produce("scans", f"{number} {serial}", partition=partition, on_delivery=lambda error, it: error or stored.append(it))
+                producer.poll(0)
+            time.sleep(0.05)
+
+    cluster, serials, stored = start_cluster(settings=SMALL_LOG), itertools.count(), []
+    wait_until_leads_are_home(cluster)
+    wire.create_topic(cluster.bootstrap, "scans", 3)
+    settings = {"bootstrap.servers": cluster.bootstrap, "max.in.flight": 1, "log_level": 0}
+    producers = [Producer(settings | {"topic.metadata.refresh.interval.ms": 300 + 7 * it}) for it in range(24)]
+    for broker in cluster.brokers:
+        write(3)
+        broker.pause()
+        write(1)
+        broker.resume()
+    write(2)
+    for producer in producers:
+        producer.flush(10)
+    newest = {}
+    for record in sorted(stored, key=lambda it: it.offset()):
+        number, serial = map(int, record.value().split())
+        assert serial > newest.get((number, record.partition()), -1), "newer records were stored first"
+        newest[number, record.partition()] = serial
+
+
 def test_librdkafka_streams_past_a_frozen_follower_that_it_takes_for_a_leader(start_cluster):
     def stream_until_acknowledged():
         def stream():
