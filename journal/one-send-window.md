@@ -99,3 +99,8 @@ In both, the worst generator's p99 was about the same beside the replays as befo
 
 **Consumers at the tail fell 28 s behind in the last run's warm-up,** with no replay. That began in the second in which a limping broker got a shard back, and they caught up about 10 s after it had lost it again. The likely cause is the same floor, and there was no control.
 The next thing to try is a longer time than 10 ms for the consumers that were at the tail, or one that follows the round trips which the window has not caused.
+
+## On one machine, over a bucket of 20 ms
+
+`test_200_groups_replay_within_cold_memory_and_none_is_starved` with 128 MB took 20 to 23 s with both windows, and 8 to 9 s on 9356b53c, in six runs each. We have not found which window costs that.
+Its slowest replay had 0.27 to 0.41 of the mean, against 0.32 to 0.43, and the test demands 0.25. On a crowded machine each build failed it once. So that margin was thin before, and is thinner now.
