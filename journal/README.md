@@ -30,6 +30,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
 - [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
 - [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
+- [A fixed bound on commits](a-fixed-bound-on-commits.md). The shard's adaptive window is deleted, and a light client changes nothing for the others.
 - [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
 - [Copying another cluster at its own offsets](linking.md). Batches that span their gaps, and a link without state.
 - [The cluster version](the-cluster-version.md). It spreads with every message, as a term does.

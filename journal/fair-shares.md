@@ -56,6 +56,8 @@ Beside the backfill it had 8.8 and 15.1 ms, and beside tiny records 10.0 and 14.
 
 ## The rules that were kept
 
+The window, and giving way, [were later deleted](a-fixed-bound-on-commits.md).
+
 A heavy user's batches *give way* if their broker has had a light producer within the last minute. Writing and reading are judged apart, and a batch counts for 400 bytes more than its size.
 
 | what is short | rule | where |

@@ -94,7 +94,6 @@ pub(crate) struct NodeOrders {
     pub avoids_leading: bool,
     /// Its log has been given up, or is about to be.
     pub is_silenced: bool,
-    pub applied_at_once: Option<u64>,
     pub stood_in_for: BTreeSet<BrokerId>,
     /// For how long a read of its log has made no progress, once that counts as a failure.
     pub reads_hang_for: Option<Duration>,

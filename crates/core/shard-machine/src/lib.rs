@@ -459,7 +459,7 @@ impl Machine for ShardMachine {
     }
 
     fn paced_until(&self) -> Moment {
-        self.placement.replica.as_ref().map_or(Moment::START, |it| it.paced_until())
+        self.placement.replica.as_ref().map_or(Moment::START, |it| it.next_entry_at)
     }
 
     fn sample(&mut self) -> Sample {

@@ -49,7 +49,7 @@ pub struct Framer {
 
 impl Framer {
     /// Each frame comes with the place of its first batch. None spans two flows, which do not leave the
-    /// queue together. Nor does a flow that gives way get any, since the window cuts it into small entries.
+    /// queue together.
     pub fn frames<T>(
         &mut self,
         all: &[T],
@@ -59,7 +59,7 @@ impl Framer {
         for run in all.chunk_by(|one, next| batch(one).flow() == batch(next).flow()) {
             let records = |it| batch(it).strip().records;
             let mut left: usize = run.iter().map(|it| records(it).len()).sum();
-            let is_worthwhile = left >= SMALLEST && !batch(&run[0]).flow().gives_way();
+            let is_worthwhile = left >= SMALLEST;
             let mut first = 0;
             for (at, it) in run.iter().enumerate().take_while(|_| is_worthwhile) {
                 self.records.extend_from_slice(records(it));
@@ -162,10 +162,8 @@ mod tests {
     #[test]
     fn a_leader_compresses_nothing_of_a_large_run_that_stays_together() {
         let heavy = Flow::heavy(UserKey::default(), false);
-        for (count, flow, is_framed) in
-            [(100, heavy, true), (3, heavy, false), (100, heavy.giving_way(), false)]
-        {
-            let batches = Vec::from_iter((0..count).map(|it| scan(it, flow)));
+        for (count, is_framed) in [(100, true), (3, false)] {
+            let batches = Vec::from_iter((0..count).map(|it| scan(it, heavy)));
             let (mut whole, mut end) = (WholeFrames::default(), 0);
             for (batch, framing) in batches.iter().zip(framings(&batches, 1)) {
                 let start = end;

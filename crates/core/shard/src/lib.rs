@@ -53,7 +53,6 @@ mod transactions;
 mod uptime;
 mod version_4;
 mod version_6;
-mod window;
 
 pub use admission::{Admission, RETRY_WINDOW, TableLimits, Timekeeper, room_for_arrivals};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
@@ -89,4 +88,3 @@ pub use tail::stock::{Slab, SlabOrder};
 pub use too_old::is_too_old;
 pub use transactions::pack_markers;
 pub use uptime::Uptime;
-pub use window::{Window, WindowShare};

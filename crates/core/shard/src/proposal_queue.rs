@@ -4,9 +4,8 @@
 //! for the entries that empty it. A producer's batches for one partition keep their order, also
 //! while some wait for a row in the producers' table.
 //!
-//! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
-//! and of the log's room. No heavy batch overtakes a light one, which may be from the same
-//! connection.
+//! Light users' batches go first. Heavy users take turns at what is left of each entry and of the
+//! log's room. No heavy batch overtakes a light one, which may be from the same connection.
 
 pub(crate) mod blocks;
 
@@ -59,7 +58,7 @@ const LEAD_OF_THE_LIGHT: f64 = 4.0;
 /// At that rate, a queue that would take longer is thinned.
 const THIN_FROM: Duration = Duration::from_millis(250);
 
-/// The last of the log's room is kept from those who give way, so that the light are refused last. Little is
+/// The last of the log's room is kept from heavy users, so that the light are refused last. Little is
 /// kept for light users who are not writing, or it would lie idle through an outage.
 const KEPT_FOR_BUSY_LIGHT: f64 = 0.03;
 const KEPT_FOR_IDLE_LIGHT: f64 = 0.005;
@@ -82,11 +81,9 @@ pub struct ProposalQueue<T> {
     queue: FairQueue<Waiting<T>>,
     bytes: usize,
     /// Of those bytes.
-    giving_way: usize,
+    heavy_bytes: usize,
     /// Beside those bytes.
     frames_memory: usize,
-    /// The weight of batches that give way which the next entry may take.
-    window: usize,
     /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
     reusers: BTreeMap<ProducerId, (Flow, Moment)>,
     held: Held<T>,
@@ -102,6 +99,8 @@ pub struct ProposalQueue<T> {
     thinning: Option<Thinning>,
     /// When a batch first found no room, if none has been freed since, and how full the log last was.
     full: Option<(Moment, f64)>,
+    /// When a batch last waited for room in the log, or for the rate of sealing.
+    lacked_room_at: Option<Moment>,
     /// Since [`Self::refuse_pipelined`] last looked.
     has_new_batches: bool,
     refused: Refused,
@@ -227,8 +226,6 @@ pub struct Packed<T> {
     pub data: Bytes,
     /// Its size before it was compressed.
     pub plain_bytes: u64,
-    /// What it takes of the [`Window`](crate::Window).
-    pub weight: usize,
     /// Kept until it is applied, so that its leader need not inflate them.
     pub records: EntryRecords,
     /// If there are none, the entry is not worth proposing.
@@ -248,8 +245,6 @@ struct EntryRoom {
     /// In bytes of all batches, and of heavy users' batches.
     most: usize,
     most_heavy: usize,
-    /// In the weight of those that give way.
-    window: usize,
     /// These four are of its first batch.
     first_size: usize,
     is_light: bool,
@@ -268,9 +263,8 @@ impl<T> Default for ProposalQueue<T> {
         Self {
             queue: FairQueue::default(),
             bytes: 0,
-            giving_way: 0,
+            heavy_bytes: 0,
             frames_memory: 0,
-            window: usize::MAX,
             reusers: BTreeMap::new(),
             held: Held::none(),
             transacting: BTreeSet::new(),
@@ -281,6 +275,7 @@ impl<T> Default for ProposalQueue<T> {
             sealing_rate: SealingRate::default(),
             thinning: None,
             full: None,
+            lacked_room_at: None,
             has_new_batches: false,
             refused,
             compressor,
@@ -391,7 +386,7 @@ impl<T> ProposalQueue<T> {
         self.has_new_batches = true;
         self.bytes += waiting.size();
         self.frames_memory += waiting.framing.memory();
-        self.giving_way += if waiting.flow().gives_way() { waiting.size() } else { 0 };
+        self.heavy_bytes += if waiting.flow().is_light() { 0 } else { waiting.size() };
     }
 
     #[inline]
@@ -401,12 +396,7 @@ impl<T> ProposalQueue<T> {
         }
         self.bytes -= waiting.size();
         self.frames_memory -= waiting.framing.memory();
-        self.giving_way -= if waiting.flow().gives_way() { waiting.size() } else { 0 };
-    }
-
-    /// Says how much [`Window::room`](crate::Window::room) there is for the next entry.
-    pub fn set_window(&mut self, room: usize) {
-        self.window = room;
+        self.heavy_bytes -= if waiting.flow().is_light() { 0 } else { waiting.size() };
     }
 
     /// A batch waits for no refused one that is stored. That was a late copy, and will not come again.
@@ -440,16 +430,13 @@ impl<T> ProposalQueue<T> {
 
     /// Waiting longer would not make the next entry any larger.
     pub fn fills_an_entry(&self, now: Moment) -> bool {
-        let window = if now < self.heavy.slowed_until { 0 } else { self.window };
-        self.bytes - self.giving_way.saturating_sub(window) >= ENTRY_BYTES
+        let slowed = if now < self.heavy.slowed_until { self.heavy_bytes } else { 0 };
+        self.bytes - slowed >= ENTRY_BYTES
     }
 
-    /// Likewise, of the part of it that gives way.
-    pub fn fills_the_window(&self, now: Moment) -> bool {
-        let weight = || self.giving_way + self.queue.len() * BATCH_WEIGHT;
-        self.giving_way > 0
-            && now >= self.heavy.slowed_until
-            && (1..=weight()).contains(&self.window)
+    /// Whether the log's room has held a batch back `within` that time.
+    pub fn has_lacked_room(&self, now: Moment, within: Duration) -> bool {
+        self.lacked_room_at.is_some_and(|at| now - at <= within)
     }
 
     /// Of the batch whose turn it is.
@@ -474,26 +461,23 @@ impl<T> ProposalQueue<T> {
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = self.room_for_an_entry(now, fullness, quota, disk_room)?;
-        let EntryRoom { most, most_heavy, window, first_size, since, strains_since, .. } = room;
-        let held_back = self.giving_way.saturating_sub(window);
-        let expected = most.min(self.bytes - held_back);
+        let EntryRoom { most, most_heavy, first_size, since, strains_since, .. } = room;
+        let expected = most.min(self.bytes);
         self.refused.expire(now);
         let mut packer = Packer::with_fingerprints(expected, self.refused.has_forgotten);
         admission.iter().for_each(|it| packer.set_uptime(it.now));
         let mut slots = Vec::with_capacity(self.queue.len().min(expected / first_size));
         let (mut size, mut behind_refusals, mut over_share) = (0, Vec::new(), Vec::new());
-        let (mut heavy_size, mut weight, mut frames) = (0, 0, WholeFrames::default());
+        let (mut heavy_size, mut frames) = (0, WholeFrames::default());
         // To let go of a batch takes a locked instruction, which would wait until its copy had been stored.
         let mut copied = Vec::with_capacity(FREED_TOGETHER);
         while let Some(next) = self.queue.pop_next_if(|next| {
             size + next.size() <= most
                 && (next.flow().is_light() || heavy_size + next.size() <= most_heavy)
-                && (!next.flow().gives_way() || weight + next.weight() <= window)
         }) {
             self.count_out(&next);
             size += next.size();
             heavy_size += if next.flow().is_light() { 0 } else { next.size() };
-            weight += if next.flow().gives_way() { next.weight() } else { 0 };
             self.queue.upcoming(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
             if self.held.has_one_ahead_of(&next)
                 || admission.as_mut().is_some_and(|it| !it.admits(next.partition, &next.batch))
@@ -523,7 +507,6 @@ impl<T> ProposalQueue<T> {
         Some(Packed {
             data,
             plain_bytes,
-            weight,
             records,
             slots,
             behind_refusals,
@@ -548,9 +531,6 @@ impl<T> ProposalQueue<T> {
         self.full = self.full.filter(|it| it.1 <= fullness).map(|(since, _)| (since, fullness));
         let first = self.queue.next()?;
         let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
-        if first.flow().gives_way() && self.window == 0 {
-            return None;
-        }
         let is_free = |pacing: &Pacing, room: f64, size: usize| {
             now >= pacing.slowed_until && footprint(size + ENTRY_OVERHEAD) as f64 <= room
         };
@@ -560,6 +540,9 @@ impl<T> ProposalQueue<T> {
             .then(|| disk_room(footprint(first_size + ENTRY_OVERHEAD)))
             .flatten();
         pacing.note(now, fits.is_some());
+        if fits.is_none() {
+            self.lacked_room_at = Some(now);
+        }
         let fits = fits? - footprint(ENTRY_OVERHEAD);
         let strains_since = since.max(pacing.has_room_since.expect("it has room"));
         let stretch = self.stretch(fullness, quota);
@@ -570,13 +553,10 @@ impl<T> ProposalQueue<T> {
             true => (heavy_room * SHARE_OF_ROOM) as usize,
             false => ((heavy_room * SHARE_OF_ROOM) as usize).max(first_size),
         };
-        // The first batch goes whatever its weight.
-        let window = if is_light { self.window } else { self.window.max(first.weight()) };
         let stretch = stretch.or(is_short.then_some(1.0));
         Some(EntryRoom {
             most,
             most_heavy,
-            window,
             first_size,
             is_light,
             since,
@@ -618,11 +598,7 @@ impl<T> ProposalQueue<T> {
 
     /// The share of the log's quota that heavy users must leave.
     fn kept_for_the_light(&self, now: Moment) -> f64 {
-        match self.giving_way {
-            0 => 0.0,
-            _ if now < self.light_writes_until => KEPT_FOR_BUSY_LIGHT,
-            _ => KEPT_FOR_IDLE_LIGHT,
-        }
+        if now < self.light_writes_until { KEPT_FOR_BUSY_LIGHT } else { KEPT_FOR_IDLE_LIGHT }
     }
 
     /// Has a batch wait for a row. Gives its reply slot back if it is refused instead.
@@ -933,7 +909,7 @@ mod tests {
     }
 
     fn heavy() -> Flow {
-        Flow::heavy(UserKey::of(b"backfill"), false).giving_way()
+        Flow::heavy(UserKey::of(b"backfill"), false)
     }
 
     /// A heavy user offers 50 MB/s and a light one 200 kB/s for 30 s, while a range is sealed in each
@@ -956,7 +932,8 @@ mod tests {
                 queue.pack(now, fullness(used), QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
             {
                 used += footprint(entry.data.len());
-                heavy_served_at = if entry.weight > 0 { fullness(used) } else { heavy_served_at };
+                let has_heavy = entry.slots.iter().any(|(flow, _)| !flow.is_light());
+                heavy_served_at = if has_heavy { fullness(used) } else { heavy_served_at };
                 done.extend(entry.slots);
             }
             let light = done.iter().filter(|(flow, _)| flow.is_light());
@@ -981,32 +958,27 @@ mod tests {
     }
 
     #[test]
-    fn a_heavy_user_leaves_little_of_the_log_to_idle_light_ones_and_nothing_if_there_are_none() {
-        let alone = Flow::heavy(UserKey::of(b"backfill"), false);
+    fn a_heavy_user_leaves_little_of_the_log_to_idle_light_ones() {
         let is_packed = |flow, fullness| {
             let (mut queue, now) = (ProposalQueue::default(), Moment::START);
             queue.push(now, PartitionId::default(), batch_in(flow, 1000), ()).unwrap();
-            queue.pack(now, fullness, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA)).is_some()
+            let entry = queue.pack(now, fullness, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+            assert_eq!(queue.has_lacked_room(now, Duration::ZERO), entry.is_none());
+            entry.is_some()
         };
-        assert!(
-            is_packed(heavy(), 0.874) && !is_packed(heavy(), 0.876) && is_packed(alone, 0.8799)
-        );
+        assert!(is_packed(heavy(), 0.874) && !is_packed(heavy(), 0.876));
+        assert!(is_packed(Flow::LIGHT, 0.8799));
     }
 
     #[test]
-    fn a_light_batch_passes_a_flood_of_tiny_ones_that_wait_for_the_window() {
+    fn a_light_batch_passes_a_flood_of_tiny_ones_that_wait() {
         let (mut queue, now) = (ProposalQueue::default(), Moment::START);
-        for flow in std::iter::repeat_n(heavy(), 10_000).chain([Flow::LIGHT]) {
+        for flow in std::iter::repeat_n(heavy(), 100_000).chain([Flow::LIGHT]) {
             queue.push(now, PartitionId::default(), batch_in(flow, 1), flow).unwrap();
         }
-        let mut pack = |window| {
-            queue.set_window(window);
-            queue
-                .pack(now, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
-                .map(|it| it.slots)
-        };
-        assert_eq!([pack(0), pack(0)], [Some(vec![Flow::LIGHT]), None]);
-        assert!((80..=100).contains(&pack(100 * BATCH_WEIGHT).unwrap().len()));
+        let entry = queue.pack(now, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+        assert_eq!(entry.unwrap().slots[0], Flow::LIGHT);
+        assert!(!queue.is_empty());
     }
 
     #[test]

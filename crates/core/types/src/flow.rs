@@ -10,17 +10,12 @@ pub struct Flow(u8);
 
 impl Flow {
     pub const LIGHT: Self = Self(0);
-    const GIVES_WAY: u8 = 0x80;
+    /// Brokers of cluster version 7 may set the bit above these, which does not change the line.
+    const LINES: u8 = 0x7f;
 
     /// A heavy user has two lines, so that its connections with a backlog do not hold up its others.
     pub fn heavy(user: UserKey, has_backlog: bool) -> Self {
-        Self(1 + ((user.bits() + u32::from(has_backlog)) % u32::from(Self::GIVES_WAY - 1)) as u8)
-    }
-
-    /// The same line, but it may put only a little ahead of a light batch that has yet to come.
-    #[must_use]
-    pub fn giving_way(self) -> Self {
-        if self.is_light() { self } else { Self(self.0 | Self::GIVES_WAY) }
+        Self(1 + ((user.bits() + u32::from(has_backlog)) % u32::from(Self::LINES)) as u8)
     }
 
     pub fn bits(self) -> u8 {
@@ -28,21 +23,16 @@ impl Flow {
     }
 
     pub fn from_bits(bits: u8) -> Self {
-        if bits == Self::GIVES_WAY { Self::LIGHT } else { Self(bits) }
+        if bits & Self::LINES == 0 { Self::LIGHT } else { Self(bits) }
     }
 
     #[inline]
     pub fn line(self) -> u8 {
-        self.0 & !Self::GIVES_WAY
+        self.0 & Self::LINES
     }
 
     #[inline]
     pub fn is_light(self) -> bool {
         self == Self::LIGHT
-    }
-
-    #[inline]
-    pub fn gives_way(self) -> bool {
-        self.0 & Self::GIVES_WAY != 0
     }
 }

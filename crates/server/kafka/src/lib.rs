@@ -89,7 +89,7 @@ pub use received::Received;
 pub use security::Security;
 
 use budget::Budget;
-use connection::{HeavyTurns, ReadBuffer};
+use connection::ReadBuffer;
 use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
@@ -181,7 +181,9 @@ pub struct Wire<B> {
     meters: ThreadMeters,
     /// What it counts under in every account.
     thread: usize,
-    heavy_turns: HeavyTurns,
+    /// Connections that have used up a turn wait here for their next, and one goes between two looks at the
+    /// sockets. So any other connection waits for one such turn, and not for one of each.
+    line_for_turns: tokio::sync::Mutex<()>,
 }
 
 impl<B: Backend> Wire<B> {
@@ -216,7 +218,7 @@ impl<B: Backend> Wire<B> {
             patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),
             thread: config.accounts.next_thread(),
-            heavy_turns: HeavyTurns::default(),
+            line_for_turns: Default::default(),
             config,
         })
     }

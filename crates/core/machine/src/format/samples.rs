@@ -280,7 +280,7 @@ fn what_a_stand_in_and_its_leader_say_keeps_its_encoding() {
         stream,
         first: 40,
         routed_by: CatalogVersion(90),
-        flow: Flow::heavy(UserKey::from_bits(3), true).giving_way(),
+        flow: Flow::from_bits(Flow::heavy(UserKey::from_bits(3), true).bits() | 0x80),
         transaction: Some((Transactor { id: "billing".into(), ..Transactor::default() }, times)),
         withdrawn: vec![31, 33],
         data: Bytes::from("batches"),

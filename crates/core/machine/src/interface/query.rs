@@ -90,10 +90,6 @@ impl Query {
         self.keeps_up() && (now < self.paced_until() || !self.expects_records())
     }
 
-    pub fn is_an_unpaced_tail(&self) -> bool {
-        matches!(self, Self::Fetch(fetch, _) if fetch.expects_records && fetch.pace.ticks == 0)
-    }
-
     pub fn is_at_its_limit(&self) -> bool {
         matches!(self, Self::Fetch(fetch, _) if fetch.is_at_its_limit)
     }

@@ -18,10 +18,10 @@ const PREFETCH_AHEAD: usize = 2 << 10;
 pub(super) struct Blocks(Vec<BytesMut>);
 
 impl Blocks {
-    /// Whether a batch goes into a block. One that gives way may wait far longer than its neighbours would.
+    /// Whether a batch goes into a block.
     #[inline]
     pub fn takes(batch: &Batch) -> bool {
-        batch.bytes().len() <= LARGEST_IN_A_BLOCK && !batch.flow().gives_way()
+        batch.bytes().len() <= LARGEST_IN_A_BLOCK
     }
 
     #[inline]

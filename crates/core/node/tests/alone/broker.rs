@@ -41,6 +41,9 @@ pub struct Broker {
     pub claims_hang: bool,
     /// It goes to the bucket in place of every checkpoint.
     pub checkpoint_to_upload: Option<bytes::Bytes>,
+    /// A flush ends so long after it began, whatever its size.
+    pub flushes_take: Duration,
+    flushing: VecDeque<(Moment, Envelope)>,
     /// No flush ends from the first that writes to this log.
     pub flushes_hang_at: Option<LogId>,
     /// The catalog commits nothing: the node's flushes end only once they are taken from here.
@@ -233,6 +236,8 @@ impl Broker {
             reads_slowly: false,
             claims_hang: false,
             checkpoint_to_upload: None,
+            flushes_take: Duration::ZERO,
+            flushing: VecDeque::new(),
             flushes_hang_at: None,
             held_catalog_flushes: None,
             bucket: None,
@@ -274,7 +279,10 @@ impl Broker {
         while self.log.tidy().unwrap() {}
         self.node.post(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
         if self.flushes_hang_at.is_none_or(|at| self.written.iter().all(|it| it.0 != at)) {
-            for flushed in round.flushed {
+            self.flushing.extend(round.flushed.into_iter().map(|it| (self.now, it)));
+            while let Some((_, flushed)) =
+                self.flushing.pop_front_if(|(began, _)| self.now - *began >= self.flushes_take)
+            {
                 match (&flushed, &mut self.held_catalog_flushes) {
                     (Envelope::Node(_), Some(held)) => held.push(flushed),
                     _ => self.node.post(self.now, flushed),

@@ -15,6 +15,7 @@ mod producers;
 mod reading;
 mod restores;
 mod room;
+mod slow_commits;
 mod stale_catalog;
 mod subscriptions;
 mod survivor;

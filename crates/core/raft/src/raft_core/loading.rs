@@ -90,7 +90,7 @@ impl RaftCore {
             && !self.store().damage.checkpoint
             && !self.is_restoring
         {
-            if bytes >= self.orders.applied_at_once.unwrap_or(APPLIED_AT_ONCE) {
+            if bytes >= APPLIED_AT_ONCE {
                 self.has_more_to_apply = true;
                 return;
             }

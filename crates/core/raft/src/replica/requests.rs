@@ -22,11 +22,6 @@ impl Replica {
         Ok(position)
     }
 
-    /// A poll that has handed over so many `bytes` of committed entries leaves the rest to the next.
-    pub fn limit_applying(&mut self, bytes: Option<u64>) {
-        self.raft.orders.applied_at_once = bytes;
-    }
-
     /// ReadIndex (thesis §6.4).
     ///
     /// Once `confirmed()` reaches the round returned, a quorum has confirmed this leader after this

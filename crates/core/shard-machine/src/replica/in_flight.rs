@@ -4,30 +4,28 @@
 //! entry can never commit.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::{CompressionNeed, EntryRecords, Window, WindowShare};
+use weir_shard::{CompressionNeed, EntryRecords};
 use weir_types::{Moment, Position};
 
 use crate::traffic::TrafficGauge;
 use crate::turn::Turn;
 
-/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
-const BYTES_IN_FLIGHT: RangeInclusive<u64> = (4 << 20)..=(8 << 20);
-/// Within those bounds, a shard may have in flight what it commits in this time.
-const LONGEST_QUEUE: Duration = Duration::from_millis(30);
+/// As much as Raft sends to a follower unacknowledged. Beyond it an overload waits in the proposal queue, where
+/// users take turns. It does not follow the time to commit, since a slow commit needs more in flight and not
+/// less (journal/a-fixed-bound-on-commits.md).
+const MOST_BYTES: u64 = 16 << 20;
+/// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
+/// trip before its own can begin. Slower commits get larger entries.
+const MOST_ENTRIES: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct InFlight {
     /// In the log's order.
     entries: VecDeque<OwnEntry>,
-    /// What the shard commits in [`LONGEST_QUEUE`], going by its last entry.
-    queue_bytes: u64,
-    pub window: Window,
     pub compression: CompressionNeed,
 }
 
@@ -35,7 +33,6 @@ pub(crate) struct OwnEntry {
     pub position: Position,
     /// Before it was compressed.
     pub bytes: u64,
-    pub share: WindowShare,
     pub records: EntryRecords,
     /// One for each of its batches.
     pub slots: Vec<ReplySlot>,
@@ -47,26 +44,12 @@ pub(crate) struct OwnEntry {
 }
 
 impl InFlight {
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
     pub fn bytes(&self) -> u64 {
         self.entries.iter().map(|own| own.bytes).sum()
     }
 
-    pub fn has_room_for_bytes(&self) -> bool {
-        self.bytes() < self.most_bytes()
-    }
-
-    fn most_bytes(&self) -> u64 {
-        self.queue_bytes.clamp(*BYTES_IN_FLIGHT.start(), *BYTES_IN_FLIGHT.end())
-    }
-
-    fn note_commit(&mut self, bytes_in_flight: u64, took: Duration) {
-        // By Little's law.
-        let rate = bytes_in_flight as f64 / took.as_secs_f64();
-        self.queue_bytes = (rate * LONGEST_QUEUE.as_secs_f64()) as u64;
+    pub fn has_room(&self) -> bool {
+        self.entries.len() < MOST_ENTRIES && self.bytes() < MOST_BYTES
     }
 
     pub fn new_rows(&self) -> usize {
@@ -100,13 +83,9 @@ impl InFlight {
     ) -> Option<OwnEntry> {
         // Terms only rise along a log, so whatever this entry has overtaken can never commit.
         while let Some(lost) = self.entries.pop_front_if(|own| own.position < position) {
-            self.window.lost(lost.share);
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
         let own = self.entries.pop_front_if(|own| own.position == position)?;
-        let took = turn.now - own.proposed.at;
-        self.window.committed(turn.now, own.share, took);
-        self.note_commit(self.bytes() + own.bytes, took);
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge {
@@ -116,25 +95,7 @@ impl InFlight {
     }
 
     pub fn lose_track(&mut self, turn: &mut Turn) {
-        self.window = Window::default();
         let slots = self.entries.drain(..).flat_map(|own| own.slots);
         turn.out.refuse(slots, Refusal::FateUnknown);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A known issue, so it is expected to fail.
-    #[test]
-    #[should_panic(expected = "MB/s at most")]
-    fn a_commit_that_always_takes_200_ms_does_not_cap_a_shard() {
-        let (mut in_flight, took) = (InFlight::default(), Duration::from_millis(200));
-        for _ in 0..100 {
-            in_flight.note_commit(in_flight.most_bytes(), took);
-        }
-        let mb_per_s = in_flight.most_bytes() as f64 / took.as_secs_f64() / 1e6;
-        assert!(mb_per_s >= 35.0, "{mb_per_s} MB/s at most");
     }
 }

@@ -43,9 +43,6 @@ use crate::uploader::Uploader;
 
 /// A shard is busy for this long after its pace has allowed the next entry.
 const BUSY_FOR: Duration = Duration::from_millis(2);
-/// While heavy users give way, a leader's turn applies one of their entries. Light users' answers then leave
-/// sooner, and the next entry is replicated while the rest of the window is applied.
-const APPLIED_IN_A_SHORT_TURN: u64 = 8 << 10;
 
 pub(crate) struct ShardReplica {
     pub id: ShardId,
@@ -137,13 +134,6 @@ impl ShardReplica {
         &self.shard
     }
 
-    /// A flood's entries keep to no tick, so no request should wait for one.
-    pub fn paced_until(&self) -> Moment {
-        let window = &self.in_flight.window;
-        let is_unpaced = window.holds_a_flood(self.next_entry_at) && window.is_unpaced();
-        if is_unpaced { Moment::START } else { self.next_entry_at }
-    }
-
     pub fn leading_since(&self) -> Option<Moment> {
         self.leader.as_ref().map(|leader| leader.since)
     }
@@ -158,9 +148,7 @@ impl ShardReplica {
             return self.read_as_follower(turn, ticket, query);
         };
         leader.has_readers_in_its_rack |= query.may_follow();
-        if query.is_at_its_limit()
-            || (self.in_flight.window.holds_a_flood(turn.now) && query.is_an_unpaced_tail())
-        {
+        if query.is_at_its_limit() {
             leader.read_index.wait_for_no_entry(Reader::Records(ticket));
         } else {
             leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
@@ -243,8 +231,6 @@ impl ShardReplica {
         }
         self.raft.set_reads_hang_for(self.read_watch.hangs_for(turn.now));
         self.download_checkpoint_if_it_helps(turn);
-        let takes_short_turns = self.leader.is_some() && self.in_flight.window.is_in_use();
-        self.raft.limit_applying(takes_short_turns.then_some(APPLIED_IN_A_SHORT_TURN));
         self.apply_committed(turn);
         self.pass_batches_on(turn);
         if self.is_restoring() {
@@ -271,7 +257,6 @@ impl ShardReplica {
                 &mut self.read_watch,
             );
             self.propose_batches(turn);
-            self.raft.limit_applying(takes_short_turns.then_some(0));
             self.apply_committed(turn);
         }
         self.truncate_if_overdue(turn);

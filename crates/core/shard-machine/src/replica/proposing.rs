@@ -32,9 +32,6 @@ assert_ascending!(
 assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_A_LEADER);
 /// How long a deposed leader watches the log for the fate of what it had proposed.
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
-/// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
-/// trip before its own can begin.
-const ENTRIES_IN_FLIGHT: usize = 32;
 /// Beyond either of these the bucket is behind, and compression makes the log last longer.
 const USUAL_UNSEALED_RANGES: usize = 3;
 const USUAL_FULLNESS: f64 = 0.25;
@@ -103,7 +100,6 @@ impl ShardReplica {
             turn.out
                 .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         }
-        self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
             let format = EntryFormat { may_compress: self.should_compress(turn) };
             let Some(leader) = &mut self.leader else { return };
@@ -152,7 +148,6 @@ impl ShardReplica {
         let Packed {
             data,
             plain_bytes: bytes,
-            weight,
             records,
             slots,
             behind_refusals,
@@ -160,7 +155,7 @@ impl ShardReplica {
             since,
             strains_since,
         } = packed;
-        turn.out.refuse(behind_refusals, Refusal::LogFull);
+        turn.out.refuse(behind_refusals, self.why_batches_wait(turn.now));
         turn.out.refuse(over_share, Refusal::TooManyProducers);
         if slots.is_empty() {
             return;
@@ -170,7 +165,7 @@ impl ShardReplica {
         // If everything was sealed until now, the other brokers must hear that it is not.
         self.has_news |= self.unsealed_bytes() == 0;
         // A producer that waits for each acknowledgement has nobody to share an entry with.
-        let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
+        let is_shared = slots.len() > 1;
         let paced = self.pace.next_entry_at(turn.now, turn.config.entry_pace);
         self.next_entry_at = if is_shared { paced } else { turn.now };
 
@@ -179,15 +174,9 @@ impl ShardReplica {
         match self.raft.propose(data) {
             Ok(position) => {
                 self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
-                let share = self.in_flight.window.proposed(turn.now, bytes as usize, weight);
-                if weight > 0 && self.proposal_queue.is_empty() {
-                    self.in_flight.window.caught_up(turn.now);
-                }
-                self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
                 self.in_flight.push(OwnEntry {
                     position,
                     bytes,
-                    share,
                     records,
                     slots,
                     new_rows,
@@ -242,12 +231,16 @@ impl ShardReplica {
 
     fn may_propose(&self, now: Moment) -> bool {
         !self.proposal_queue.is_empty()
-            && (now >= self.next_entry_at
-                || self.proposal_queue.fills_an_entry(now)
-                || (self.in_flight.window.is_unpaced()
-                    && self.proposal_queue.fills_the_window(now)))
-            && self.in_flight.len() < ENTRIES_IN_FLIGHT
-            && self.in_flight.has_room_for_bytes()
+            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry(now))
+            && self.in_flight.has_room()
+    }
+
+    /// At a leader that takes records. If the log has had room, they come faster than they commit.
+    fn why_batches_wait(&self, now: Moment) -> Refusal {
+        match self.proposal_queue.has_lacked_room(now, WAIT_FOR_ROOM) {
+            true => Refusal::LogFull,
+            false => Refusal::QueueFull,
+        }
     }
 
     fn takes_records(&self, turn: &Turn) -> bool {
@@ -289,7 +282,7 @@ impl ShardReplica {
             Some(_) if may_append.is_err() => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
             Some(_) if !self.can_keep_writes() => (WAIT_FOR_ROOM, Refusal::NoMajority),
             Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
-            Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
+            Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, self.why_batches_wait(turn.now)),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             None if is_proxied && self.standing_in.proxy.is_open() => {
                 (WAIT_FOR_ROOM, Refusal::QueueFull)

@@ -35,7 +35,8 @@ pub struct Account {
     pub key: UserKey,
     /// The one that its client id names.
     pub zone: Option<Box<str>>,
-    standing: [AtomicU8; 2],
+    /// By direction.
+    is_heavy: [AtomicBool; 2],
     /// A bit for each kind that it has.
     quota_kinds: AtomicU8,
     quotas: RwLock<Quotas>,
@@ -54,15 +55,6 @@ pub enum Direction {
     Reading,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Standing {
-    #[default]
-    Light,
-    /// With no light user to give way to.
-    Heavy,
-    HeavyBesideLight,
-}
-
 impl Name {
     /// Whom shares go by.
     pub fn sharer(&self) -> Cow<'_, str> {
@@ -76,16 +68,15 @@ impl Name {
 
 impl Account {
     pub(super) fn new(name: Name) -> Self {
-        let (standing, quota_kinds, quotas, is_used, stripes) = Default::default();
+        let (is_heavy, quota_kinds, quotas, is_used, stripes) = Default::default();
         let key = UserKey::of(name.sharer().as_bytes());
         let zone = crate::zones::named_in(&name.client_id).map(Box::from);
-        Self { name, key, zone, standing, quota_kinds, quotas, is_used, stripes }
+        Self { name, key, zone, is_heavy, quota_kinds, quotas, is_used, stripes }
     }
 
     #[inline]
-    pub fn standing(&self, direction: Direction) -> Standing {
-        [Standing::Light, Standing::Heavy, Standing::HeavyBesideLight]
-            [usize::from(self.standing[direction as usize].load(Relaxed))]
+    pub fn is_heavy(&self, direction: Direction) -> bool {
+        self.is_heavy[direction as usize].load(Relaxed)
     }
 
     #[inline]
@@ -138,8 +129,8 @@ impl Account {
         taken.fold(Usage::default(), |sum, more| sum.zip(more, |a, b| a + b))
     }
 
-    pub(super) fn set_standing(&self, heavy: &HashMap<String, [Standing; 2]>) {
+    pub(super) fn set_standing(&self, heavy: &HashMap<String, [bool; 2]>) {
         let standing = heavy.get(&*self.name.sharer()).copied().unwrap_or_default();
-        self.standing.iter().zip(standing).for_each(|(it, new)| it.store(new as u8, Relaxed));
+        self.is_heavy.iter().zip(standing).for_each(|(it, new)| it.store(new, Relaxed));
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 
 use super::quota::Quota;
-use super::{Account, Name, Standing};
+use super::{Account, Name};
 
 /// Client ids that come after so many are counted together.
 const MOST_ACCOUNTS: usize = 100_000;
@@ -16,8 +16,8 @@ const OTHER_CLIENTS: &str = "(others)";
 /// Whom quotas take a client for that has not logged in, as in Kafka.
 pub const ANONYMOUS: &str = "ANONYMOUS";
 
-/// By the name that shares go by, those who are not light both ways.
-pub type HeavyUsers = HashMap<String, [Standing; 2]>;
+/// By the name that shares go by, whether each is heavy in each direction.
+pub type HeavyUsers = HashMap<String, [bool; 2]>;
 
 #[derive(Debug, Default)]
 pub struct Directory {

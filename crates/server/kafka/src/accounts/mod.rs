@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 
 pub use account::Name;
-pub(crate) use account::{Account, Direction, Standing};
+pub(crate) use account::{Account, Direction};
 use directory::{Directory, HeavyUsers};
 pub(crate) use quota::Ticket;
 pub(crate) use throttle::{LONGEST_HOLD_OF_A_FETCH, PlaceInLine, Reconnecting, Throttled};
@@ -153,8 +153,7 @@ impl Accounts {
     /// Whether this account is better served by a thread that has no heavy user.
     #[inline]
     pub(crate) fn goes_apart(&self, account: &Account, direction: Direction) -> bool {
-        self.0.light_go_apart[direction as usize].load(Relaxed)
-            && account.standing(direction) == Standing::Light
+        self.0.light_go_apart[direction as usize].load(Relaxed) && !account.is_heavy(direction)
     }
 
     /// For a thread to count under.
@@ -222,8 +221,7 @@ fn heavy_users(entries: &[Entry]) -> (HeavyUsers, [bool; 2]) {
         let light: f64 = rates.values().filter(|&&rate| rate <= level).sum();
         for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
             light_go_apart[direction as usize] = has_light && light <= FITS_ON_A_THREAD;
-            heavy.entry(name.into()).or_default()[direction as usize] =
-                if has_light { Standing::HeavyBesideLight } else { Standing::Heavy };
+            heavy.entry(name.into()).or_default()[direction as usize] = true;
         }
     }
     (heavy, light_go_apart)

@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 
 use weir_types::{Flow, UserKey};
 
-use crate::accounts::Standing;
-
 const BACKLOG_BYTES: usize = 256 << 10;
 const BACKLOG_COUNTS_FOR: Duration = Duration::from_secs(1);
 
@@ -30,7 +28,7 @@ impl FlowChoice {
         &mut self,
         now: Instant,
         user: UserKey,
-        standing: Standing,
+        is_heavy: bool,
         unanswered: usize,
     ) -> Option<Flow> {
         if unanswered > BACKLOG_BYTES {
@@ -38,12 +36,8 @@ impl FlowChoice {
         }
         self.had_backlog_at.take_if(|at| now - *at > BACKLOG_COUNTS_FOR);
         let has_backlog = self.had_backlog_at.is_some();
-        let heavy = Flow::heavy(user, has_backlog);
-        let wanted = match standing {
-            Standing::Light if !has_backlog => Flow::LIGHT,
-            Standing::Heavy => heavy,
-            Standing::Light | Standing::HeavyBesideLight => heavy.giving_way(),
-        };
+        let wanted =
+            if is_heavy || has_backlog { Flow::heavy(user, has_backlog) } else { Flow::LIGHT };
         self.is_changing_line = wanted.line() != self.flow.line() && !self.flow.is_light();
         if self.waits(unanswered) {
             return None;
@@ -55,10 +49,5 @@ impl FlowChoice {
     #[inline]
     pub fn waits(&self, unanswered: usize) -> bool {
         self.is_changing_line && unanswered > 0
-    }
-
-    #[inline]
-    pub fn gives_way(&self) -> bool {
-        self.flow.gives_way()
     }
 }

@@ -14,7 +14,6 @@ use weir_types::{Flow, UserKey};
 use super::Role;
 use super::flow::FlowChoice;
 use super::memory::Memory;
-use crate::accounts::Standing;
 use crate::api::Api;
 use crate::budget::{ALLOWANCE, Claim, Grant, Wish};
 
@@ -44,8 +43,6 @@ pub struct ConnectionMachine<R> {
     ending: Option<Ending>,
     memory: Memory,
     flow: FlowChoice,
-    /// At its last request, and beside light ones.
-    is_heavy_reader: bool,
 }
 
 struct Begun<R> {
@@ -92,7 +89,6 @@ impl<R> ConnectionMachine<R> {
             ending: None,
             memory: Memory::default(),
             flow: FlowChoice::default(),
-            is_heavy_reader: false,
         }
     }
 
@@ -156,24 +152,14 @@ impl<R> ConnectionMachine<R> {
         self.held = Some(bytes);
     }
 
-    /// For the next produce, by how its user stands among the writers. If there is none yet, the produce
+    /// For the next produce, by whether its user is a heavy writer. If there is none yet, the produce
     /// must be held for as long as it [`waits_for_a_flow`](Self::waits_for_a_flow).
-    pub fn choose_flow(&mut self, now: Instant, user: UserKey, standing: Standing) -> Option<Flow> {
-        self.flow.choose(now, user, standing, self.queued_bytes)
+    pub fn choose_flow(&mut self, now: Instant, user: UserKey, is_heavy: bool) -> Option<Flow> {
+        self.flow.choose(now, user, is_heavy, self.queued_bytes)
     }
 
     pub fn waits_for_a_flow(&self) -> bool {
         self.flow.waits(self.queued_bytes)
-    }
-
-    /// A request other than a produce has come, from a user who stands so among the readers.
-    pub fn note_standing(&mut self, api: Api, standing: Standing) {
-        self.is_heavy_reader = api == Api::Fetch && standing == Standing::HeavyBesideLight;
-    }
-
-    /// Whether it shares its turns with the thread's other heavy connections.
-    pub fn gives_way(&self) -> bool {
-        self.flow.gives_way() || self.is_heavy_reader
     }
 
     /// While a produce is held, this must be that produce.

@@ -12,7 +12,6 @@
 mod arrival;
 mod backlog;
 mod flow;
-mod heavy_turns;
 mod inbox;
 mod liveness;
 mod machine;
@@ -34,7 +33,6 @@ use weir_group::CorrelationIds;
 use weir_types::prefetch_whole;
 
 pub use arrival::{Arrival, Role, ThreadWish};
-pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
 use crate::accounts::{Direction, Throttled, Usage};
@@ -65,7 +63,6 @@ const ROUNDS_OF_ONE_REQUEST: u32 = 2;
 
 enum Pause {
     TurnIsOver,
-    GivesWay,
     IsToMove,
     HungUp,
 }
@@ -156,20 +153,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Ends when the client hangs up, or with true when another thread is to carry on.
     async fn run(&mut self) -> Result<bool, Closed> {
-        let (heavy_turns, turn) = (&self.wire.heavy_turns, self.wire.config.turn);
-        let mut has_waited = None;
         loop {
             let pause = poll_fn(|cx| {
                 self.warm_up();
-                let (gives_way, has_waited) = (self.machine.gives_way(), has_waited.take());
-                if gives_way && has_waited.is_none() && heavy_turns.must_wait(turn) {
-                    return Poll::Ready(Ok(Pause::GivesWay));
-                }
                 let pause = self.poll(cx);
                 self.client.charge_time(self.turn_began);
-                if gives_way {
-                    heavy_turns.spend(self.turn_began.elapsed());
-                }
                 self.inbox.keep();
                 let stays = matches!(pause, Poll::Pending | Poll::Ready(Ok(Pause::TurnIsOver)));
                 if std::mem::take(&mut self.tables_may_have_changed) {
@@ -185,8 +173,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
-                Pause::TurnIsOver => tokio::task::yield_now().await,
-                Pause::GivesWay => has_waited = Some(heavy_turns.wait(turn).await),
+                Pause::TurnIsOver => {
+                    let _first_in_line = self.wire.line_for_turns.lock().await;
+                    tokio::task::yield_now().await;
+                }
                 Pause::IsToMove => return Ok(true),
                 Pause::HungUp => return Ok(false),
             }
@@ -388,7 +378,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
             account.count(self.wire.thread, Usage { requests: 1, ..Usage::default() });
-            self.machine.note_standing(api, account.standing(Direction::Reading));
             self.client.member.awaited_coordinators.note_queued(api);
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
@@ -418,7 +407,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<(), Closed> {
         let account = self.client.account();
-        let standing = account.standing(Direction::Writing);
+        let is_heavy = account.is_heavy(Direction::Writing);
         if self.throttled.is_none()
             && !checking.awaits_an_answer(self.client)
             && checking.advance(
@@ -427,7 +416,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 || self.share.account.has_room(),
                 turn_is_over,
             )
-            && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, standing)
+            && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, is_heavy)
         {
             if let Some(producer) = checking.classic_producer() {
                 let newest = &self.wire.config.newest_connections;

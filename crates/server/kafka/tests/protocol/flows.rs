@@ -66,7 +66,7 @@ async fn send(client: &mut Client, size: usize) {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn heavy_users_get_lines_of_their_own_and_give_way_to_a_light_one() {
+async fn heavy_users_get_lines_of_their_own_behind_a_light_one() {
     let broker = Broker::new();
     let [mut van, mut backfill, mut import] =
         ["van", "backfill", "import"].map(|id| broker.client(id));
@@ -78,20 +78,20 @@ async fn heavy_users_get_lines_of_their_own_and_give_way_to_a_light_one() {
         send(client, 100).await;
     }
     let [van, backfill, import] = broker.flows()[..] else { panic!("each has sent one") };
-    assert!(van.is_light() && backfill.gives_way() && import.gives_way());
+    assert!(van.is_light() && !backfill.is_light() && !import.is_light());
     assert_ne!(backfill.line(), import.line());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_heavy_user_gives_way_to_nobody_while_it_is_alone() {
+async fn a_heavy_users_batches_are_the_same_whether_or_not_a_light_one_writes() {
     let broker = Broker::new();
-    let mut backfill = broker.client("backfill");
+    let [mut van, mut backfill] = ["van", "backfill"].map(|id| broker.client(id));
     broker.serve(&mut [(&mut backfill, 10, LARGE)]).await;
-    for _ in 0..2 {
-        send(&mut backfill, 100).await;
-    }
-    assert!(broker.flows().iter().all(|flow| !flow.is_light() && !flow.gives_way()));
-    assert_eq!(broker.flows().len(), 2);
+    send(&mut backfill, 100).await;
+    broker.serve(&mut [(&mut van, 1, 100)]).await;
+    send(&mut backfill, 100).await;
+    let [alone, beside] = broker.flows()[..] else { panic!("it has sent two") };
+    assert!(!alone.is_light() && alone == beside);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -102,7 +102,7 @@ async fn a_connection_with_a_backlog_is_heavy_at_once_and_its_users_others_are_n
     send(&mut flood, LARGE).await;
     send(&mut flood, LARGE).await;
     send(&mut other, 100).await;
-    assert!(broker.flows().iter().map(|it| it.gives_way()).eq([false, true, false]));
+    assert!(broker.flows().iter().map(|it| it.is_light()).eq([true, false, true]));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
