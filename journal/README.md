@@ -29,6 +29,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
 - [Producing in one's own zone](producing-in-ones-own-zone.md). A follower stands in for its leader, and each byte crosses twice.
 - [Gathering leads on few brokers](gathering-leads.md). Hosts that give their shards back under pressure, against gathering replicas or partitions.
+- [A release that is built by the compiler's profile](a-guided-release.md). Recorded at each release, against one that is checked in.
 - [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [A fixed bound on commits](a-fixed-bound-on-commits.md). The shard's adaptive window is deleted, and a light client changes nothing for the others.
 - [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.

@@ -13,9 +13,10 @@ jobs:
     runs-on: ubuntu-22.04
     steps:
       - uses: actions/checkout@v4
-      - run: rustup toolchain install 1.95 --profile minimal && rustup default 1.95
+      - run: rustup toolchain install 1.95 --profile minimal --component llvm-tools && rustup default 1.95
       - run: sudo apt-get update && sudo apt-get install --yes umoci
-      - run: scripts/release
+      - run: scripts/guided-build
+      - run: WEIR_BIN=target/release/weir scripts/release
       - name: The tag names the version that was built
         run: test -f "target/dist/weir-${GITHUB_REF_NAME#v}.tgz"
       - run: gh release create "$GITHUB_REF_NAME" --verify-tag --notes "See CHANGELOG.md before you upgrade." target/dist/*
