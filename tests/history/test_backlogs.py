@@ -5,7 +5,6 @@ Each of these shows a known issue. They need minutes and a quiet machine, so the
 
 import contextlib
 import os
-import random
 import statistics
 import threading
 import time
@@ -78,35 +77,6 @@ def test_a_look_up_of_quiet_partitions_behind_a_backlog_deposes_nobody(start_clu
             answer.exception()
         time.sleep(2)
     assert term() < before + 2, "leaders were deposed"
-
-
-@pytest.mark.xfail(strict=False, run=False, raises=pytest.RaisesExc(AssertionError, match="the replay is held up"))
-def test_readers_that_have_hung_up_do_not_hold_up_another_users_replay(start_cluster):
-    def records_replayed_in(seconds, first):
-        with wire.Connection(address, source="127.0.0.9", client_id="replay") as consumer:
-            offset, until = first, time.monotonic() + seconds
-            while time.monotonic() < until:
-                offset += len(list(wire.batches(consumer.fetch("replayed", 0, offset % 6000, wait=500).records)))
-                time.sleep(0.02)
-        return offset - first
-
-    def peek_and_hang_up(_, stop):
-        while not stop.wait(0.5):
-            with wire.Connection(address, client_id="peek") as consumer:
-                consumer.fetch_many([("history", it, random.randrange(400), MIB) for it in range(32)], wait=500)
-
-    cluster = start_cluster(brokers=1, settings={"log.capacity": "1GiB", "seal.interval": "5s", "regrouping.bandwidth": "0"})
-    address, batch = cluster.brokers[0].kafka, batch_of(os.urandom(100_000))
-    for name, partitions, records in ("replayed", 1, 6000), ("history", 32, 400):
-        wire.create_topic(address, name, partitions)
-        for partition in range(partitions):
-            write(cluster, [(name, partition, batch)], records)
-    cluster.wait_sealed()
-    cluster.bucket.set_faults(latency_ms={"p50": 50, "p99": 200})
-    alone = records_replayed_in(10, first=0)
-    with running(1, peek_and_hang_up):
-        time.sleep(10)
-        assert records_replayed_in(10, first=alone) > 0.6 * alone, "the replay is held up"
 
 
 @pytest.mark.xfail(strict=False, run=False, raises=pytest.RaisesExc(AssertionError, match="it waits as long as they do"))

@@ -231,7 +231,8 @@ impl Here {
             role == here.role && here.in_use().choose(id, goes_apart) == here.number
         };
         // In a task of its own, so that its turns touch nothing of this one.
-        let mut task = spawn_local(async move { arrival.serve(wire, &belongs_here).await });
+        let serving = wire.clone();
+        let mut task = spawn_local(async move { arrival.serve(serving, &belongs_here).await });
         let served =
             slot.during(async { (&mut task).await.expect("a panic ends the process") }).await;
         if !task.is_finished() {
@@ -241,11 +242,12 @@ impl Here {
         }
         match served {
             Ok(Some(arrival)) => {
-                self.dealer.deal(LoggedIn { arrival, from, ends, slot, counted }).await
+                return self.dealer.deal(LoggedIn { arrival, from, ends, slot, counted }).await;
             }
             Ok(None) => {}
             Err(why) => report(from, counted, why),
         }
+        wire.backend().note_hang_up(id);
     }
 
     fn in_use(&self) -> &ThreadsInUse {

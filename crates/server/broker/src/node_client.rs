@@ -82,6 +82,10 @@ impl NodeClient {
         Self { shared, view, cold, pauses, short_pauses, read_through }
     }
 
+    pub fn note_hang_up(&self, connection: ConnectionId) {
+        self.cold.note_hang_up(connection.0);
+    }
+
     fn route(&self, ask: impl FnOnce(&mut Requests) -> Claim) -> Answer {
         poll_coalescing::count_request();
         Answer { claim: self.shared.with_requests(ask), shared: self.shared.clone() }

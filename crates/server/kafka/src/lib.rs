@@ -187,6 +187,10 @@ pub struct Wire<B> {
 }
 
 impl<B: Backend> Wire<B> {
+    pub fn backend(&self) -> &B {
+        &self.backend
+    }
+
     /// Logs a client in and serves it, all on this thread, as no broker does.
     pub async fn serve_alone(
         self: Rc<Self>,

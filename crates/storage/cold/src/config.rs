@@ -59,7 +59,8 @@ impl ColdConfig {
         self.memory - self.page_bytes() - self.cursor_bytes()
     }
 
-    /// Reading ahead stops when this much is pinned. The rest is for consumers that are waiting.
+    /// Reading ahead stops when this much is pinned, but for a user with less than its share of it.
+    /// The rest is for consumers that are waiting.
     pub(crate) fn ahead_bytes(&self) -> u64 {
         self.block_bytes() / 2
     }

@@ -78,6 +78,17 @@ impl ColdReader {
         }
     }
 
+    /// Gives back what a connection's cursors have claimed, once it has ended.
+    pub fn note_hang_up(&self, connection: u64) {
+        if self.shared.metrics.cursor_bytes.get() > 0 {
+            let shared = self.shared.clone();
+            self.runtime.spawn(async move {
+                shared.schedule().close_connection(connection);
+                shared.work.notify_one();
+            });
+        }
+    }
+
     /// While sealing is behind, fewer downloads run and none is hedged.
     pub fn set_sealing_behind(&self, is_behind: bool) {
         self.shared.set_sealing_behind(is_behind);

@@ -1,7 +1,7 @@
 //! Decides what is fetched next, and for whom.
 //!
-//! Invariant: the first in line is never passed over for want of memory, so a large extent cannot
-//! starve. Only a user who has claimed more than is left is, so that there is room for the others.
+//! Invariant: a consumer that is waiting is never passed over for want of memory, so a large extent
+//! cannot starve. Only a user who has claimed more than is left is, so that there is room for the others.
 
 use std::sync::Arc;
 
@@ -9,12 +9,12 @@ use tokio::time::Instant;
 use weir_index::Extent;
 
 use super::{Delivery, Schedule, Searches};
-use crate::ConsumerId;
 use crate::budget::Reservation;
 use crate::cache::{BlockId, Outcome, peak_weight, weight};
 use crate::coalesced_get::{CoalescedGet, GetLimits};
 use crate::consumer::CursorKey;
 use crate::cursor::Need;
+use crate::{ConsumerId, UserId};
 
 /// A GET that may start now.
 pub(crate) struct Grant {
@@ -90,20 +90,15 @@ impl Schedule {
                 continue;
             }
             let (key, extent) = consumer.first_in_line().expect("it is in line");
-            let ahead_room = self.config.ahead_bytes().saturating_sub(self.cache.pinned());
-            let must_wait = match need {
-                Need::Now => false,
-                Need::Soon => self.cache.pinned() > self.config.asked_for_bytes(),
-                Need::Ahead => !may_read_ahead || weight(&[extent]) > ahead_room,
-            };
-            if must_wait {
+            if need == Need::Ahead && !may_read_ahead {
                 break;
             }
             if self.cache.has(&extent) {
                 self.claim_for(id, &[key]);
                 continue;
             }
-            let limits = GetLimits { any: self.config.joined_bytes(), reading_ahead: ahead_room };
+            let reading_ahead = self.room_for(id.user, self.config.ahead_bytes());
+            let limits = GetLimits { any: self.config.joined_bytes(), reading_ahead };
             let get = CoalescedGet::around(consumer, key, extent, &self.cache, limits);
             let grant = self.start(get.extents)?;
             self.claim_for(id, &get.claimants);
@@ -115,11 +110,33 @@ impl Schedule {
 
     fn first_in_line(&mut self) -> Option<(Need, ConsumerId)> {
         let kept = self.config.kept_for_others_bytes();
-        let first = self.line.firsts().find(|(_, id)| !self.crowds_others_out(id.user, kept));
+        let mut line = self.line.firsts().filter(|(_, id)| !self.crowds_others_out(id.user, kept));
+        let first = line.find(|&(need, id)| self.has_room(need, id));
+        drop(line);
         // The consumer that is passed over may be waiting for another of its user's, which lingers.
         let head = self.line.firsts().next();
         self.cache.has_run_short |= head != first && head.is_some_and(|it| it.0 == Need::Now);
         first
+    }
+
+    fn has_room(&self, need: Need, id: ConsumerId) -> bool {
+        match need {
+            Need::Now => true,
+            Need::Soon => self.room_for(id.user, self.config.asked_for_bytes()) > 0,
+            Need::Ahead => {
+                let (_, extent) = self.consumers[&id].first_in_line().expect("it is in line");
+                weight(&[extent]) <= self.room_for(id.user, self.config.ahead_bytes())
+            }
+        }
+    }
+
+    /// What the user may claim until `limit` is pinned, or until it has an equal share of what is for
+    /// reading ahead. So a user whose consumers hoard, or have hung up, slows no other.
+    fn room_for(&self, user: UserId, limit: u64) -> u64 {
+        let until = |limit: u64| limit.saturating_sub(self.cache.pinned());
+        let share = self.config.ahead_bytes() / self.line.users().max(1) as u64;
+        let spare = until(self.config.block_bytes()) / 2;
+        until(limit).max(share.saturating_sub(self.line.claimed_by(user)).min(spare))
     }
 
     /// From now on the cache expects these extents, and nobody else asks for them.

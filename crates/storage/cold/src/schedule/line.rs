@@ -44,6 +44,11 @@ impl Line {
         self.firsts.iter().map(|&(need, _, id)| (need, id))
     }
 
+    /// How many wait, or have claims.
+    pub fn users(&self) -> usize {
+        self.users.len()
+    }
+
     pub fn claimed_by(&self, user: UserId) -> u64 {
         self.users.get(&user).map_or(0, |user| user.claimed_bytes)
     }

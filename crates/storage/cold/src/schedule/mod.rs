@@ -5,7 +5,7 @@
 //! a line of their own (`searching`).
 //!
 //! Invariant: memory comes back without anyone needing more of it. A claim ends when its bytes are
-//! served, or when its consumer has been away for too long. So there is no deadlock. And nobody keeps
+//! served, or when its consumer has hung up or been away for too long. So there is no deadlock. And nobody keeps
 //! memory that another needs by taking a little of an extent again and again.
 
 mod granting;
@@ -103,6 +103,16 @@ impl Schedule {
             self.with_consumer(id, |this, consumer| consumer.close(key, &mut this.cache));
         }
         left
+    }
+
+    /// What has arrived for it stays in the cache, and its place in `first_reads`.
+    pub fn close_connection(&mut self, connection: u64) {
+        let from = self.consumers.range(ConsumerId { connection, user: UserId::default() }..);
+        let consumers = from.take_while(|(id, _)| id.connection == connection);
+        let cursors = consumers.flat_map(|(&id, it)| it.cursors().map(move |(&key, _)| (id, key)));
+        for (id, key) in Vec::from_iter(cursors) {
+            self.with_consumer(id, |this, consumer| consumer.close(key, &mut this.cache));
+        }
     }
 
     /// Whether memory has run short since the last `close_abandoned`, and a consumer that still asks has

@@ -220,6 +220,48 @@ async fn a_user_who_sips_on_many_connections_keeps_no_other_user_waiting() {
     }
 }
 
+/// Twice a second a reader looks into 32 partitions, and then hangs up or falls silent.
+#[tokio::test(start_paused = true)]
+async fn readers_that_have_gone_do_not_hold_up_another_users_replay() {
+    let replayed = partition(0, 0);
+    let sizes = (0..32).map(|index| partition(1, index)).chain([replayed]);
+    let mut sizes = Vec::from_iter(sizes.map(|it| (it, 50_000)));
+    sizes.sort();
+    let replay_beside = async |peekers: u64, bytes: usize, hang_up: bool| {
+        let stage = Stage::folded_by(FANOUT, 100, &sizes, memory(bytes)).await;
+        let (end, pause) = (stage.history.sealed_end(replayed).0, Duration::from_millis(500));
+        let peek = async {
+            for peeker in 0..peekers {
+                let at = |index: u32| (peeker * 7 + u64::from(index) * 3) % 100 * end / 100;
+                let reads = (0..32).map(|n| stage.read(peeker, partition(1, n), at(n), 1));
+                drop(timeout(pause / 10, join_all(reads)).await);
+                if hang_up {
+                    stage.cold.note_hang_up(peeker);
+                }
+                sleep(pause).await;
+            }
+        };
+        let replay = async {
+            sleep(Duration::from_secs(9)).await;
+            let consumer = ConsumerId { connection: 1000, user: UserId::of("billing") };
+            let (began, mut offset) = (Instant::now(), 0);
+            while offset < end {
+                let history = stage.history.clone();
+                let read = stage.cold.read(history, consumer, replayed, Offset(offset), MIB);
+                offset = check(replayed, offset, &read.await.unwrap());
+            }
+            began.elapsed()
+        };
+        join(peek, replay).await.1
+    };
+    // Silent ones keep what they have claimed, so beside them the replay has only its share.
+    for (bytes, hang_up, slower_by) in [(16 * MIB, true, 1.5), (48 * MIB, false, 3.0)] {
+        let alone = replay_beside(0, bytes, hang_up).await;
+        let beside = replay_beside(40, bytes, hang_up).await;
+        assert!(beside < alone.mul_f64(slower_by), "{beside:?} against {alone:?} in {bytes} bytes");
+    }
+}
+
 /// Every partition here needs pages of its own, two levels deep. The time is simulated.
 #[tokio::test(start_paused = true)]
 async fn a_users_replay_does_not_wait_for_the_index_behind_another_users_thousands() {
