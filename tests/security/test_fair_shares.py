@@ -290,11 +290,6 @@ def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
         assert 0 in answers, "a user who may only create topics filled the logs"
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="one request took"),
-    reason="an answer with every topic's settings is built before it is charged",
-)
 def test_a_dry_run_of_creating_topics_stays_within_its_users_bounds(start_cluster):
     cluster = start_cluster(brokers=1, settings={"log.capacity": "256MiB", "memory": "256MiB"})
     cluster.wait_in_sync()

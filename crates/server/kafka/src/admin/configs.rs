@@ -8,7 +8,7 @@ use kafka_protocol::messages::describe_configs_response::{
 };
 use kafka_protocol::messages::list_config_resources_response::ConfigResource;
 use kafka_protocol::messages::{
-    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest,
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, ListConfigResourcesRequest,
     ListConfigResourcesResponse, alter_configs_response, incremental_alter_configs_response,
 };
@@ -23,11 +23,13 @@ use weir_node::View;
 use weir_types::ClusterVersion;
 
 use super::broker_settings::{self, BrokerSetting};
+use super::long_answer::LongAnswer;
 use super::submit::submit;
 use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, group_settings};
-use crate::Backend;
 use crate::call::{Call, ITEM_BYTES, distinct, text};
 use crate::codes::{self, Code};
+use crate::response::Response;
+use crate::{Backend, Closed};
 
 /// Kinds of resource.
 const TOPIC: i8 = 2;
@@ -49,13 +51,15 @@ const DELETE: i8 = 1;
 const APPEND: i8 = 2;
 const SUBTRACT: i8 = 3;
 
-pub async fn describe<B: Backend>(
-    call: &Call<'_, B>,
-    request: DescribeConfigsRequest,
-) -> DescribeConfigsResponse {
+pub async fn describe<'a, B: Backend>(call: &'a Call<'a, B>) -> Result<Response, Closed> {
+    let request: DescribeConfigsRequest = call.decode().await?;
+    let answer = LongAnswer::new(call);
     let resources = distinct(request.resources, |r| (r.resource_type, r.resource_name.clone()));
     let results = resources.into_iter().map(|resource| {
-        let described = describe_one(call, &resource, request.include_documentation);
+        let described = match answer.is_full() {
+            true => Err(Failure::new(Code::InvalidRequest, "the answer is full; ask for fewer")),
+            false => describe_one(call, &resource, request.include_documentation),
+        };
         let (code, message) = code_and_message(&described);
         let mut configs = described.unwrap_or_default();
         let keys = resource.configuration_keys.unwrap_or_default();
@@ -63,14 +67,16 @@ pub async fn describe<B: Backend>(
         if !request.include_synonyms {
             configs.iter_mut().for_each(|config| config.synonyms.clear());
         }
-        DescribeConfigsResult::default()
+        let result = DescribeConfigsResult::default()
             .with_resource_type(resource.resource_type)
             .with_resource_name(resource.resource_name)
             .with_error_code(code)
             .with_error_message(message)
-            .with_configs(configs)
+            .with_configs(configs);
+        answer.encode(&result)
     });
-    DescribeConfigsResponse::default().with_results(results.collect())
+    let results = results.collect::<Result<_, _>>()?;
+    Ok(answer.finish(0, results))
 }
 
 fn describe_one<B: Backend>(

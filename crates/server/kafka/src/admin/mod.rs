@@ -10,6 +10,7 @@ pub mod configs;
 pub mod confirmation;
 mod group_settings;
 mod linking;
+mod long_answer;
 pub mod quorum;
 pub mod quotas;
 pub mod records;

@@ -10,8 +10,8 @@ use kafka_protocol::messages::create_topics_response::{
 };
 use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
-    DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, DeleteTopicsRequest,
+    DeleteTopicsResponse, TopicName,
 };
 use tokio::time::Instant;
 use uuid::Uuid;
@@ -20,18 +20,18 @@ use weir_catalog::{BadSetting, Command, Outcome, REPLICATION_FACTOR, Rejection, 
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
+use super::long_answer::LongAnswer;
 use super::repeated_deletions;
 use super::submit::{submit, submit_deletion};
 use super::{Failure, authorize, code_and_message, deadline, each, wait_until_topics_have_spread};
-use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 use crate::names::{topic_by_uuid, topic_uuid};
+use crate::response::Response;
+use crate::{Backend, Closed};
 
-pub async fn create<B: Backend>(
-    call: &Call<'_, B>,
-    request: CreateTopicsRequest,
-) -> CreateTopicsResponse {
+pub async fn create<'a, B: Backend>(call: &'a Call<'a, B>) -> Result<Response, Closed> {
+    let (request, answer): (CreateTopicsRequest, _) = (call.decode().await?, LongAnswer::new(call));
     let deadline = deadline(request.timeout_ms);
     let named = request.topics.iter().filter_map(|it| repeated_deletions::of_topic(call, &it.name));
     repeated_deletions::note_request(call, named, deadline).await;
@@ -45,15 +45,11 @@ pub async fn create<B: Backend>(
             _ => Err(Failure::new(Code::InvalidRequest, "the request names this topic twice")),
         };
         let (code, message) = code_and_message(&created);
-        created
-            .unwrap_or_default()
-            .with_name(topic.name)
-            .with_error_code(code)
-            .with_error_message(message)
+        let result = created.unwrap_or_default().with_name(topic.name);
+        answer.encode(&result.with_error_code(code).with_error_message(message))
     });
-    CreateTopicsResponse::default()
-        .with_topics(each_and_spread(call, results).await)
-        .with_throttle_time_ms(call.throttle_millis())
+    let results = each_and_spread(call, results).await.into_iter().collect::<Result<_, _>>()?;
+    Ok(answer.finish(call.throttle_millis(), results))
 }
 
 /// It waits once for the whole request, or one slow broker would use up a long request's time.

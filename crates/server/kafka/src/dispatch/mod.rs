@@ -83,7 +83,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeTransactions => run(call, transactions::describe::transactions),
         Api::ListTransactions => run(call, transactions::describe::list),
 
-        Api::CreateTopics => run(call, topics::create),
+        Api::CreateTopics => topics::create(call).boxed_local(),
         Api::CreatePartitions => run(call, topics::grow),
         Api::DeleteTopics => run_and_archive(call, async |call, request| {
             match undelete::answer(call, &request).await {
@@ -92,7 +92,7 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
             }
         }),
         Api::DeleteRecords => run_and_archive(call, records::delete),
-        Api::DescribeConfigs => run(call, configs::describe),
+        Api::DescribeConfigs => configs::describe(call).boxed_local(),
         Api::AlterConfigs => run_and_archive(call, configs::replace),
         Api::IncrementalAlterConfigs => run_and_archive(call, configs::alter),
         Api::DescribeClientQuotas => run(call, quotas::describe),
