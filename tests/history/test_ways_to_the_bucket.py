@@ -6,7 +6,6 @@ import socket
 import ssl
 import subprocess
 import threading
-import time
 
 import pytest
 
@@ -95,11 +94,6 @@ def test_no_record_is_asked_of_a_bucket_whose_certificate_is_not_trusted(sealed,
         assert not front.was_asked_for_records()
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="it keeps to the sick server"),
-    reason="a connection is used again whatever its last answer was",
-)
 def test_sealing_goes_on_beside_a_sick_server_of_the_bucket(start_cluster):
     def answer(request):
         """The name has several servers. The connections that have been made so far are to the one that falls sick."""
@@ -118,5 +112,4 @@ def test_sealing_goes_on_beside_a_sick_server_of_the_bucket(start_cluster):
     cluster.wait_sealed()
     sick.update(list(connections))
     topic.write(3)
-    time.sleep(20)
-    assert cluster.status()["shards"][0]["unsealed_bytes"] == 0, "it keeps to the sick server"
+    cluster.wait_sealed()

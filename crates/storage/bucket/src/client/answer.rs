@@ -110,6 +110,11 @@ impl Answer {
         Some(Timestamp(chrono::DateTime::parse_from_rfc2822(date).ok()?.timestamp_millis()))
     }
 
+    /// Whether another of the bucket's servers might do better. All of them would ask it to slow down.
+    pub(super) fn is_from_a_sick_server(&self) -> bool {
+        self.status.is_server_error() && !matches!(self.refusal(""), BucketError::Throttled)
+    }
+
     /// The answer to a create-only PUT of a body with this checksum.
     pub fn to_put(&self, checksum: &str) -> Result<Receipt, BucketError> {
         match self.status {

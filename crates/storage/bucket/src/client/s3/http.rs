@@ -3,9 +3,10 @@
 //! Invariant: the answer is to the request that was sent. No redirect is followed, since a PUT
 //! would go on as a GET of some page, and that page's 200 would be taken for the PUT's.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::CaptureConnection;
 use object_store::aws::AwsAuthorizer;
 use object_store::client::{HttpRequest, HttpRequestBody};
 use reqwest::redirect::Policy;
@@ -33,7 +34,7 @@ const MOST_RESERVED_BYTES: u64 = 64 << 20;
 pub(super) struct Http {
     pub target: Target,
     pub credentials: Credentials,
-    pooled: Client,
+    pooled: Mutex<Client>,
     /// `None` behind a proxy.
     for_gets: Option<LeanClient>,
     for_puts: Option<PutClient>,
@@ -55,22 +56,11 @@ impl Http {
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (variables, resolver) = (Variables::of_this_process(), Arc::new(Resolver::default()));
         let target = config.target(&variables)?;
-        let client = |idle_connections| {
-            Client::builder()
-                .http1_only()
-                .redirect(Policy::none())
-                .user_agent(USER_AGENT)
-                .dns_resolver(resolver.clone())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .pool_max_idle_per_host(idle_connections)
-                .build()
-                .map_err(|error| misconfigured(root_cause(&error)))
-        };
         Ok(Self {
-            pooled: client(usize::MAX)?,
+            pooled: Mutex::new(client(&resolver, usize::MAX)?),
             for_gets: LeanClient::new(&target.url, (*resolver).clone())?,
             for_puts: None,
-            unpooled: client(0)?,
+            unpooled: client(&resolver, 0)?,
             resolver: (*resolver).clone(),
             credentials: Credentials::new(config, &variables, &target.region, resolver)?,
             target,
@@ -110,8 +100,8 @@ impl Http {
             (Connection::Any, Some(lean)) if request.range.is_some() => {
                 return lean.get(head.uri, head.headers).await;
             }
-            (Connection::Any, _) => &self.pooled,
-            (Connection::New, _) => &self.unpooled,
+            (Connection::Any, _) => self.pooled().clone(),
+            (Connection::New, _) => self.unpooled.clone(),
         };
         let request = client.request(head.method, url).headers(head.headers);
         request.body(body).send().await.map_err(broken)
@@ -152,8 +142,41 @@ impl Http {
         };
         timeout(LONGEST_SILENCE, read).await.map_err(|_| no_answer())??;
         body.shrink_to_fit();
-        Ok(Answer { body: body.into(), ..head })
+        let answer = Answer { body: body.into(), ..head };
+        if answer.is_from_a_sick_server() {
+            self.retire_connection_of(&response)?;
+        }
+        Ok(answer)
     }
+
+    /// The next request then looks the name up again, which may lead to another server.
+    fn retire_connection_of(&self, response: &Response) -> Result<(), BucketError> {
+        match response.extensions().get::<CaptureConnection>() {
+            Some(captured) => captured.connection_metadata().iter().for_each(|it| it.poison()),
+            // reqwest does not say which it was, so all its idle ones go.
+            None => {
+                let renewed = client(&self.resolver, usize::MAX)?;
+                *self.pooled() = renewed;
+            }
+        }
+        Ok(())
+    }
+
+    fn pooled(&self) -> MutexGuard<'_, Client> {
+        self.pooled.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn client(resolver: &Resolver, idle_connections: usize) -> Result<Client, BucketError> {
+    Client::builder()
+        .http1_only()
+        .redirect(Policy::none())
+        .user_agent(USER_AGENT)
+        .dns_resolver(Arc::new(resolver.clone()))
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_max_idle_per_host(idle_connections)
+        .build()
+        .map_err(|error| misconfigured(root_cause(&error)))
 }
 
 fn broken(error: reqwest::Error) -> BucketError {

@@ -14,7 +14,7 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Request, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{CaptureConnection, HttpConnector, capture_connection};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use reqwest::{Body, Response};
@@ -70,7 +70,8 @@ impl LeanClient {
         headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
         let mut request = Request::new(String::new());
         (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
-        Ok(self.0.request(request).await.map_err(unsent)?.map(Body::wrap).into())
+        let connection = capture_connection(&mut request);
+        answered(self.0.request(request).await, connection)
     }
 }
 
@@ -151,8 +152,16 @@ pub(super) fn with_tls<C>(tcp: C) -> Result<HttpsConnector<C>, BucketError> {
     Ok(connector.https_or_http().enable_http1().wrap_connector(tcp))
 }
 
-pub(super) fn unsent(error: hyper_util::client::legacy::Error) -> BucketError {
-    BucketError::Unavailable(format!("error sending request: {}", root_cause(&error)))
+/// The response has its connection among its extensions.
+pub(super) fn answered(
+    outcome: Result<hyper::Response<hyper::body::Incoming>, hyper_util::client::legacy::Error>,
+    connection: CaptureConnection,
+) -> Result<Response, BucketError> {
+    let mut response = outcome.map_err(|error| {
+        BucketError::Unavailable(format!("error sending request: {}", root_cause(&error)))
+    })?;
+    response.extensions_mut().insert(connection);
+    Ok(response.map(Body::wrap).into())
 }
 
 impl BucketConfig {

@@ -15,7 +15,9 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Method, Request, Uri};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::client::legacy::connect::{
+    Connected, Connection, HttpConnector, capture_connection,
+};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use reqwest::{Body, Response};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -24,7 +26,7 @@ use tower_service::Service;
 use weir_index::BucketError;
 
 use super::http::USER_AGENT;
-use super::lean_client::{is_direct, tcp_connector, unsent, with_tls};
+use super::lean_client::{answered, is_direct, tcp_connector, with_tls};
 use super::resolver::Resolver;
 
 /// Does the writes of one connection, beneath TLS. It is dropped before the socket is closed.
@@ -76,7 +78,8 @@ impl PutClient {
         let mut request = Request::new(body);
         (*request.method_mut(), *request.uri_mut()) = (Method::PUT, uri);
         *request.headers_mut() = headers;
-        Ok(self.0.request(request).await.map_err(unsent)?.map(Body::wrap).into())
+        let connection = capture_connection(&mut request);
+        answered(self.0.request(request).await, connection)
     }
 }
 
