@@ -212,11 +212,6 @@ def test_a_topic_that_was_deleted_before_the_upgrade_is_not_followed_at_its_offs
     assert starts(operator)[0] >= 100
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="it cannot write to the new topic"),
-    reason="a topic that is back under another name leaves no leader epochs with its old one",
-)
 def test_a_running_librdkafka_writes_to_a_topic_whose_namesake_came_back_under_another_name(start_cluster):
     def unwritten(seconds):
         left = {0, 1}

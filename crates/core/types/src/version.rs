@@ -181,6 +181,11 @@ impl ClusterVersion {
         self >= Self::EIGHTH
     }
 
+    /// Whether a topic that comes back under another name leaves its leader epochs with its old one.
+    pub fn remembers_places_of_renamed_topics(self) -> bool {
+        self >= Self::EIGHTH
+    }
+
     /// Whether a compacted topic begins above the end of its name's earlier topics, and not at it.
     pub fn leaves_a_gap_before_recreated_tables(self) -> bool {
         self >= Self::EIGHTH

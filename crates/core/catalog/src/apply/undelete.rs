@@ -195,6 +195,11 @@ impl Catalog {
         since: CatalogVersion,
         version: CatalogVersion,
     ) {
+        if self.cluster_version.remembers_places_of_renamed_topics()
+            && self.topics.get(id).is_some_and(|it| it.name != name)
+        {
+            self.remember_places(id);
+        }
         let topics = Arc::make_mut(&mut self.topics);
         let as_new_as = topics.take_id();
         topics.change(id, |topic| {
