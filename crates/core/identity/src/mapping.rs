@@ -5,11 +5,13 @@
 
 use std::str::FromStr;
 
-use regex_lite::Regex;
+use regex_lite::{Captures, Regex};
 
 const RULE: &str = r"^(?:DEFAULT|RULE:((?:\\.|[^\\/])*)/((?:\\.|[^\\/])*)/([LU]?))\s*(?:,\s*|$)";
 /// Java reads a possessive quantifier, `\<` and `\>` otherwise than the library, which takes them all.
 const READ_OTHERWISE: &str = r"(?s)(\\[<>])|\\.|\[(?:\\.|[^\]\\])*\]|([*+?}]\+)";
+/// In `[\w-.]` Java reads a hyphen, and the library a range that it refuses.
+const HYPHEN_AFTER_A_CLASS: &str = r"(?s)(\\[dswDSW])-|\\.";
 /// One piece of a replacement, in Java's syntax: a group's number or name, or a letter.
 const PIECE: &str = r"(?s)\$(\d+)|\$\{(\w+)\}|\\(.)|(.)";
 
@@ -77,7 +79,12 @@ impl Rule {
             return Err(BadRule::ReadOtherwise(found.as_str().into(), source.into()));
         }
         let compile = |it: &str| Regex::new(it).map_err(|why| BadRule::Pattern(source.into(), why));
-        let (pattern, whole) = (compile(source)?, compile(&format!(r"\A(?:{source})\z"))?);
+        let hyphens = Regex::new(HYPHEN_AFTER_A_CLASS).expect("it is a constant");
+        let escaped = hyphens.replace_all(source, |found: &Captures| match found.get(1) {
+            Some(class) => format!(r"{}\-", class.as_str()),
+            None => found[0].to_owned(),
+        });
+        let (pattern, whole) = (compile(&escaped)?, compile(&format!(r"\A(?:{escaped})\z"))?);
         let case = match flag {
             "L" => str::to_lowercase,
             "U" => str::to_uppercase,
@@ -145,12 +152,11 @@ mod tests {
         assert_eq!(map(r"RULE:^CN=([*+a]+)\++$/$1@fleet/", "CN=a+").unwrap(), "a@fleet");
     }
 
-    /// A known issue, so it is expected to fail.
     #[test]
-    #[should_panic(expected = "Java takes it")]
     fn a_hyphen_after_a_class_is_a_hyphen_as_in_java() {
         let rules: MappingRules = r"RULE:^CN=([\w-.]+)$/$1/".parse().expect("Java takes it");
         assert_eq!(rules.apply("CN=van-1.a").unwrap(), "van-1.a");
+        assert_eq!(map(r"RULE:^CN=\d-([\\w-z]+)$/$1/", "CN=1-xy").unwrap(), "xy");
     }
 
     #[test]
