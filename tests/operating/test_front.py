@@ -28,12 +28,18 @@ def serve_names(server, addresses):
             server.sendto(head + asked[12:end] + answers, client)
 
 
-@pytest.mark.xfail(
+ONLY_DNS_IS_ASKED = pytest.mark.xfail(
     strict=False,
     raises=pytest.RaisesExc(AssertionError, match="the front has given up"),
     reason="HAProxy's resolver differs from the system's",
 )
-@pytest.mark.parametrize("in_dns", [[bytes([127, 0, 0, 1]), bytes(15) + b"\1"], []], ids=["with IPv6 too", "only in the hosts file"])
+
+
+@pytest.mark.parametrize(
+    "in_dns",
+    [[bytes([127, 0, 0, 1]), bytes(15) + b"\1"], pytest.param([], marks=ONLY_DNS_IS_ASKED)],
+    ids=["with IPv6 too", "only in the hosts file"],
+)
 def test_the_front_keeps_a_broker_that_the_system_can_resolve(start_cluster, tmp_path, ports, in_dns):
     def states():
         with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", statistics), 60) as asked:
