@@ -694,3 +694,9 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [A distant consumer that was once behind never catches up](a-distant-consumer-that-never-caught-up.md).
 - [Sealing all but stopped when the way to the bucket became longer](a-path-that-became-longer.md).
 - [A leader that stalls for a second still reorders librdkafka](a-leader-that-stalled-for-a-second.md).
+- [Readers that had hung up held up another user's replay](readers-that-had-gone.md).
+- [One request about topics' settings took 600 MiB](answers-with-every-setting.md).
+- [One sick server of the bucket stopped sealing](a-sick-server-of-the-bucket.md).
+- [librdkafka stopped on a new topic whose namesake had come back under another name](a-namesake-that-came-back-renamed.md).
+- [A mapping rule with a hyphen after a class was refused](a-hyphen-after-a-class.md).
+- [The front reached no broker that also had an IPv6 address](a-front-that-preferred-ipv6.md).
