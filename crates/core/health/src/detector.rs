@@ -3,6 +3,7 @@
 //! A peer's *delay* is a probe's round trip and the peer's longest write, which is what an entry
 //! would take. It is *late* if that is clearly worse than both the other peers' and this broker's own.
 //! Probes miss most short stalls, so a peer is also late while it has clearly more of those than the others.
+//! And a leader is late while its commits are far slower than the others', if its probes bear that out.
 //!
 //! Invariant: a broker that is slow itself, or whose peers all are, suspects nobody.
 
@@ -36,9 +37,19 @@ const WAKE_UPS_IN_A_COMMIT: u32 = 6;
 pub struct Detector {
     /// No shorter delay is ever late.
     tolerated: Duration,
+    pub hearsay: Hearsay,
     gauge: VitalsGauge,
     peers: BTreeMap<BrokerId, WatchedPeer>,
     ticks: u64,
+}
+
+/// What the heartbeats say, which is the same for every broker.
+#[derive(Default)]
+pub struct Hearsay {
+    /// The leaders whose commits are far slower than those of others with a like load.
+    pub slow_leaders: BTreeSet<BrokerId>,
+    /// See [`Quarantines::is_wary_of`](crate::Quarantines::is_wary_of).
+    pub wary_of: BTreeSet<BrokerId>,
 }
 
 #[derive(Default)]
@@ -70,11 +81,14 @@ struct Standard {
     stall_limit: Duration,
     /// Connections then stall at random, so lateness says nothing against anybody.
     is_overloaded: bool,
+    /// Its commits are slow, and not for its followers' or its log's sake.
+    commits_slowly: bool,
 }
 
 impl Detector {
     pub fn new(tolerated: Duration) -> Self {
-        Self { tolerated, gauge: VitalsGauge::default(), peers: BTreeMap::new(), ticks: 0 }
+        let (hearsay, gauge, peers) = Default::default();
+        Self { tolerated, hearsay, gauge, peers, ticks: 0 }
     }
 
     /// Judges the tick that has ended, and returns the probes for the next. `watched` are the
@@ -147,10 +161,13 @@ impl Detector {
     }
 
     fn judge(&mut self) {
+        for (id, peer) in &mut self.peers {
+            peer.harm.is_wary = self.hearsay.wary_of.contains(id);
+        }
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
-        for (peer, Standard { limit, steady_limit, stall_limit, is_overloaded }) in
-            self.peers.values_mut().zip(standards)
-        {
+        for (peer, standard) in self.peers.values_mut().zip(standards) {
+            let Standard { limit, steady_limit, stall_limit, is_overloaded, commits_slowly } =
+                standard;
             // The followers commit without their leader's disk, so the slowest takes three seconds.
             let delay = peer.round_trip + peer.vitals.write.min(limit.saturating_add(limit / 2));
             let is_slow = peer.small.latest > steady_limit;
@@ -159,35 +176,45 @@ impl Detector {
             if peer.vitals.stalled > stall_limit && !is_overloaded {
                 peer.harm.late(peer.vitals.stalled * CLEARLY_SLOWER, stall_limit);
                 peer.symptom = Symptom::Pauses;
-            } else if delay <= limit {
-                peer.harm.on_time();
-            } else if !is_overloaded {
+            } else if delay > limit && !is_overloaded {
                 peer.harm.late(delay, limit);
                 peer.symptom = peer.breakdown.symptom();
+            } else if commits_slowly {
+                // Half over the limit takes four seconds, which is longer than a hiccup shows for.
+                peer.harm.late(self.tolerated * 3, self.tolerated * 2);
+                peer.symptom = peer.breakdown.symptom();
+            } else if delay <= limit {
+                peer.harm.on_time();
             }
         }
     }
 
     fn standard_for(&self, id: BrokerId) -> Standard {
         let others = || self.peers.iter().filter(|(other, _)| **other != id).map(|(_, it)| it);
-        let mut peaks = Vec::from_iter(others().map(|other| other.peak.get()));
-        peaks.sort_unstable();
-        let (limit, steady_limit) = match peaks.get(peaks.len() / 2) {
-            Some(&median) if !self.gauge.is_outworked_by(self.peers[&id].vitals) => {
+        let peer = &self.peers[&id];
+        let median = |of: fn(&WatchedPeer) -> Duration| {
+            let mut all = Vec::from_iter(others().map(of));
+            all.sort_unstable();
+            all.get(all.len() / 2).copied()
+        };
+        let (limit, steady_limit) = match median(|it| it.peak.get()) {
+            Some(median) if !self.gauge.is_outworked_by(peer.vitals) => {
                 let quick = median.max(self.gauge.own_delay());
                 let limit = (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated);
                 (limit, quick + self.tolerated)
             }
             _ => (Duration::MAX, Duration::MAX),
         };
-        let mut stalls = Vec::from_iter(others().map(|other| other.vitals.stalled));
-        stalls.sort_unstable();
-        let usual = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
-        let stall_limit =
-            TOLERATED_STALLS + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
+        let usual = median(|it| it.vitals.stalled).unwrap_or_default();
+        let stall_limit = TOLERATED_STALLS * peer.harm.patience()
+            + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
+        let commits_slowly = self.hearsay.slow_leaders.contains(&id)
+            && median(|it| it.breakdown.usual_wait()).is_some_and(|usual| {
+                peer.breakdown.usual_wait() > usual + self.tolerated / WAKE_UPS_IN_A_COMMIT
+            });
         let strained = others().filter(|other| other.vitals.is_strained).count();
-        let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= peaks.len();
-        Standard { limit, steady_limit, stall_limit, is_overloaded }
+        let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= others().count();
+        Standard { limit, steady_limit, stall_limit, is_overloaded, commits_slowly }
     }
 }
 

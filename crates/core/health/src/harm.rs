@@ -5,11 +5,16 @@
 //! a p99. So a stall takes about as long as an election timeout, twice the limit takes a second, and
 //! a machine that is a little over now and then never has enough. The limit rises with the other
 //! brokers' delays, so on noisy machines it takes more.
+//!
+//! Machines that have hiccuped once will do so again, and a lead that leaves after a hiccup only adds
+//! its own pause to it. So while one broker's verdict is on record, another's takes [`WARY`] times the harm.
 
 use std::time::Duration;
 
 /// In hundredths, as the rest are: a tick at twice the limit does 100.
 const ENOUGH: u64 = 2000;
+/// A stall then takes 1.5 s.
+const WARY: u32 = 6;
 /// One hiccup is never enough.
 const MOST_IN_A_TICK: u64 = 400;
 const LEAK: u64 = 5;
@@ -21,6 +26,7 @@ pub(crate) struct Harm {
     done: u64,
     ticks_on_time: u32,
     is_enough: bool,
+    pub is_wary: bool,
 }
 
 impl Harm {
@@ -28,8 +34,9 @@ impl Harm {
     pub fn late(&mut self, delay: Duration, limit: Duration) {
         let percent_over = ((delay - limit).as_micros() * 100 / limit.as_micros().max(1)).min(1000);
         let harm = MOST_IN_A_TICK.min(percent_over.pow(2) as u64 / 100);
-        self.done = ENOUGH.min(self.done + harm);
-        self.is_enough |= self.done == ENOUGH;
+        let enough = ENOUGH * u64::from(self.patience());
+        self.done = enough.min(self.done + harm);
+        self.is_enough |= self.done == enough;
         self.ticks_on_time = 0;
     }
 
@@ -37,8 +44,13 @@ impl Harm {
         self.done = self.done.saturating_sub(LEAK);
         self.ticks_on_time += 1;
         if self.ticks_on_time == CLEARED_AFTER {
-            *self = Self::default();
+            (self.done, self.is_enough) = (0, false);
         }
+    }
+
+    /// How many times the usual harm it takes.
+    pub fn patience(&self) -> u32 {
+        if self.is_wary { WARY } else { 1 }
     }
 
     /// It stays so until the slate is wiped.

@@ -25,7 +25,7 @@ mod symptom;
 mod verdict;
 mod vitals;
 
-pub use detector::Detector;
+pub use detector::{Detector, Hearsay};
 pub use probe::{Probe, ProbeAnswer, ProbeSize};
 pub use quarantine::{Condition, Quarantines};
 pub use symptom::Symptom;

@@ -59,13 +59,10 @@ impl Quarantines {
         });
     }
 
-    /// Ends the broker's quarantine early, if it is in one. A relapse still counts.
-    pub fn release(&mut self, now: Moment, broker: BrokerId) {
-        if let Some(Case { state, .. }) = self.0.get_mut(&broker)
-            && matches!(state, State::Unfit { condition: Condition { symptom: None, .. }, .. })
-        {
-            *state = State::Fit { since: now };
-        }
+    /// Whether the broker is fit, and another has limped lately. It then takes more to suspect it.
+    pub fn is_wary_of(&self, broker: BrokerId) -> bool {
+        let is_fit = self.0.get(&broker).is_none_or(|it| matches!(it.state, State::Fit { .. }));
+        is_fit && self.0.keys().any(|&other| other != broker)
     }
 
     /// The brokers that limp, or are in quarantine.

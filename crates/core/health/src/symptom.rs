@@ -32,6 +32,11 @@ impl Breakdown {
         }
     }
 
+    /// What each message to it waits for, whatever its size.
+    pub fn usual_wait(&self) -> Duration {
+        self.small + self.pause
+    }
+
     pub fn symptom(&self) -> Symptom {
         let Self { small, large, write, pause } = *self;
         let round_trip = small.max(large);

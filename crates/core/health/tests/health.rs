@@ -26,6 +26,8 @@ struct Machine {
     write: u64,
     ack: u64,
     mb_per_s: u64,
+    /// The heartbeats show that others with a like load commit far sooner.
+    commits_slowly: bool,
 }
 
 const WELL: Machine = Machine {
@@ -38,6 +40,7 @@ const WELL: Machine = Machine {
     write: 1,
     ack: 3,
     mb_per_s: 20,
+    commits_slowly: false,
 };
 
 enum Message {
@@ -113,6 +116,11 @@ impl Cluster {
                 produced_bytes: machine.mb_per_s * 1000 * elapsed,
             };
             let others = BTreeSet::from_iter(VOTERS.into_iter().filter(|&it| it != VOTERS[me]));
+            let is_slow = |it: &BrokerId| self.machines[usize::from(it.0)].commits_slowly;
+            self.detectors[me].hearsay = Hearsay {
+                slow_leaders: VOTERS.into_iter().filter(is_slow).collect(),
+                wary_of: VOTERS.into_iter().filter(|&it| self.quarantines.is_wary_of(it)).collect(),
+            };
             for (to, probe) in self.detectors[me].tick(now, activity, &others) {
                 self.send(me, to.0.into(), probe.size, Message::Probe(probe));
             }
@@ -297,6 +305,35 @@ fn a_hiccup_now_and_then_is_no_limp() {
         cluster.run(Machine { stops: 100, ..WELL }, 150);
         cluster.run(WELL, 3011);
         assert!(cluster.is_fit());
+    }
+}
+
+#[test]
+fn of_machines_that_keep_hiccuping_only_one_is_named_and_a_real_fault_is_still_found_soon() {
+    let (mut cluster, mut named) = (Cluster::settled(), BTreeSet::new());
+    for hiccup in 0..30 {
+        cluster.machines[hiccup % 3] = Machine { stops: 100, ..WELL };
+        (0..800).for_each(|_| named.extend(cluster.step().into_keys()));
+        cluster.machines = [WELL; 3];
+        cluster.run(WELL, 15_011);
+    }
+    assert_eq!(named, [VOTERS[0]].into());
+    cluster.machines[1].drops_large = true;
+    assert!(cluster.first_verdict(1750).is_some());
+}
+
+/// All three are so noisy that the slow one's probes are well within the limit.
+#[test]
+fn a_leader_whose_commits_stay_slow_is_named_if_its_probes_bear_that_out() {
+    let noisy = Machine { delay: 5, write: 20, ack: 40, ..WELL };
+    let sick = Machine { delay: 15, ack: 130, commits_slowly: true, ..noisy };
+    let has_slow_followers = Machine { delay: 5, ..sick };
+    for (leader, lasts, limps) in
+        [(sick, 6000, true), (sick, 3900, false), (has_slow_followers, 60_000, false)]
+    {
+        let mut cluster = Cluster::settled();
+        cluster.machines = [noisy, leader, noisy];
+        assert_eq!(cluster.first_verdict(lasts).is_some(), limps, "{lasts}");
     }
 }
 

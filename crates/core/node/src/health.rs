@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
+use weir_health::{Detector, Hearsay, Quarantines, Suspects, Symptom, TICK, limping_among};
 use weir_machine::interface::message::Body;
-use weir_machine::interface::traffic::{Strain, is_full};
+use weir_machine::interface::traffic::{is_full, slow_leaders};
 use weir_machine::output::Output;
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
 use crate::gathering::Pressure;
 use crate::peer_table::PeerTable;
@@ -30,8 +30,6 @@ pub(crate) struct HealthMonitor {
     /// What its link carried when it was last full, and until when that counts.
     full_link: Option<(u64, Moment)>,
     quarantines: Quarantines,
-    /// The leaders that got their shards as hosts.
-    hosts: BTreeMap<ShardId, BrokerId>,
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
     led: Option<(Moment, usize)>,
@@ -47,7 +45,6 @@ impl HealthMonitor {
             plan: config.plan,
             full_link: None,
             quarantines: Quarantines::default(),
-            hosts: BTreeMap::new(),
             tick_at: now,
             led: None,
         }
@@ -76,7 +73,15 @@ impl HealthMonitor {
         let shared = juries(catalog, peers).filter(|jury| jury.voters.contains(&self.me));
         let can_answer = |&it: &BrokerId| peers.is_ready(it);
         let watched = shared.flat_map(|jury| jury.members).filter(|&it| it != self.me);
-        let watched = watched.filter(can_answer).collect();
+        let watched: BTreeSet<_> = watched.filter(can_answer).collect();
+        self.detector.hearsay = Hearsay {
+            slow_leaders: slow_leaders(&peers.brokers, &peers.logs),
+            wary_of: watched
+                .iter()
+                .copied()
+                .filter(|&it| self.quarantines.is_wary_of(it))
+                .collect(),
+        };
 
         let before = self.detector.suspects();
         let activity = out.take_activity(now);
@@ -101,10 +106,6 @@ impl HealthMonitor {
             false => self.verdicts(juries(catalog, peers), peers, version),
         };
         self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
-        for (&id, info) in catalog.shards() {
-            let log = LogId::Shard(id, info.incarnation);
-            self.relieve_stand_in(now, log, info.replicas[0], &everywhere, peers);
-        }
         let has_bad_link = everywhere.get(&self.me).is_some_and(|it| it.is_of_the_link());
         let hangs_up = self.is_hang_up_due(now, has_bad_link, peers);
         let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
@@ -119,9 +120,14 @@ impl HealthMonitor {
         version: ClusterVersion,
     ) -> (BTreeMap<LogId, BTreeSet<BrokerId>>, Suspects) {
         let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
-        // Its load has filled its link, and would fill its successor's too.
+        // Its load has filled its link, and would fill its successor's too. But not if others with such a
+        // load commit far sooner.
         let is_excused = |broker, symptom: Symptom| match version.tells_full_from_sick() {
-            true => symptom.is_of_the_link() && is_full(&peers.brokers, &peers.logs, broker),
+            true => {
+                symptom.is_of_the_link()
+                    && is_full(&peers.brokers, &peers.logs, broker)
+                    && !slow_leaders(&peers.brokers, &peers.logs).contains(&broker)
+            }
             false => version_6::is_full(&self.plan, &peers.logs, broker, symptom),
         };
         let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
@@ -135,36 +141,6 @@ impl HealthMonitor {
         // sends the broker little, and may not notice a link that a shard's entries have filled.
         limping.insert(LogId::Catalog, everywhere.keys().copied().collect());
         (limping, everywhere)
-    }
-
-    /// A quarantine is not worth a stand-in that struggles under twice its load. A host is no stand-in.
-    fn relieve_stand_in(
-        &mut self,
-        now: Moment,
-        log: LogId,
-        preferred: BrokerId,
-        limping: &Suspects,
-        peers: &PeerTable,
-    ) {
-        // A host may have withdrawn its offer by the time that it limps, so that is remembered.
-        if let (Some(leader), LogId::Shard(shard, _)) = (peers.leader(log), log) {
-            let leader = leader.broker;
-            if peers.brokers.get(&leader).is_some_and(|it| it.gathers.contains(&shard)) {
-                self.hosts.insert(shard, leader);
-            }
-            if self.hosts.get(&shard) == Some(&leader) {
-                return;
-            }
-            self.hosts.remove(&shard);
-        }
-        if !peers.health.is_fit_to_lead(preferred)
-            && let Some(stand_in) = peers.leader(log).map(|leader| leader.broker)
-            && stand_in != preferred
-            && (limping.contains_key(&stand_in)
-                || Strain::of(&peers.logs, stand_in) > Strain::Coping)
-        {
-            self.quarantines.release(now, preferred);
-        }
     }
 
     fn is_hang_up_due(&mut self, now: Moment, has_bad_link: bool, peers: &PeerTable) -> bool {
@@ -203,7 +179,8 @@ fn juries(catalog: &Catalog, peers: &PeerTable) -> impl Iterator<Item = Jury> {
 
 #[cfg(test)]
 mod tests {
-    use weir_types::{Incarnation, PartitionId, TopicId};
+    use weir_catalog::{BrokerInfo, Command, Founding};
+    use weir_types::{ClusterId, Incarnation, PartitionId, ShardId, TopicId};
 
     use super::*;
     use crate::{BrokerReport, LogReport, Traffic};
@@ -217,7 +194,6 @@ mod tests {
             plan: PlanRules::default(),
             full_link: None,
             quarantines: Quarantines::default(),
-            hosts: BTreeMap::new(),
             tick_at: Moment::START,
             led: None,
         }
@@ -265,11 +241,14 @@ mod tests {
     }
 
     /// Broker 0 is a suspect. The others lead 20 MB/s each.
+    #[derive(Clone, Copy)]
     struct Case {
         mb_per_s: u64,
         partitions: u64,
         symptom: Symptom,
         full_at_mb_per_s: Option<u64>,
+        /// The others' producers wait 20 ms.
+        wait_ms: u64,
     }
 
     const LOADED: Case = Case {
@@ -277,14 +256,16 @@ mod tests {
         partitions: 20,
         symptom: Symptom::SlowLargeMessages,
         full_at_mb_per_s: None,
+        wait_ms: 20,
     };
 
     fn limps(version: ClusterVersion, case: Case) -> bool {
         let (suspect, mut peers) = (BrokerId(0), led_by([0, 1, 2]));
-        for (report, mb_per_s) in peers.logs.values_mut().zip([case.mb_per_s, 20, 20]) {
-            let rate = mb_per_s * 1_000_000;
+        let loads = [(case.mb_per_s, case.wait_ms), (20, 20), (20, 20)];
+        for (report, (mb_per_s, wait_ms)) in peers.logs.values_mut().zip(loads) {
+            let (rate, ack_wait) = (mb_per_s * 1_000_000, Duration::from_millis(wait_ms));
             let busiest = vec![(PartitionId::new(TopicId(0), 0), rate / case.partitions)];
-            report.traffic = Some(Traffic { rate, busiest, ..Traffic::default() });
+            report.traffic = Some(Traffic { rate, busiest, ack_wait, ..Traffic::default() });
         }
         for (&broker, report) in &mut peers.brokers {
             match broker == suspect {
@@ -319,54 +300,33 @@ mod tests {
     }
 
     #[test]
-    fn a_hosts_trouble_ends_no_quarantine() {
-        let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowAnswers)]);
-        let log = LogId::Shard(ShardId(0), Incarnation(0));
-        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
-        monitor.quarantines.update(now, &on(0), |_| true);
-        monitor.quarantines.update(now, &Suspects::new(), |_| true);
-        peers.health.unfit = monitor.quarantines.conditions();
-        for gathers in [[ShardId(0)].into(), BTreeSet::new()] {
-            peers.brokers.get_mut(&BrokerId(1)).unwrap().gathers = gathers;
-            monitor.relieve_stand_in(now, log, BrokerId(0), &on(1), &peers);
-        }
-        assert!(!monitor.quarantines.conditions().is_empty());
+    fn a_full_link_does_not_excuse_a_leader_that_is_far_slower_than_others_with_a_like_load() {
+        let limps = |case| limps(ClusterVersion::SEVENTH, case);
+        let slow = Case { mb_per_s: 22, full_at_mb_per_s: Some(45), wait_ms: 120, ..LOADED };
+        assert!(limps(slow));
+        assert!(!limps(Case { wait_ms: 55, ..slow }));
+        assert!(!limps(Case { mb_per_s: 30, ..slow }));
+        assert!(!limps(Case { full_at_mb_per_s: Some(200), ..slow }));
     }
 
-    /// A known issue, so it is expected to fail. Its stand-in's 60 ms say nothing of its own health.
+    /// Its stand-in's 60 ms say nothing of its own health.
     #[test]
-    #[should_panic(expected = "it is fit again at once")]
     fn a_broker_that_keeps_limping_does_not_get_its_lead_back_because_its_stand_in_is_busy() {
-        let ill = Suspects::from([(BrokerId(0), Symptom::Pauses)]);
-        let log = LogId::Shard(ShardId(0), Incarnation(0));
-        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
+        let (brokers, shards, replicas, version) = (3, 3, 3, ClusterVersion::NEWEST);
+        let mut catalog =
+            Catalog::found(Founding { cluster: ClusterId(1), brokers, shards, replicas, version });
+        for broker in (0..brokers).map(BrokerId) {
+            catalog.apply(Command::Register { broker, info: BrokerInfo::default() }).unwrap();
+        }
+        let (ill, mut monitor, mut peers) = (BrokerId(0), monitor(), led_by([1, 1, 2]));
         let traffic =
             Traffic { rate: 1000, ack_wait: Duration::from_millis(60), ..Traffic::default() };
-        peers.logs.get_mut(&log).unwrap().traffic = Some(traffic);
-        for _ in 0..3 {
-            monitor.quarantines.update(now, &ill, |_| true);
-            monitor.quarantines.update(now, &Suspects::new(), |_| true);
-            peers.health.unfit = monitor.quarantines.conditions();
-            monitor.relieve_stand_in(now, log, BrokerId(0), &Suspects::new(), &peers);
-        }
-        assert!(!monitor.quarantines.conditions().is_empty(), "it is fit again at once");
-    }
-
-    #[test]
-    fn a_quarantine_ends_if_the_stand_in_limps_or_is_strained() {
-        let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowLargeMessages)]);
-        let log = LogId::Shard(ShardId(0), Incarnation(0));
-        for (limping, wait_ms, is_released) in [(2, 10, false), (1, 10, true), (2, 60, true)] {
-            let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
-            monitor.quarantines.update(now, &on(0), |_| true);
-            monitor.quarantines.update(now, &Suspects::new(), |_| true);
-            peers.health.unfit = monitor.quarantines.conditions();
-            let ack_wait = Duration::from_millis(wait_ms);
-            let traffic = Traffic { rate: 1000, ack_wait, ..Traffic::default() };
-            peers.logs.get_mut(&log).unwrap().traffic = Some(traffic);
-
-            monitor.relieve_stand_in(now, log, BrokerId(0), &on(limping), &peers);
-            assert_eq!(monitor.quarantines.conditions().is_empty(), is_released);
+        peers.logs.values_mut().for_each(|it| it.traffic = Some(traffic.clone()));
+        let suspects = Suspects::from([(ill, Symptom::Pauses)]);
+        for suspects in [suspects, Suspects::new(), Suspects::new()] {
+            peers.brokers.values_mut().for_each(|it| it.suspects = suspects.clone());
+            peers.health = monitor.judge(Moment::START, &catalog, &peers, version);
+            assert!(!peers.health.is_fit_to_lead(ill), "it is fit again at once");
         }
     }
 }

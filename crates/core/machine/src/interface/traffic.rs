@@ -1,6 +1,6 @@
 //! What a shard is sent, and how well its leader copes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_types::{BrokerId, LogId, PartitionId};
@@ -20,7 +20,7 @@ pub struct Traffic {
     pub log_rate: u64,
     /// From the leader's tail.
     pub fetched: u64,
-    /// With the [load](Self::load) of each.
+    /// Of the partitions that the balancer may move, with the [load](Self::load) of each.
     pub busiest: Vec<(PartitionId, u64)>,
     /// The mean time from an entry's oldest batch's arrival to its commit, weighted by bytes.
     pub ack_wait: Duration,
@@ -45,16 +45,63 @@ pub fn is_full(
     logs: &BTreeMap<LogId, LogReport>,
     broker: BrokerId,
 ) -> bool {
-    let Some(carries) = brokers.get(&broker).and_then(|it| it.full_link) else { return false };
+    if brokers.get(&broker).is_none_or(|it| it.full_link.is_none()) {
+        return false;
+    }
+    let loads = loads(logs);
+    let mean = loads.values().sum::<u64>() / loads.len().max(1) as u64;
+    // A new leader has yet to measure its load.
+    let load = loads.get(&broker).map(|&led| with_replays(brokers, broker, led));
+    load.is_none_or(|load| load + load / 4 >= mean)
+}
+
+/// The strained leaders whose producers wait three times as long as those of the typical other
+/// leader, although they carry little more than that one.
+pub fn slow_leaders(
+    brokers: &BTreeMap<BrokerId, BrokerReport>,
+    logs: &BTreeMap<LogId, LogReport>,
+) -> BTreeSet<BrokerId> {
+    let loads = loads(logs);
+    let is_slow = |&broker: &BrokerId| {
+        let others = || loads.iter().filter(|&(&other, &load)| other != broker && load > 0);
+        let load = with_replays(brokers, broker, loads[&broker]);
+        Strain::of(logs, broker) > Strain::Coping
+            && median(others().map(|(_, &load)| load)).is_some_and(|it| load <= it + it / 4)
+            && median(others().map(|(&other, _)| mean_wait(logs, other)))
+                .is_some_and(|it| mean_wait(logs, broker) / 3 > it)
+    };
+    loads.keys().copied().filter(is_slow).collect()
+}
+
+/// Of each broker that has measured a shard that it leads.
+fn loads(logs: &BTreeMap<LogId, LogReport>) -> BTreeMap<BrokerId, u64> {
     let mut loads = BTreeMap::<_, u64>::new();
     for report in logs.values() {
         let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
         *loads.entry(leader).or_default() += traffic.load();
     }
-    let mean = loads.values().sum::<u64>() / loads.len().max(1) as u64;
-    // No shard counts replays. A new leader has yet to measure its load.
-    let load = loads.get(&broker).map(|&led| led.max(carries / SENDS_OF_A_PRODUCED_BYTE));
-    load.is_none_or(|load| load + load / 4 >= mean)
+    loads
+}
+
+/// No shard counts replays, but a full link does.
+fn with_replays(brokers: &BTreeMap<BrokerId, BrokerReport>, broker: BrokerId, led: u64) -> u64 {
+    let carries = brokers.get(&broker).and_then(|it| it.full_link).unwrap_or(0);
+    led.max(carries / SENDS_OF_A_PRODUCED_BYTE)
+}
+
+/// The broker's shards count by their bytes, so that one slow batch in an idle one counts for nothing.
+fn mean_wait(logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> Duration {
+    let led = logs.values().filter(|report| report.leader == Some(broker));
+    let shards = led.filter_map(|report| report.traffic.as_ref());
+    let bytes: f64 = shards.clone().map(|it| it.rate as f64).sum();
+    let waits: f64 = shards.map(|it| it.ack_wait.as_secs_f64() * it.rate as f64).sum();
+    Duration::try_from_secs_f64(waits / bytes.max(1.0)).unwrap_or(Duration::MAX)
+}
+
+fn median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
 }
 
 /// How well a broker keeps up, by the mean wait of its producers.
@@ -69,13 +116,8 @@ pub enum Strain {
 }
 
 impl Strain {
-    /// The broker's shards count by their bytes, so that one slow batch in an idle one counts for nothing.
     pub fn of(logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> Self {
-        let led = logs.values().filter(|report| report.leader == Some(broker));
-        let shards = led.filter_map(|report| report.traffic.as_ref());
-        let bytes: f64 = shards.clone().map(|it| it.rate as f64).sum();
-        let waits: f64 = shards.map(|it| it.ack_wait.as_secs_f64() * it.rate as f64).sum();
-        match waits / bytes.max(1.0) {
+        match mean_wait(logs, broker).as_secs_f64() {
             ..=0.05 => Self::Coping,
             ..=0.15 => Self::Strained,
             _ => Self::Behind,
