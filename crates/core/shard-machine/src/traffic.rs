@@ -6,10 +6,10 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use weir_machine::Traffic;
 use weir_machine::interface::traffic::{SENDS_OF_A_PRODUCED_BYTE, WINDOW};
-use weir_shard::Shard;
+use weir_shard::{ProducerCount, Shard};
 use weir_types::{Moment, PartitionId};
 
 /// Every broker is told of this many, five times a second, at about seven bytes each.
@@ -82,6 +82,11 @@ impl TrafficGauge {
             }
         }
         busiest.extend(by_partition.into_iter().map(|(id, bytes)| (id, load_of(bytes))));
+        // An outage of the bucket or the catalog could catch their moves, and keep them down.
+        let rows = shard.rows_by_partition();
+        let crowded = rows.filter(|&(_, rows)| rows > ProducerCount::MOST_IN_A_HAND_OVER);
+        let crowded = FxHashSet::from_iter(crowded.map(|(id, _)| id));
+        busiest.retain(|(id, _)| !crowded.contains(id));
         let rank = |&(partition, rate): &(PartitionId, u64)| (std::cmp::Reverse(rate), partition);
         if busiest.len() > BUSIEST {
             busiest.select_nth_unstable_by_key(BUSIEST, rank);

@@ -40,6 +40,11 @@ pub struct ProducerCount {
     pub bytes: u64,
 }
 
+impl ProducerCount {
+    /// A move of more rows than this waits for the archive before its target opens.
+    pub const MOST_IN_A_HAND_OVER: usize = ROWS_IN_A_CHUNK;
+}
+
 impl Producers {
     /// It goes by the size of the first chunk.
     pub fn count(&self, clock: Clock) -> ProducerCount {

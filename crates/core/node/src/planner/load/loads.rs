@@ -13,27 +13,27 @@ use crate::{Traffic, View};
 /// on well past it, so that noise does not start it again.
 pub(super) const START_ABOVE: u64 = 125;
 pub(super) const STOP_BELOW: u64 = 112;
+/// Skewed traffic alone makes about 135.
+pub(super) const FAR_MORE: u64 = 150;
 /// A broker that copes with less than this, as a new one does, has plenty to spare.
 const SPARE_BELOW: u64 = 50;
 
 pub(super) struct Loads<'a> {
     /// Those that lead a shard, or are fit to.
     pub brokers: BTreeMap<BrokerId, Load<'a>>,
-    /// Those that are down or unfit, and that some leader stands in for.
-    pub lost: BTreeSet<BrokerId>,
     /// Over the brokers that lead a shard.
     mean: u64,
-    /// Their last move was called off, so they stay where they are.
+    /// They were chosen lately, so they stay where they are.
     pub resting: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
 pub(super) struct Load<'a> {
     pub rate: u64,
+    /// Without the shards that it only stands in for.
+    pub own_rate: u64,
     pub shards: Vec<(ShardId, &'a Traffic)>,
     pub strain: Strain,
-    /// It leads a shard that has a replica on a broker that is down or unfit.
-    pub stands_in: bool,
     /// It is fit, is neither in quarantine nor behind, and has no shard of its own still to take back.
     pub takes_more: bool,
 }
@@ -48,31 +48,35 @@ impl<'a> Loads<'a> {
     /// `None` while a new leader has yet to measure its shard.
     pub fn of(view: &'a View, fit: &BTreeSet<BrokerId>) -> Option<Self> {
         let mut brokers: BTreeMap<_, _> = fit.iter().map(|&it| (it, Load::default())).collect();
-        let (mut owed, mut lost) = (BTreeSet::new(), BTreeSet::new());
+        let mut owed = BTreeSet::new();
         for (&shard, info) in view.catalog.shards() {
             let Some(leader) = leader_if_spread(view, shard) else { continue };
             let traffic = view.shard(shard)?.traffic.as_ref()?;
             let load = brokers.entry(leader).or_default();
             load.rate += traffic.load();
             load.shards.push((shard, traffic));
-            load.stands_in |= info.replicas.iter().any(|it| !fit.contains(it));
-            lost.extend(info.replicas.iter().filter(|it| !fit.contains(it)));
-            if leader != info.replicas[0] {
+            if leader == info.replicas[0] {
+                load.own_rate += traffic.load();
+            } else {
                 owed.insert(info.replicas[0]);
             }
         }
+        let total: u64 = brokers.values().map(|load| load.rate).sum();
+        let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
+        let mean = total / leaders.max(1) as u64;
         for (broker, load) in &mut brokers {
-            // Its consumers wait, so that its producers need not.
+            // Its consumers wait, so that its producers need not. But a noisy network gives that sign
+            // too, so the load must explain it.
             let has_full_link = view.brokers.get(broker).is_some_and(|it| it.full_link.is_some());
-            load.strain = if has_full_link { Strain::Behind } else { view.strain(*broker) };
+            let is_flooded = has_full_link && load.own_rate > mean * FAR_MORE / 100;
+            load.strain = if is_flooded { Strain::Behind } else { view.strain(*broker) };
             load.takes_more = fit.contains(broker)
                 && view.health.is_fit_to_lead(*broker)
                 && load.strain < Strain::Behind
+                && !has_full_link
                 && !owed.contains(broker);
         }
-        let total: u64 = brokers.values().map(|load| load.rate).sum();
-        let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
-        Some(Self { brokers, lost, mean: total / leaders.max(1) as u64, resting: BTreeSet::new() })
+        Some(Self { brokers, mean, resting: BTreeSet::new() })
     }
 
     /// That many hundredths of the mean broker's load.

@@ -2,25 +2,25 @@
 //!
 //! | what has lasted | for | remedy |
 //! |---|---|---|
-//! | A broker carries too much. | 4 s, doubled for each time lately | leadership transfers (`leads`) |
+//! | A broker carries too much. | 4 s | leadership transfers (`leads`) |
 //! | It carries more than most, and is behind. | 2 s | those |
-//! | The same. | 8 s; 2 s if it carries far more, and none if one shard surges | partition moves (`partitions`) |
-//! | It carries too much, as it stands in for one that was lost lately. | 20 s | partition moves |
+//! | The same. | 8 s; 2 s if its own shards carry far more, and none if one partition does | partition moves (`partitions`) |
+//! | It carries too much, and is strained. | 20 s | partition moves |
 //! | It carries too much, now and on average. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
 //!
-//! The first three wait while most brokers are strained. Nothing waits for that, or for most being
-//! behind, if some broker has plenty to spare.
+//! The first four wait longer for each other remedy that was needed lately (`budget`), and for as long as most
+//! brokers are strained. Nothing waits for that, or for most being behind, if some broker has plenty to spare.
 //!
 //! Invariant: nothing moves while most brokers are behind, or by rates that were measured before the
 //! last step. A step leaves its target with less than its source had, so steady traffic comes to rest.
 
+mod budget;
 mod leads;
 mod loads;
 mod partitions;
 mod streaks;
 mod surpluses;
-mod tried;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,10 +30,11 @@ use weir_machine::interface::traffic::Strain;
 use weir_machine::interface::traffic::WINDOW;
 use weir_types::{BrokerId, Moment, ShardId};
 
-use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
+use self::budget::Budget;
+use self::loads::{FAR_MORE, Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
 use self::surpluses::Surpluses;
-use self::tried::Tried;
+use super::leaders::leader_if_spread;
 use crate::{PlanRules, Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.
@@ -41,20 +42,10 @@ const BEHIND_FOR: Duration = Duration::from_millis(WINDOW.as_millis() as u64 + 2
 const UNEVEN_FOR: Duration = Duration::from_millis(2 * WINDOW.as_millis() as u64 + 250);
 /// Longer than one stall and its backlog show for.
 const STILL_BEHIND_FOR: Duration = Duration::from_millis(4 * WINDOW.as_millis() as u64 + 250);
-/// Longer than a restart takes.
-const STANDING_IN_FOR: Duration = Duration::from_secs(20);
-/// By then a lost broker's load has been spread, and what changes later is the traffic.
-const SPREAD_WITHIN: Duration = Duration::from_secs(5 * 60);
+/// By then its producers have waited for longer than a move would pause them.
+const STRAINED_FOR: Duration = Duration::from_secs(20);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
-/// In hundredths of the mean load. Skewed traffic alone makes about 135.
-const FAR_MORE: u64 = 150;
-/// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
-const SURGE: u64 = 175;
-const MOST_DOUBLINGS: usize = 4;
-const TRANSFERS_FOR_A_LOSS: usize = 2;
-/// With a shorter `balance.after`, each transfer would be forgotten before the next, and none wait longer.
-const LATELY_AT_LEAST: Duration = Duration::from_secs(5 * 60);
 /// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
 const FILL_FROM: u64 = 25;
 const FILL_TO: u64 = 85;
@@ -64,11 +55,9 @@ pub(super) struct Balancer {
     /// Each shard's rate when it was last measured, which a new leader has yet to do.
     rates: BTreeMap<ShardId, u64>,
     symptoms: Symptoms,
-    tried: Tried,
+    budget: Budget,
     /// Since when more even counts of leads have looked harmless at every look.
     harmless_since: Option<Moment>,
-    /// When leads were moved within the last `balance.after`, or five minutes.
-    transferred_at: Vec<Moment>,
     look_at: Moment,
     looked_at: Moment,
 }
@@ -78,8 +67,7 @@ struct Symptoms {
     behind: Streaks<BrokerId>,
     overloaded: Streaks<BrokerId>,
     overloaded_on_average: Surpluses,
-    standing_in: Streaks<BrokerId>,
-    lost: Streaks<BrokerId>,
+    strained: Streaks<BrokerId>,
     underused: Streaks<ShardId>,
     /// Since when transfers have looked a gain at every look. Shards are measured at different
     /// moments, so any change in the cluster's traffic makes some look one for a window.
@@ -112,7 +100,11 @@ impl Balancer {
             return !chain.is_empty();
         }
         if Loads::of(view, fit).is_some_and(|loads| !loads.are_mostly(Strain::Strained)) {
-            self.harmless_since = Some(since).filter(|&since| now - since < UNEVEN_FOR);
+            if self.budget.allows(now, Some(since), UNEVEN_FOR) {
+                self.budget.spend(now, None, chain);
+            } else {
+                self.harmless_since = Some(since);
+            }
             return self.harmless_since.is_none();
         }
         false
@@ -129,6 +121,7 @@ impl Balancer {
         if now - std::mem::replace(&mut self.looked_at, now) > REST {
             self.symptoms = Symptoms::default();
         }
+        self.budget.update(now, view.brokers.keys().copied().collect());
         if !view.catalog.moves().is_empty() {
             self.look_at = now + REST;
         }
@@ -141,39 +134,16 @@ impl Balancer {
             self.symptoms = Symptoms::default();
             return Vec::new();
         };
-        loads.resting = self.tried.resting(now, &view.catalog);
+        loads.resting = self.budget.resting(now);
         self.symptoms.update(now, &loads, rules);
-        self.transferred_at.retain(|&at| now - at < rules.balance_after.max(LATELY_AT_LEAST));
-        let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(now));
-        self.tried.note(now, &view.catalog, &steps);
-        if matches!(steps.first(), Some(Command::Place { .. })) {
-            self.transferred_at.push(now);
-        }
-        if !steps.is_empty() {
+        let steps = self.symptoms.remedy(now, view, &loads, rules, &self.budget);
+        if let Some(first) = steps.first() {
+            let since = source(view, first).and_then(|it| self.symptoms.since(it));
+            self.budget.spend(now, since, &steps);
             self.look_at = now + REST;
             self.symptoms.overloaded_on_average.write_off();
         }
         steps
-    }
-
-    /// How long a broker that keeps up carries too much before it sheds leads. Chasing every burst
-    /// would cost more than the bursts do. A lost broker's load is no burst, so the first few transfers
-    /// after a loss do not count.
-    fn patience(&self, now: Moment) -> Duration {
-        let lost = &self.symptoms.lost;
-        let follows_every_loss = |&&at: &&Moment| {
-            lost.lasting(now, Duration::ZERO).all(|it| lost.has_lasted(now, it, now - at))
-        };
-        let transfers = match self.symptoms.is_spreading_a_loss(now) {
-            true => self
-                .transferred_at
-                .iter()
-                .filter(follows_every_loss)
-                .skip(TRANSFERS_FOR_A_LOSS)
-                .count(),
-            false => self.transferred_at.len(),
-        };
-        UNEVEN_FOR * (1 << transfers.min(MOST_DOUBLINGS))
     }
 }
 
@@ -188,19 +158,23 @@ impl Symptoms {
             busy().filter(|(_, it)| is_singled_out(it) && it.rate > loads.share(STOP_BELOW));
         self.behind.update(now, behind.map(|(&broker, _)| broker).collect());
 
-        let standing_in = loads.brokers.iter().filter(|(_, load)| load.stands_in);
-        self.standing_in.update(now, standing_in.map(|(&broker, _)| broker).collect());
-        self.lost.update(now, loads.lost.iter().copied().collect());
-
         let limit = loads.share(START_ABOVE).max(rules.balance_above);
         let rates = loads.brokers.iter().map(|(&broker, load)| (broker, load.rate));
         self.overloaded_on_average.update(now, rates, limit, rules.balance_after);
 
         let overloaded = busy().filter(|&(&broker, load)| {
-            let is_shedding = self.is_overloaded_for_long(now, broker, rules);
+            let is_shedding = self.is_overloaded_for_long(now, broker, rules)
+                || self.strained.has_lasted(now, broker, STRAINED_FOR);
             load.rate > loads.share(if is_shedding { STOP_BELOW } else { START_ABOVE })
         });
         self.overloaded.update(now, overloaded.map(|(&broker, _)| broker).collect());
+
+        let strained = busy().filter(|&(&broker, load)| {
+            load.strain > Strain::Coping
+                && self.overloaded.contains(broker)
+                && !loads.are_mostly(Strain::Strained)
+        });
+        self.strained.update(now, strained.map(|(&broker, _)| broker).collect());
 
         let shards = busy().flat_map(|(_, load)| load.shards.iter().map(move |it| (load, it)));
         let underused = shards.filter(|&(load, &(shard, traffic))| {
@@ -217,14 +191,14 @@ impl Symptoms {
         view: &View,
         loads: &Loads,
         rules: &PlanRules,
-        patience: Duration,
+        budget: &Budget,
     ) -> Vec<Command> {
         // A shard that is too much for one broker would be too much for the next.
         let is_beyond_transfers = |broker: &BrokerId| {
             let too_much = |(_, it): &(_, &Traffic)| it.load() > loads.share(START_ABOVE);
             loads.brokers[broker].shards.iter().any(too_much)
         };
-        let urgent = loads.busiest_first().filter(|&it| self.is_swamped(now, loads, it));
+        let urgent = loads.busiest_first().filter(|&it| self.is_swamped(now, loads, budget, it));
         let urgent = urgent.filter(is_beyond_transfers);
         let moves = first_relief(view, loads, urgent);
         if rules.moves_partitions && !moves.is_empty() {
@@ -232,9 +206,8 @@ impl Symptoms {
         }
 
         let is_quick = !loads.are_mostly(Strain::Strained);
-        let needs_relief =
-            |it| is_quick && (self.behind.contains(it) || self.overloaded.contains(it));
         let since = self.transfers_help_since.take().unwrap_or(now);
+        let needs_relief = |it| is_quick && self.since(it).is_some();
         if !leads::shed(view, loads, needs_relief).is_empty() {
             self.transfers_help_since = Some(since);
             let is_urgent = self.behind.lasting(now, BEHIND_FOR).next().is_some();
@@ -243,20 +216,31 @@ impl Symptoms {
             }
             // Bursts on one broker after another are a lasting gain, but no lasting load.
             let transfers = leads::shed(view, loads, |it| {
-                self.behind.has_lasted(now, it, BEHIND_FOR)
-                    || self.overloaded.has_lasted(now, it, patience)
+                budget.allows(now, self.behind.since(it), BEHIND_FOR)
+                    || budget.allows(now, self.overloaded.since(it), UNEVEN_FOR)
             });
             if !transfers.is_empty() {
                 self.transfers_help_since = None;
                 return transfers;
             }
         }
-        if rules.moves_partitions { self.moves(now, view, loads, rules) } else { Vec::new() }
+        if rules.moves_partitions {
+            self.moves(now, view, loads, rules, budget)
+        } else {
+            Vec::new()
+        }
     }
 
-    fn moves(&self, now: Moment, view: &View, loads: &Loads, rules: &PlanRules) -> Vec<Command> {
+    fn moves(
+        &self,
+        now: Moment,
+        view: &View,
+        loads: &Loads,
+        rules: &PlanRules,
+        budget: &Budget,
+    ) -> Vec<Command> {
         let is_due = |&it: &_| {
-            self.is_swamped(now, loads, it) || self.is_overloaded_for_long(now, it, rules)
+            self.is_swamped(now, loads, budget, it) || self.is_overloaded_for_long(now, it, rules)
         };
         let moves = first_relief(view, loads, loads.busiest_first().filter(is_due));
         if !moves.is_empty() {
@@ -267,34 +251,43 @@ impl Symptoms {
         fills.find(|moves| !moves.is_empty()).unwrap_or_default()
     }
 
-    /// Behind for long enough to pause partitions. Skew alone always leaves some broker above the
-    /// mean, and a hiccup of its disk or link is no reason to.
-    fn is_swamped(&self, now: Moment, loads: &Loads, broker: BrokerId) -> bool {
-        let load = &loads.brokers[&broker];
-        let long = if load.shards.iter().any(|(_, it)| it.load() > loads.share(SURGE)) {
-            // Its backlog grows meanwhile, and will be let loose on the other shards.
-            Duration::ZERO
-        } else if load.rate > loads.share(FAR_MORE) {
-            BEHIND_FOR
-        } else {
-            STILL_BEHIND_FOR
-        };
-        self.behind.has_lasted(now, broker, long)
+    /// Since when the broker has needed relief.
+    fn since(&self, broker: BrokerId) -> Option<Moment> {
+        self.behind.since(broker).into_iter().chain(self.overloaded.since(broker)).min()
     }
 
-    fn is_spreading_a_loss(&self, now: Moment) -> bool {
-        let mut lost = self.lost.lasting(now, Duration::ZERO);
-        lost.any(|broker| !self.lost.has_lasted(now, broker, SPREAD_WITHIN))
+    /// Its producers have waited for long enough to pause partitions. Skew alone always leaves some broker
+    /// above the mean. A hiccup's backlog swells a load for a moment, and a stand-in's soon goes back.
+    fn is_swamped(&self, now: Moment, loads: &Loads, budget: &Budget, broker: BrokerId) -> bool {
+        let load = &loads.brokers[&broker];
+        let mut busiest = load.shards.iter().filter_map(|(_, it)| it.busiest.first());
+        let long = if load.own_rate <= loads.share(FAR_MORE) {
+            STILL_BEHIND_FOR
+        } else if busiest.any(|&(_, rate)| rate > loads.share(100)) {
+            // Its backlog grows meanwhile, and will be let loose on the other shards.
+            Duration::ZERO
+        } else {
+            BEHIND_FOR
+        };
+        budget.allows(now, self.behind.since(broker), long)
+            || budget.allows(now, self.strained.since(broker), STRAINED_FOR)
     }
 
     fn is_overloaded_for_long(&self, now: Moment, broker: BrokerId, rules: &PlanRules) -> bool {
-        let is_stuck = self.standing_in.has_lasted(now, broker, STANDING_IN_FOR)
-            && self.is_spreading_a_loss(now);
-        let long = if is_stuck { BEHIND_FOR } else { rules.balance_after };
-        self.overloaded.has_lasted(now, broker, long.min(rules.balance_after))
+        self.overloaded.has_lasted(now, broker, rules.balance_after)
             || (self.overloaded.contains(broker)
                 && self.overloaded_on_average.has_lasted(now, broker, rules.balance_after))
     }
+}
+
+/// The broker that a step takes load from.
+fn source(view: &View, step: &Command) -> Option<BrokerId> {
+    let shard = match step {
+        Command::Place { shard, .. } => *shard,
+        Command::Move { partitions, .. } => view.catalog.shard_of(*partitions.first()?)?,
+        _ => return None,
+    };
+    leader_if_spread(view, shard)
 }
 
 /// The moves for the first of these brokers that any would help.

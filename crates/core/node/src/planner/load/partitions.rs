@@ -52,7 +52,10 @@ fn deal(
     mut targets: Vec<Target>,
     mean: u64,
 ) -> Vec<Command> {
-    targets.retain(|target| view.takes_writes(target.shard));
+    if !sources.iter().all(|&(shard, _)| can_seal(view, shard)) {
+        return Vec::new();
+    }
+    targets.retain(|target| view.takes_writes(target.shard) && can_seal(view, target.shard));
     let mut candidates = Vec::new();
     for &(shard, traffic) in sources {
         // A report may still name a partition that has moved away since.
@@ -85,4 +88,10 @@ fn deal(
         .into_iter()
         .map(|it| Command::Move { partitions: it.partitions, to: it.shard })
         .collect()
+}
+
+/// A paused partition waits for both the bucket and the catalog.
+fn can_seal(view: &View, shard: ShardId) -> bool {
+    let leader = view.leader(shard).and_then(|it| view.brokers.get(&it.broker));
+    leader.is_some_and(|it| it.reaches_catalog && it.bucket.is_in_reach)
 }

@@ -24,6 +24,10 @@ impl<K: Copy + Ord> Streaks<K> {
         self.0.contains_key(&key)
     }
 
+    pub fn since(&self, key: K) -> Option<Moment> {
+        self.0.get(&key).copied()
+    }
+
     pub fn has_lasted(&self, now: Moment, key: K, long: Duration) -> bool {
         self.0.get(&key).is_some_and(|&since| now - since >= long)
     }
