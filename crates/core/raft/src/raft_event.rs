@@ -62,23 +62,36 @@ pub enum StepDownReason {
     Silenced,
 }
 
-/// Why a leader transfers its leadership.
+/// Why a leader transfers its leadership. Besides these, a lead moves only by an election, when its
+/// leader has died, fallen silent or stepped down.
+///
+/// Only the first two are a matter of judgement, and they are rationed. The others never wait for long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferReason {
+    /// To the shard's host or first replica. That is a broker that has returned, a host that gathers or
+    /// spreads leads (`node/gathering`), or the planner's choice (`node/planner/load/budget.rs`).
+    /// A lead that does not stay there goes ever later (`shard-machine/hand_backs.rs`).
     Preferred,
-    Stopping,
-    /// Its broker cannot answer clients.
-    Unfit,
-    Removed,
+    /// Its peers find it clearly slower than each other (`health/lib.rs`).
     Limping,
-    DiskStalled,
-    LogFull,
+    /// Its broker is shutting down.
+    Stopping,
+    /// Its broker cannot answer clients, or alone lacks the catalog (`shard-machine/placement.rs`).
+    Unfit,
     /// Its broker could neither seal nor serve history.
     WrongBucket,
-    DiskShort,
     /// It cannot reach a member that the transferee can.
     CutLink,
+    /// Its replica is moving to another broker, as in a drain or a repair.
+    Removed,
+    /// Its writes hang, and the transferee's do not.
+    DiskStalled,
+    /// Its reads hang, or its log is damaged.
     DiskUnreadable,
+    /// Only its own disk keeps the log small.
+    DiskShort,
+    /// It has no room for the entry that would free its log.
+    LogFull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@
 //! | `proxy` | a follower stands in for its leader, for the clients in its zone |
 //! | `groups`, `commits` | a group's request on its way to the coordinator |
 //! | `transactions` | a transaction's request or write on its way to the leader |
-//! | `placement`, `seeds`, `tombstones` | starts, steers and drops the replica as the catalog says |
+//! | `placement`, `seeds`, `tombstones`, `hand_backs` | starts, steers and drops the replica as the catalog says |
 //! | `revival` | goes on from this broker's log when the majority is lost |
 //! | `traffic` | measures a leader's load, for the planner |
 //! | `credit`, `status` | what it asks of the node, and tells it |
@@ -26,6 +26,7 @@ mod credit;
 mod follower;
 mod forwarding;
 mod groups;
+mod hand_backs;
 mod inflating;
 mod leader;
 mod placement;

@@ -17,13 +17,12 @@ use weir_machine::{AccessRules, BucketStanding, Holding, Refusal, quotas};
 use weir_raft::{Quota, Replica, ReplicaConfig, TransferReason};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, ShardId};
 
+use super::hand_backs::{HandBacks, LEAD_AT_LEAST};
 use super::replica::ShardReplica;
 use super::seeds::{Claim, Seeds};
 use super::tombstones::Tombstones;
 use super::turn::Turn;
 
-/// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
-const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
 /// Brokers that start together become ready within this of each other.
 const BECOMES_READY_WITHIN: Duration = Duration::from_millis(500);
 
@@ -34,15 +33,23 @@ pub(super) struct Placement {
     pub has_started_a_replica: bool,
     tombstones: Tombstones,
     replicas_started: u64,
+    hand_backs: HandBacks,
 }
 
 impl Placement {
     /// Starts the replica that the disk holds, if it holds one.
     pub fn open(turn: &mut Turn, id: ShardId, recovered: BTreeMap<LogId, Recovered>) -> Self {
-        let (replica, seeds, has_started_a_replica, tombstones, replicas_started) =
+        let (replica, seeds, has_started_a_replica, tombstones, replicas_started, hand_backs) =
             Default::default();
-        let mut this =
-            Self { id, replica, seeds, has_started_a_replica, tombstones, replicas_started };
+        let mut this = Self {
+            id,
+            replica,
+            seeds,
+            has_started_a_replica,
+            tombstones,
+            replicas_started,
+            hand_backs,
+        };
         for (log, recovered) in recovered {
             let LogId::Shard(_, incarnation) = log else { unreachable!("it is the shard's") };
             if let Some(earlier) = this.replica.take() {
@@ -72,6 +79,7 @@ impl Placement {
         {
             self.reconcile(turn, info);
         }
+        self.hand_backs.forget_unless(|broker| turn.view.is_ready(broker));
         if let Some(replica) = &mut self.replica {
             replica.raft.silence(turn.view.own.silences(replica.log()));
             turn.view.health.inform(replica.log(), &mut replica.raft);
@@ -119,13 +127,14 @@ impl Placement {
             self.replica.as_ref().filter(|_| turn.view.own.fitness.disk.has_caught_up())?;
         turn.catalog.shards().get(&self.id).filter(|it| it.incarnation == replica.incarnation)?;
         let is_urgent = turn.view.own.spreading.contains(&self.id);
-        replica.leading_since().filter(|&since| is_urgent || turn.now - since >= LEAD_AT_LEAST)?;
+        let since = replica.leading_since()?;
         // It would leave a replica without entries, and might have to hand the lead on again.
         let (links, replicas) = (Links(&turn.view.brokers), turn.view.replicas(self.id));
         let me = turn.config.me;
         turn.view.preferred_leaders(self.id).take_while(|&it| it != me).find(|&it| {
-            let is_shunned = !is_urgent && turn.view.own.returning.contains(&it);
-            !is_shunned
+            let is_due = self.hand_backs.is_due(turn.now, since, it)
+                && !turn.view.own.returning.contains(&it);
+            (is_urgent || is_due)
                 && would_keep_the_lead(turn, replica, it)
                 && !links.is_better_connected(me, it, replicas)
         })
@@ -134,7 +143,9 @@ impl Placement {
     pub fn transfer_to_preferred(&mut self, turn: &Turn) {
         if let (Some(preferred), Some(replica)) =
             (self.due_preferred_leader(turn), &mut self.replica)
+            && let Some(since) = replica.leading_since()
         {
+            self.hand_backs.note(turn.now, since, preferred);
             replica.raft.transfer_leadership(Some(preferred), TransferReason::Preferred);
         }
     }
