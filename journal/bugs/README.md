@@ -582,6 +582,8 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
 - [An arrival filled its log, and was not cut](an-arrival-that-filled-its-log.md).
 - [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
+- [Moves paused producers and were soon undone, while a sick leader stayed](moves-that-were-soon-undone.md).
+- [A lead went home whenever its log had drained](a-lead-that-went-home-whenever-its-log-had-drained.md).
 - [With a short `balance.after`, leads chased every burst](leads-that-chased-every-burst.md).
 - [While a broker stayed down, every burst moved leads or partitions](bursts-while-a-broker-stays-down.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
