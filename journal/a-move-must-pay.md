@@ -5,7 +5,8 @@
 On nine noisy machines at `peak`, over a bucket with a p99 of 2 s, the cluster's own moves made its worst seconds. Gaps of 1.9, 2.1 and 2.4 s each followed a round of partition moves, and a power cut cost only 1.9.
 One partition moved three times in 90 s. Leads left a "limping" broker eight times, and five went back within 14 s. In another run a broker whose commits took 110 to 140 ms kept its lead for over a minute.
 
-Only those runs' summaries were at hand, and not their logs. So the causes below were found by reading, and then shown in the planner's and the detector's models.
+The causes below were found by reading, and then shown in the planner's and the detector's models. The logs of a later run, on worse machines, then changed the rules for limping.
+There hosts took 3.2 of eight cores from two of one shard's three voters. Those two passed its lead between them six times in five minutes, while the third, whose writes took 7 ms at p99 against their 80, seldom had it. Each was named under a lead, and looked well without one.
 
 ## Where a move's 2 s go
 
@@ -45,8 +46,11 @@ What counts as one remedy took three tries, on `leads_do_not_chase_every_burst_w
 - **A busy stand-in no longer ends a quarantine.** A stand-in begins with a backlog, so that rule undid the only damping that there was.
 - **While one broker's verdict is on record, another's takes six times the harm.** A stall then takes 1.5 s in place of 0.25. [An earlier version](limping-brokers.md#the-first-version-made-a-healthy-cluster-worse) made a verdict *stand* for up to 30 s instead, however bad the fault.
   A broker's own record does not count, or a machine that is too weak to lead would be found later at each try. So one machine that keeps hiccuping still loses its lead, ever more rarely.
-- **A leader is late while its producers wait over 50 ms, and three times as long as those of others with a like load.** It takes 4 s, or 24 s beside another's record. A full link does not excuse it.
-  Slow followers or a full log make the same waits under any leader, so its probes must also be 4 ms slower than the other peers'.
+- **A leader limps if for 6 s its producers wait over 50 ms, and three times as long as those of others with a like load.** A full link does not excuse it.
+  Slow followers or a full log make the same waits under any leader, so its *machine* must be slow too: its mean round trip, write and pause must come to twice a quicker broker's, and 25 ms more.
+  The first version compared it only with the juror's other peers, by which two weak machines hide each other. A juror now also compares it with itself.
+- **No suspect is cleared while its machine is slow.** That is the new evidence that a lead needs to go back. A timer alone gave a weak machine its lead again after 16 to 20 s.
+  Two voters of three can so limp for long, and they give up the lead only while the third can take it.
 
 ## Gathering stays as it was
 
@@ -58,5 +62,6 @@ Asking for a queue of commits as well was considered and dropped. Consumers give
 - A shard that surges evenly over its partitions is relieved 2 s later.
 - A stand-in that copes carries twice its share until `balance.after`, or until the repair.
 - For ten minutes after one broker has limped, another's fault is found later: 1.5 s for a stall, and 6 s at twice the limit.
+- A weak machine that was named once stays named until it is quicker, and loses its replicas after `repair.after`.
 - A stand-in that struggles is relieved by the balancer, after 8 s, and not by the end of a quarantine.
 - A partition with over 64 producers is never moved by the balancer, since [an outage could catch that move](bugs/a-move-caught-by-an-outage.md). Nor is any while its leader or the target's lacks the bucket or the catalog.

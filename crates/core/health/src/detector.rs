@@ -3,9 +3,11 @@
 //! A peer's *delay* is a probe's round trip and the peer's longest write, which is what an entry
 //! would take. It is *late* if that is clearly worse than both the other peers' and this broker's own.
 //! Probes miss most short stalls, so a peer is also late while it has clearly more of those than the others.
-//! And a leader is late while its commits are far slower than the others', if its probes bear that out.
 //!
-//! Invariant: a broker that is slow itself, or whose peers all are, suspects nobody.
+//! A machine that is *slow* on average may never be late by that measure. It counts once it also leads, and
+//! commits far later than others. And no suspect is cleared while its machine is slow.
+//!
+//! Invariant: nobody is suspected unless some broker is clearly quicker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,6 +41,8 @@ pub struct Detector {
     tolerated: Duration,
     pub hearsay: Hearsay,
     gauge: VitalsGauge,
+    /// This broker, as if it were as near as the nearest peer.
+    own: Breakdown,
     peers: BTreeMap<BrokerId, WatchedPeer>,
     ticks: u64,
 }
@@ -81,14 +85,14 @@ struct Standard {
     stall_limit: Duration,
     /// Connections then stall at random, so lateness says nothing against anybody.
     is_overloaded: bool,
-    /// Its commits are slow, and not for its followers' or its log's sake.
-    commits_slowly: bool,
+    /// On average it takes twice as long as the others or this broker, and more than is tolerated beyond that.
+    is_slow_machine: bool,
 }
 
 impl Detector {
     pub fn new(tolerated: Duration) -> Self {
-        let (hearsay, gauge, peers) = Default::default();
-        Self { tolerated, hearsay, gauge, peers, ticks: 0 }
+        let (hearsay, gauge, own, peers) = Default::default();
+        Self { tolerated, hearsay, gauge, own, peers, ticks: 0 }
     }
 
     /// Judges the tick that has ended, and returns the probes for the next. `watched` are the
@@ -101,7 +105,9 @@ impl Detector {
     ) -> Vec<(BrokerId, Probe)> {
         self.gauge.tick(now, activity);
         self.peers.retain(|id, _| watched.contains(id));
-        self.peers.values_mut().for_each(|peer| peer.measure(now, &self.gauge));
+        let smalls = self.peers.values_mut().map(|peer| peer.measure(now, &self.gauge));
+        let nearest = smalls.min().unwrap_or_default();
+        self.own.note(nearest, nearest, self.gauge.vitals());
         self.judge();
 
         self.ticks += 1;
@@ -165,8 +171,8 @@ impl Detector {
             peer.harm.is_wary = self.hearsay.wary_of.contains(id);
         }
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
-        for (peer, standard) in self.peers.values_mut().zip(standards) {
-            let Standard { limit, steady_limit, stall_limit, is_overloaded, commits_slowly } =
+        for ((id, peer), standard) in self.peers.iter_mut().zip(standards) {
+            let Standard { limit, steady_limit, stall_limit, is_overloaded, is_slow_machine } =
                 standard;
             // The followers commit without their leader's disk, so the slowest takes three seconds.
             let delay = peer.round_trip + peer.vitals.write.min(limit.saturating_add(limit / 2));
@@ -179,12 +185,12 @@ impl Detector {
             } else if delay > limit && !is_overloaded {
                 peer.harm.late(delay, limit);
                 peer.symptom = peer.breakdown.symptom();
-            } else if commits_slowly {
-                // Half over the limit takes four seconds, which is longer than a hiccup shows for.
-                peer.harm.late(self.tolerated * 3, self.tolerated * 2);
+            } else if is_slow_machine && self.hearsay.slow_leaders.contains(id) {
+                // Slow followers or a full log would make the same waits under any leader.
+                peer.harm.commits_slowly();
                 peer.symptom = peer.breakdown.symptom();
             } else if delay <= limit {
-                peer.harm.on_time();
+                peer.harm.on_time(is_slow_machine);
             }
         }
     }
@@ -208,13 +214,12 @@ impl Detector {
         let usual = median(|it| it.vitals.stalled).unwrap_or_default();
         let stall_limit = TOLERATED_STALLS * peer.harm.patience()
             + usual.max(self.gauge.vitals().stalled) * CLEARLY_SLOWER;
-        let commits_slowly = self.hearsay.slow_leaders.contains(&id)
-            && median(|it| it.breakdown.usual_wait()).is_some_and(|usual| {
-                peer.breakdown.usual_wait() > usual + self.tolerated / WAKE_UPS_IN_A_COMMIT
-            });
+        let own = self.own.usual_wait();
+        let quick = median(|it| it.breakdown.usual_wait()).map_or(own, |it| it.min(own));
+        let is_slow_machine = peer.breakdown.usual_wait() > quick + quick.max(self.tolerated);
         let strained = others().filter(|other| other.vitals.is_strained).count();
         let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= others().count();
-        Standard { limit, steady_limit, stall_limit, is_overloaded, commits_slowly }
+        Standard { limit, steady_limit, stall_limit, is_overloaded, is_slow_machine }
     }
 }
 
@@ -226,11 +231,13 @@ impl WatchedPeer {
         }
     }
 
-    fn measure(&mut self, now: Moment, own: &VitalsGauge) {
+    /// Returns the round trip of its small probes.
+    fn measure(&mut self, now: Moment, own: &VitalsGauge) -> Duration {
         let (small, large) = (self.small.take_delay(now), self.large.take_delay(now));
         self.peak.note(small.max(large) + self.vitals.write);
         self.write.note(self.vitals.write);
         self.round_trip = if own.is_matched_by(self.vitals) { small } else { small.max(large) };
         self.breakdown.note(small, large, self.vitals);
+        small
     }
 }

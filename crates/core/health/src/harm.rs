@@ -17,6 +17,8 @@ const ENOUGH: u64 = 2000;
 const WARY: u32 = 6;
 /// One hiccup is never enough.
 const MOST_IN_A_TICK: u64 = 400;
+/// In ticks. A hiccup shows in two windows of traffic, and this is three.
+const SLOW_COMMITS_FOR: u64 = 120;
 const LEAK: u64 = 5;
 /// So many ticks on time wipe the slate. With a twentieth of its packets lost, a peer seldom has as many.
 const CLEARED_AFTER: u32 = 56;
@@ -30,22 +32,35 @@ pub(crate) struct Harm {
 }
 
 impl Harm {
-    /// Call this or [`Self::on_time`] once in each tick.
+    /// Call this or one of the next two once in each tick.
     pub fn late(&mut self, delay: Duration, limit: Duration) {
         let percent_over = ((delay - limit).as_micros() * 100 / limit.as_micros().max(1)).min(1000);
         let harm = MOST_IN_A_TICK.min(percent_over.pow(2) as u64 / 100);
-        let enough = ENOUGH * u64::from(self.patience());
-        self.done = enough.min(self.done + harm);
-        self.is_enough |= self.done == enough;
+        self.add(harm);
+    }
+
+    /// Its producers wait, which is harm however noisy the machines are.
+    pub fn commits_slowly(&mut self) {
+        self.add(self.enough().div_ceil(SLOW_COMMITS_FOR));
+    }
+
+    /// A suspect whose machine `is_still_slow` looks well only because it has no lead.
+    pub fn on_time(&mut self, is_still_slow: bool) {
+        self.done = self.done.saturating_sub(LEAK);
+        self.ticks_on_time = self.ticks_on_time.saturating_add(1);
+        if self.ticks_on_time >= CLEARED_AFTER {
+            (self.done, self.is_enough) = (0, self.is_enough && is_still_slow);
+        }
+    }
+
+    fn add(&mut self, harm: u64) {
+        self.done = self.enough().min(self.done + harm);
+        self.is_enough |= self.done == self.enough();
         self.ticks_on_time = 0;
     }
 
-    pub fn on_time(&mut self) {
-        self.done = self.done.saturating_sub(LEAK);
-        self.ticks_on_time += 1;
-        if self.ticks_on_time == CLEARED_AFTER {
-            (self.done, self.is_enough) = (0, false);
-        }
+    fn enough(&self) -> u64 {
+        ENOUGH * u64::from(self.patience())
     }
 
     /// How many times the usual harm it takes.

@@ -32,9 +32,9 @@ impl Breakdown {
         }
     }
 
-    /// What each message to it waits for, whatever its size.
+    /// What it takes over an entry, apart from the queue of other entries.
     pub fn usual_wait(&self) -> Duration {
-        self.small + self.pause
+        self.small + self.pause + self.write
     }
 
     pub fn symptom(&self) -> Symptom {

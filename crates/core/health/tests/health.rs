@@ -322,19 +322,39 @@ fn of_machines_that_keep_hiccuping_only_one_is_named_and_a_real_fault_is_still_f
     assert!(cluster.first_verdict(1750).is_some());
 }
 
-/// All three are so noisy that the slow one's probes are well within the limit.
+/// Their hosts take so much of their processors that all three are noisy, and none is ever late.
+const NOISY: Machine = Machine { delay: 5, write: 15, ack: 40, ..WELL };
+const WEAK: Machine = Machine { write: 55, ..NOISY };
+
 #[test]
-fn a_leader_whose_commits_stay_slow_is_named_if_its_probes_bear_that_out() {
-    let noisy = Machine { delay: 5, write: 20, ack: 40, ..WELL };
-    let sick = Machine { delay: 15, ack: 130, commits_slowly: true, ..noisy };
-    let has_slow_followers = Machine { delay: 5, ..sick };
-    for (leader, lasts, limps) in
-        [(sick, 6000, true), (sick, 3900, false), (has_slow_followers, 60_000, false)]
-    {
+fn a_weak_machine_is_named_once_its_commits_stay_slow_even_beside_another() {
+    let leader = Machine { ack: 200, commits_slowly: true, ..WEAK };
+    let has_slow_followers = Machine { write: NOISY.write, ..leader };
+    for (machines, lasts, limps) in [
+        ([NOISY, leader, NOISY], 12_000, true),
+        ([NOISY, leader, WEAK], 12_000, true),
+        ([NOISY, leader, NOISY], 5000, false),
+        ([NOISY, WEAK, WEAK], 60_000, false),
+        ([WEAK, leader, WEAK], 60_000, false),
+        ([WEAK, has_slow_followers, WEAK], 60_000, false),
+    ] {
         let mut cluster = Cluster::settled();
-        cluster.machines = [noisy, leader, noisy];
-        assert_eq!(cluster.first_verdict(lasts).is_some(), limps, "{lasts}");
+        cluster.machines = machines;
+        let named = cluster.first_verdict(lasts).map(|(it, _)| Vec::from_iter(it.into_keys()));
+        assert_eq!(named, limps.then(|| vec![VICTIM]), "{lasts}");
     }
+}
+
+#[test]
+fn a_weak_machine_that_was_named_is_given_no_lead_until_it_is_quicker() {
+    let mut cluster = Cluster::settled();
+    cluster.machines = [NOISY; 3];
+    cluster.run(Machine { ack: 200, commits_slowly: true, ..WEAK }, 12_000);
+    for _ in 0..200 {
+        cluster.run(Machine { ack: 0, mb_per_s: 0, ..WEAK }, 1000);
+        assert!(!cluster.is_fit());
+    }
+    assert!(cluster.millis_until_fit() < 220_000);
 }
 
 #[test]

@@ -134,12 +134,12 @@ impl HealthMonitor {
         for Jury { log, voters, members } in juries {
             let mut here = limping_among(&members, &voters, suspects_of);
             here.retain(|&broker, symptom| !is_excused(broker, *symptom));
-            limping.insert(log, here.keys().copied().collect());
+            limping.insert(log, to_be_replaced(peers, log, &here));
             everywhere.extend(here);
         }
         // Any verdict will do for the catalog, whose lead is no load on its successor. Its own jury
         // sends the broker little, and may not notice a link that a shard's entries have filled.
-        limping.insert(LogId::Catalog, everywhere.keys().copied().collect());
+        limping.insert(LogId::Catalog, to_be_replaced(peers, LogId::Catalog, &everywhere));
         (limping, everywhere)
     }
 
@@ -153,6 +153,18 @@ impl HealthMonitor {
         *hang_ups += usize::from(is_due);
         is_due && has_bad_link
     }
+}
+
+/// Nobody, if several of the log's voters limp and no other could take the lead. They would pass it to and fro.
+fn to_be_replaced(peers: &PeerTable, log: LogId, limping: &Suspects) -> BTreeSet<BrokerId> {
+    let in_sync = peers.logs.get(&log).into_iter().flat_map(|it| &it.in_sync);
+    let (ill, well): (Vec<_>, Vec<_>) = in_sync.partition(|it| limping.contains_key(it));
+    let can_lead = |it| {
+        let report = peers.brokers.get(it);
+        report.is_some_and(|it| it.ready && it.reaches_catalog && it.bucket.is_in_reach)
+    };
+    let has_successor = ill.len() < 2 || well.into_iter().any(can_lead);
+    limping.keys().copied().filter(|_| has_successor).collect()
 }
 
 /// Who judges whom in one log.
@@ -238,6 +250,26 @@ mod tests {
         let (limping, _) = monitor().verdicts(juries, &peers, ClusterVersion::SEVENTH);
         let loses = [shard(0), shard(1), LogId::Catalog].map(|log| limping[&log].contains(&ill));
         assert_eq!(loses, [true, false, true]);
+    }
+
+    #[test]
+    fn two_that_limp_give_up_the_lead_only_if_the_third_can_take_it() {
+        for is_in_sync in [true, false] {
+            let (log, voters) = (LogId::Shard(ShardId(0), Incarnation(0)), [0, 1, 2].map(BrokerId));
+            let mut peers = led_by([0, 1, 2]);
+            for (&juror, report) in &mut peers.brokers {
+                let slow = voters[..2].iter().filter(|&&it| it != juror);
+                report.suspects = slow.map(|&it| (it, Symptom::Pauses)).collect();
+                (report.ready, report.reaches_catalog, report.bucket.is_in_reach) =
+                    (true, true, true);
+            }
+            peers.logs.get_mut(&log).unwrap().in_sync =
+                voters[..2 + usize::from(is_in_sync)].into();
+            let jury = Jury { log, voters: voters.into(), members: voters.into() };
+            let (limping, _) =
+                monitor().verdicts([jury].into_iter(), &peers, ClusterVersion::NEWEST);
+            assert_eq!(limping[&log].len(), if is_in_sync { 2 } else { 0 });
+        }
     }
 
     /// Broker 0 is a suspect. The others lead 20 MB/s each.

@@ -55,22 +55,23 @@ pub fn is_full(
     load.is_none_or(|load| load + load / 4 >= mean)
 }
 
-/// The strained leaders whose producers wait three times as long as those of the typical other
-/// leader, although they carry little more than that one.
+/// The strained leaders whose producers wait three times as long as is typical of the other leaders that
+/// carry about as much, or more.
 pub fn slow_leaders(
     brokers: &BTreeMap<BrokerId, BrokerReport>,
     logs: &BTreeMap<LogId, LogReport>,
 ) -> BTreeSet<BrokerId> {
     let loads = loads(logs);
     let is_slow = |&broker: &BrokerId| {
-        let others = || loads.iter().filter(|&(&other, &load)| other != broker && load > 0);
         let load = with_replays(brokers, broker, loads[&broker]);
-        Strain::of(logs, broker) > Strain::Coping
-            && median(others().map(|(_, &load)| load)).is_some_and(|it| load <= it + it / 4)
-            && median(others().map(|(&other, _)| mean_wait(logs, other)))
-                .is_some_and(|it| mean_wait(logs, broker) / 3 > it)
+        let like = loads.iter().filter(|&(&other, &it)| other != broker && it + it / 4 >= load);
+        let mut waits = Vec::from_iter(like.map(|(&other, _)| mean_wait(logs, other)));
+        waits.sort_unstable();
+        let typical = waits.get(waits.len().saturating_sub(1) / 2);
+        typical.is_some_and(|&it| mean_wait(logs, broker) / 3 > it)
     };
-    loads.keys().copied().filter(is_slow).collect()
+    let strained = loads.keys().copied().filter(|&it| Strain::of(logs, it) > Strain::Coping);
+    strained.filter(is_slow).collect()
 }
 
 /// Of each broker that has measured a shard that it leads.
@@ -96,12 +97,6 @@ fn mean_wait(logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> Duration {
     let bytes: f64 = shards.clone().map(|it| it.rate as f64).sum();
     let waits: f64 = shards.map(|it| it.ack_wait.as_secs_f64() * it.rate as f64).sum();
     Duration::try_from_secs_f64(waits / bytes.max(1.0)).unwrap_or(Duration::MAX)
-}
-
-fn median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values.get(values.len() / 2).copied()
 }
 
 /// How well a broker keeps up, by the mean wait of its producers.
