@@ -2,36 +2,40 @@
 
 Weir compacted whatever was sealed, which [gave Kafka Streams wrong results](bugs/compaction-that-came-too-soon.md) after a lag of 62 s. Kafka has the same hazard, but only when a segment rolls: once in 7 days or 1 GiB.
 
-**This rule is not in the product yet.** It was built in the commit "compaction: spare what Kafka's active segment would", and reverted. It cured the testers' cases, but it changes a documented default, and had no independent test.
-Three earlier reproductions of compaction also wait for a round on default settings, and need `segment.ms=1` beside it.
+Two things pull against each other. Applications from Kafka expect recent updates to stay. But the released manual says that a partition is compacted once half of it is new, and programs wait for that on default settings.
 
 ## The options
 
-Only the last was built. The others were judged by reasoning.
+Two were built. The others were judged by reasoning.
 
 | option | verdict |
 |---|---|
 | a default `min.compaction.lag.ms` of minutes | It only moves the threshold. MirrorMaker needs days. |
 | a default of 7 days | It bounds no size, conflicts with a shorter deadline, and spares no record that is written with an old date. |
-| nothing supersedes a record below a group's offset | MirrorMaker's topic has no group, nor has an application that has yet to start. |
-| a window that slides behind the end | It is safer than Kafka. But with a deadline some record leaves it on every turn, and each time the prefix is rewritten. |
-| all dirty records are one segment | **Chosen.** It has Kafka's settings and meaning, and stores nothing new. |
+| a window that slides behind the end | With a deadline some record leaves it on every turn, and each time the prefix is rewritten. |
+| all dirty records are one segment | It was built in the commit "compaction: spare what Kafka's active segment would", and reverted. It cured all three of the tester's cases, but three earlier reproductions waited in vain for a round. |
+| the same, but a round may pass records that supersede nothing | Those three only wait for a round, so they would pass. But the rounds would be useless, and a program that waits for an old value to go would still wait for a week. |
+| spare any partition that is being fetched | A program that waits for compaction fetches too. |
+| spare what a group has not read | **Chosen.** It cures two of the three cases, and the third once its application has an offset. |
+
+In the third case, a table is written twice, and an application first starts after the seal. Until it starts, the broker sees just what it sees of a program that waits for compaction. So no rule can serve both.
+We first dismissed the chosen rule for that, and because MirrorMaker has no group. Its topic is now known by its name, `mm2-offset-syncs`, since nothing else shows that it will be read again.
 
 ## The rule
 
-A prefix grows only once the dirty records fill `segment.bytes`, have gathered for `segment.ms`, or are overdue by `max.compaction.lag.ms`. It then grows to the sealed end.
-Kafka does about the same, since its dirty ratio rises only at a roll, when the new active segment is nearly empty.
+A round stops at the lowest offset of any group for which the sealed records from there on are below `segment.bytes`, and span less than `segment.ms`. An abandoned group is thus passed, without harm to a live one ahead of it.
+The time is the span of the records' dates, as in Kafka, so a replay of last year's hour is spared too. The end of an idle partition is spared for good, also as in Kafka.
 
-The time is the span of the records' timestamps, as in Kafka, and not their age, so a replay of last year's hour is spared too.
-By that alone an idle partition would never be compacted. So the time for which the compacting broker has seen the records wait also counts. A restart begins that again, which only spares them for longer.
+A group's offsets are in its own shard, which may be any. Asking each leader would need a new message, so the compacting broker reads the shards' latest checkpoints. It does so only while a partition would be due but for its readers.
+What was sealed since its last look counts as unread. A first version waited a turn after each look, and `a_long_backlog_is_compacted_over_a_slow_bucket_though_no_broker_lasts` then reached offset 2,228 of 2,400. A look with news now begins a turn at once.
 
 ## What it meets
 
-- A round for another reason, such as an expired tombstone, a trim or a neighbour in the same object, rewrites the prefix and takes no spared record.
-- A deadline still holds. It counts from the last compaction too, so a partition with a deadline spares nothing in its first round, or in the first after a long pause.
-- A link's first copy of a table that spans over `segment.ms` is compacted to its end. What is copied later is spared.
-- Nothing is stored, so brokers of both builds can share the work during an upgrade. The rule holds once the last is new.
-
-## What it costs
-
-A table used to be restored from at most three times its keys. It now takes up to a segment more, unless `segment.ms` is short. A test that waits for a round must set that, or a deadline.
+- **A seal.** A group counts from the seal of its first commit, which can be `seal.interval` later.
+- **A deadline.** It used to count from the last round, which no producer's clock can move. A spared record outlives rounds, so only its date is left, and that may be `message.timestamp.after.max.ms` ahead.
+  The deadline therefore comes that much earlier. A topic whose deadline is not over twice that spares nothing, and reads no checkpoint.
+- **A transaction.** The survey reads past a group's offset for the markers of what lies before it.
+- **A round for another reason,** such as an expired tombstone, a trim or a neighbour in the same object, takes no spared record.
+- **Damage.** A checkpoint that cannot be decoded is passed over, so that it stops no topic's compaction.
+- **A disaster or a rewind** can take a group back below the prefix's end. Nothing was spared for that.
+- **An upgrade.** Nothing is stored, so brokers of both builds can share the work. The rule holds once the last is new.

@@ -7,10 +7,11 @@ MirrorMaker gave no offset to a group that lagged, since only its newest offset 
 
 **Cause.** `segment.ms` and `segment.bytes` had no effect, so a record superseded others as soon as it was sealed. These programs rely on Kafka's active segment for a key's earlier values.
 
-**It is open.** A cure was built and reverted, as [its entry](../sparing-the-active-segment.md) says.
+**Fix.** [A round stops at the lowest offset of any group](../sparing-the-active-segment.md), for as long as what lies beyond would fit in Kafka's active segment. MirrorMaker's offset syncs count as unread.
 
-**That cure.** [Dirty records are spared until they would have closed a segment](../sparing-the-active-segment.md), or `max.compaction.lag.ms` is up.
+**It stays open** for an application that has no offset in the partition yet.
 
-**Cost.** On the defaults, a table that is restored reads up to 1 GiB more for each partition, as on Kafka.
+**Cost.** A broker with a partition to compact reads every shard's new checkpoints, at up to 2 MB/s. Beside an abandoned group, a table is restored from up to 1 GiB more for each partition, as on Kafka.
 
-**Test.** `on_default_settings_a_reader_that_lags_by_minutes_sees_every_update`, which is expected to fail.
+**Tests.** `a_group_that_lags_finds_the_table_as_of_its_offset_and_every_later_update` and the others in its file, and `test_a_group_that_lags_reads_every_update`.
+`a_reader_without_an_offset_that_lags_by_minutes_sees_every_update` is expected to fail.

@@ -248,6 +248,18 @@ def test_slow_readers_end_with_every_committed_value_while_a_transactional_topic
     table.wait_to_hold(table.latest())
 
 
+def test_a_group_that_lags_reads_every_update(absent_topic, shared_cluster):
+    table = Table(absent_topic.create(**{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0"}))
+    with reader_of(absent_topic, "read_committed") as reader:
+        reader.commit(offsets=[TopicPartition(absent_topic.name, 0, 0)], asynchronous=False)
+        shared_cluster.wait_sealed()
+        # No group has an offset in the other partition, which shows when compaction has been by.
+        table.write(updates([1, 1, 1], [0, 1]))
+        table.wait_to_hold([it for it in sorted(table.written) if it.partition == 0 or it in table.latest()])
+        reader.commit(offsets=[TopicPartition(absent_topic.name, 0, 3)], asynchronous=False)
+    table.wait_to_hold(table.latest())
+
+
 def test_a_value_stays_while_the_one_that_supersedes_it_is_behind_an_open_transaction(absent_topic):
     table = Table(absent_topic.create(**EAGER))
     table.write(updates([1], [0]))

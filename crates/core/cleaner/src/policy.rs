@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use weir_types::{Offset, Timestamp};
 
+const NO_DEADLINE: Duration = Duration::from_millis(i64::MAX as u64);
+
 /// A topic's settings for compaction, which mean what they do in Kafka.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Policy {
@@ -11,6 +13,10 @@ pub struct Policy {
     pub max_lag: Duration,
     pub delete_retention: Duration,
     pub min_dirty_ratio: DirtyRatio,
+    pub segment_time: Duration,
+    pub segment_bytes: u64,
+    /// How far ahead a producer may date a record.
+    pub max_lead: Duration,
 }
 
 /// The share of a partition's bytes that is not yet compacted.
@@ -48,6 +54,28 @@ impl Policy {
     pub fn is_old_enough(&self, newest: Timestamp, now: Timestamp) -> bool {
         // Without a lag, a record from the future must not hold up those behind it.
         self.min_lag.is_zero() || newest + self.min_lag <= now
+    }
+
+    /// Whether records may wait for a reader at all. Only their dates then say when their deadline is,
+    /// so it must be well beyond what a producer's clock can add to those.
+    pub fn may_spare(&self) -> bool {
+        self.max_lag >= NO_DEADLINE || self.max_lag / 2 > self.max_lead
+    }
+
+    /// For the deadline of a record with this date, which earlier rounds may have spared.
+    pub fn earliest_arrival(&self, date: Timestamp) -> Timestamp {
+        if self.may_spare() && self.max_lag < NO_DEADLINE { date - self.max_lead } else { date }
+    }
+
+    /// Whether the deadline leaves time to spare the records from this date on.
+    pub fn can_wait(&self, oldest: Timestamp, now: Timestamp) -> bool {
+        now < self.earliest_arrival(oldest) + self.max_lag
+    }
+
+    /// Whether Kafka's active segment could hold these records, which would then supersede nothing.
+    /// As there, their dates' span counts and not their age, so that a replay of old records is spared too.
+    pub fn fits_a_segment(&self, bytes: u64, (oldest, newest): (Timestamp, Timestamp)) -> bool {
+        bytes < self.segment_bytes && newest < oldest + self.segment_time
     }
 
     pub fn is_due(&self, backlog: &Backlog, tombstones: &Tombstones, now: Timestamp) -> bool {
@@ -102,6 +130,7 @@ mod tests {
             max_lag: 10 * SECOND,
             delete_retention: 100 * SECOND,
             min_dirty_ratio: DirtyRatio::new(0.5).unwrap(),
+            ..Policy::default()
         }
     }
 

@@ -201,6 +201,30 @@ pub(super) const RULES: &[Rule] = &[
         },
     },
     Rule {
+        name: "segment.bytes",
+        since: ClusterVersion::SECOND,
+        default: "1073741824",
+        kind: SettingKind::Int,
+        allowed: "at least 1048576",
+        set: |settings, value| {
+            let bytes = value.parse::<i32>().ok().filter(|&bytes| bytes >= 1 << 20)?;
+            settings.cleaning.segment_bytes = bytes as u64;
+            Some(())
+        },
+    },
+    Rule {
+        name: "segment.ms",
+        since: ClusterVersion::SECOND,
+        default: "604800000",
+        kind: SettingKind::Long,
+        allowed: "at least 1",
+        set: |settings, value| {
+            settings.cleaning.segment_time =
+                Duration::from_millis(limit(value)?.filter(|&ms| ms >= 1)?);
+            Some(())
+        },
+    },
+    Rule {
         name: "unclean.leader.election.enable",
         since: ClusterVersion::FIRST,
         default: "false",

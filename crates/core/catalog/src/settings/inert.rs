@@ -1,4 +1,4 @@
-//! Kafka's settings for machinery that Weir does not have: segments, flushing, indexes,
+//! Kafka's settings for machinery that Weir does not have: segment files, flushing, indexes,
 //! tiering and throttles. Tools set them unasked, so they are checked, stored and described as in
 //! Kafka 4.4.
 //!
@@ -28,10 +28,8 @@ pub(super) const RULES: &[Rule] = &[
     rule("remote.log.copy.disable", "false", BOOLEAN),
     rule("remote.log.delete.on.disable", "false", BOOLEAN),
     rule("remote.storage.enable", "false", BOOLEAN),
-    rule("segment.bytes", "1073741824", int::<1048576, { i32::MAX }>("at least 1048576")),
     rule("segment.index.bytes", "10485760", int::<4, { i32::MAX }>("at least 4")),
     rule("segment.jitter.ms", "0", LONG_FROM_0),
-    rule("segment.ms", "604800000", LONG_FROM_1),
 ];
 
 /// Those that a setting may take.

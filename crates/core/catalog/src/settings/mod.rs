@@ -288,8 +288,12 @@ impl TopicSettings {
     pub fn cleaning(&self) -> Option<Policy> {
         let delete_retention =
             if self.is_linked { Duration::MAX } else { self.cleaning.delete_retention };
-        (self.is_compacted && !self.keeps_every_record)
-            .then_some(Policy { delete_retention, ..self.cleaning })
+        let max_lead = self.timestamp_after_max;
+        (self.is_compacted && !self.keeps_every_record).then_some(Policy {
+            delete_retention,
+            max_lead,
+            ..self.cleaning
+        })
     }
 
     pub fn batch_rules(&self) -> BatchRules {

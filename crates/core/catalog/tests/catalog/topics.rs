@@ -198,7 +198,15 @@ fn a_compacted_topic_is_cleaned_by_its_settings_whose_lags_must_be_in_order() {
     };
     let [min_lag, max_lag, delete_retention] = [1, 2, 3].map(Duration::from_secs);
     let min_dirty_ratio = weir_cleaner::DirtyRatio::new(0.25).unwrap();
-    let policy = weir_cleaner::Policy { min_lag, max_lag, delete_retention, min_dirty_ratio };
+    let policy = weir_cleaner::Policy {
+        min_lag,
+        max_lag,
+        delete_retention,
+        min_dirty_ratio,
+        segment_time: Duration::from_secs(7 * 86_400),
+        segment_bytes: 1 << 30,
+        max_lead: Duration::from_secs(3600),
+    };
     assert_eq!(cleaning("compact", "1000"), Ok(Some(policy)));
     assert_eq!(cleaning("delete,compact", "1000"), Ok(Some(policy)));
     assert_eq!(cleaning("delete", "1000"), Ok(None));

@@ -14,6 +14,7 @@ use weir_index::{Extent, ReadFailure};
 use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::context::Context;
+use super::unread::Readers;
 
 /// Fewer dirty bytes count toward the ratio only once in so many turns. A tiny table would otherwise
 /// cost a PUT and a command at every seal. `max.compaction.lag.ms` holds all the same.
@@ -23,6 +24,8 @@ const TURNS_PER_TRICKLE: u32 = 30;
 pub(super) struct Standing {
     pub backlog: Backlog,
     pub is_due: bool,
+    /// A round leaves the records from here on alone, for somebody who has yet to read them.
+    pub spared_from: Option<Offset>,
 }
 
 #[derive(Default)]
@@ -41,6 +44,7 @@ struct Known {
 struct Dirt {
     bytes: u64,
     oldest: Option<Timestamp>,
+    newest: Option<Timestamp>,
     /// The time of the extent that ends the row, if one does.
     too_young: Option<Timestamp>,
 }
@@ -81,22 +85,41 @@ impl Backlogs {
             let is_worth_it = start >= Some(prefix.end) || since + trim_after <= now;
             has_released && is_worth_it || catalog.history().is_left_behind(prefix)
         });
-        if let Some(policy) = policy {
-            let from = catalog.uncompacted_start(partition).unwrap_or_default();
-            let tops = top_extents(catalog.history(), partition).collect();
-            let dirt = self.sum_up(pages, tops, from, policy, now).await?;
+        let Some(policy) = policy else {
+            return Ok(Standing { backlog, is_due, spared_from: None });
+        };
+        let from = catalog.uncompacted_start(partition).unwrap_or_default();
+        let tops = Vec::from_iter(top_extents(catalog.history(), partition));
+        let dirt_from =
+            |offset: Offset| self.sum_up(pages, tops.clone(), offset.max(from), policy, now);
+        let dirt = dirt_from(from).await?;
+        let tombstones = context.stopwatches().tombstones(catalog, partition);
+        let clean = backlog;
+        let with = |cleanable_bytes| Backlog {
+            cleanable_bytes,
             // The index dates many records by one, which may be from the future. But each may have come just
             // after the last round, so no producer's clock can put off the erasure of what they supersede.
-            backlog.oldest_cleanable = dirt.oldest.map(|it| it.min(since));
-            backlog.cleanable_bytes = dirt.bytes;
-            let tombstones = context.stopwatches().tombstones(catalog, partition);
-            let is_a_trickle = dirt.bytes < TRICKLE_BYTES && now < since + trickle_rest;
-            let counted =
-                Backlog { cleanable_bytes: if is_a_trickle { 0 } else { dirt.bytes }, ..backlog };
-            is_due |= policy.is_due(&counted, &tombstones, now)
-                || context.stopwatches().should_store(catalog, partition);
+            oldest_cleanable: (dirt.oldest.filter(|_| cleanable_bytes > 0))
+                .map(|it| policy.earliest_arrival(it).min(since)),
+            ..clean
+        };
+        let is_due_with = |bytes| {
+            let is_a_trickle = bytes < TRICKLE_BYTES && now < since + trickle_rest;
+            let cleanable_bytes = if is_a_trickle { 0 } else { bytes };
+            policy.is_due(&Backlog { cleanable_bytes, ..with(bytes) }, &tombstones, now)
+        };
+        let readers = context.unread.readers(partition);
+        let spared = first_spared(&readers, policy, now, dirt_from).await?;
+        backlog = with(dirt.bytes.saturating_sub(spared.map_or(0, |(_, unread)| unread.bytes)));
+        is_due |= is_due_with(backlog.cleanable_bytes)
+            || context.stopwatches().should_store(catalog, partition);
+        if backlog.cleanable_bytes < dirt.bytes
+            && is_due_with(dirt.bytes)
+            && let Some(outage) = context.unread.look_again().filter(|_| !is_due)
+        {
+            return Err(outage);
         }
-        Ok(Standing { backlog, is_due })
+        Ok(Standing { backlog, is_due, spared_from: spared.map(|(offset, _)| offset) })
     }
 
     /// Call it after each turn.
@@ -129,12 +152,13 @@ impl Backlogs {
                 Box::pin(self.open(pages, extent, from, policy, now)).await?
             } else if is_old_enough {
                 let oldest = arrival.or(Some(extent.first_timestamp));
-                Dirt { bytes: extent.bytes, oldest, too_young: None }
+                Dirt { bytes: extent.bytes, oldest, newest: Some(newest), too_young: None }
             } else {
                 Dirt { too_young: Some(newest), ..Dirt::default() }
             };
             let oldest = sum.oldest.into_iter().chain(dirt.oldest).min();
-            sum = Dirt { bytes: sum.bytes + dirt.bytes, oldest, ..dirt };
+            let newest = sum.newest.max(dirt.newest);
+            sum = Dirt { bytes: sum.bytes + dirt.bytes, oldest, newest, ..dirt };
             if sum.too_young.is_some() {
                 break;
             }
@@ -165,6 +189,33 @@ impl Backlogs {
         self.known().opened.insert((pointer, from), (dirt, true));
         Ok(dirt)
     }
+}
+
+/// The lowest offset that the policy lets a round stop at for a reader, with what lies beyond it.
+async fn first_spared<Sum: Future<Output = Result<Dirt, ReadFailure>>>(
+    readers: &Readers,
+    policy: Policy,
+    now: Timestamp,
+    dirt_from: impl Fn(Offset) -> Sum,
+) -> Result<Option<(Offset, Dirt)>, ReadFailure> {
+    if !policy.may_spare() {
+        return Ok(None);
+    }
+    let can_wait = |dirt: &Dirt| dirt.oldest.is_none_or(|it| policy.can_wait(it, now));
+    let unknown = dirt_from(readers.known_below).await?;
+    let mut first = can_wait(&unknown).then_some((readers.known_below, unknown));
+    // Whatever holds for one reader holds for those ahead of it.
+    let mut undecided = &readers.offsets[..];
+    while let (behind, [offset, ahead @ ..]) = undecided.split_at(undecided.len() / 2) {
+        let unread = dirt_from(*offset).await?;
+        let dates = unread.oldest.zip(unread.newest);
+        if can_wait(&unread) && dates.is_none_or(|it| policy.fits_a_segment(unread.bytes, it)) {
+            (first, undecided) = (Some((*offset, unread)), behind);
+        } else {
+            undecided = ahead;
+        }
+    }
+    Ok(first)
 }
 
 pub(super) fn policy_of(catalog: &Catalog, partition: PartitionId) -> Option<Policy> {

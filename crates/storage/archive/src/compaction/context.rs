@@ -13,6 +13,7 @@ use weir_types::{BrokerId, PartitionId};
 
 use super::pages::Pages;
 use super::stopwatches::Stopwatches;
+use super::unread::Unread;
 use crate::{Absence, LocalBroker};
 
 pub(super) type Trouble = Box<dyn Error + Send + Sync>;
@@ -90,6 +91,7 @@ pub(super) struct Context<'a> {
     pub broker: &'a dyn CompactingBroker,
     pub pages: Pages<'a>,
     pub config: CompactionConfig,
+    pub unread: Unread,
     stats: &'a Mutex<CompactionStats>,
     random: Mutex<StdRng>,
     stopwatches: Mutex<Stopwatches>,
@@ -105,7 +107,16 @@ impl<'a> Context<'a> {
         let random = StdRng::from_seed(config.seed).into();
         let pages = Pages::new(bucket);
         let stopwatches = Stopwatches::new(config.interval).into();
-        Self { bucket, broker, pages, stats, random, config, stopwatches }
+        Self {
+            bucket,
+            broker,
+            pages,
+            stats,
+            random,
+            config,
+            unread: Unread::default(),
+            stopwatches,
+        }
     }
 
     pub fn stats(&self) -> MutexGuard<'_, CompactionStats> {

@@ -3,7 +3,7 @@
 //! | subject | module |
 //! |---|---|
 //! | which partitions go together, and to which broker | `job` |
-//! | whether a partition is due | `backlog`, with `stopwatches` |
+//! | whether a partition is due, and how far | `backlog`, with `stopwatches` and `unread` |
 //! | one job, from its first read to its commit | `run`, with `reader`, `pages`, `stable` and `writer` |
 //! | what it needs and tells | `context` |
 //!
@@ -27,6 +27,7 @@ mod reader;
 mod run;
 mod stable;
 mod stopwatches;
+mod unread;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,7 +36,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_bucket::Bucket;
 
 pub use self::context::{CompactingBroker, CompactionConfig, CompactionStats};
@@ -68,7 +69,8 @@ pub async fn compact(
         Compactor { context, queue: Mutex::default(), news: Notify::new(), small_memory };
     let lanes = [Lane::Large].into_iter().chain([Lane::Small; SMALL_JOBS_AT_ONCE]);
     let workers = join_all(Vec::from_iter(lanes.map(|lane| compactor.work(lane))));
-    futures::join!(compactor.look_for_work(), compactor.age_tombstones(), workers);
+    let readers = compactor.context.unread.watch(&*bucket, &*broker);
+    futures::join!(compactor.look_for_work(), compactor.age_tombstones(), workers, readers);
 }
 
 struct Compactor<'a> {
@@ -105,9 +107,16 @@ struct Due {
 
 impl Compactor<'_> {
     async fn look_for_work(&self) {
-        let (backlogs, mut raised) = (Backlogs::default(), None);
+        let (backlogs, mut raised, mut was_early) = (Backlogs::default(), None, false);
         loop {
-            sleep(self.context.config.interval).await;
+            // What waits to know its readers need not wait for another turn too.
+            let news = async {
+                match was_early {
+                    true => std::future::pending().await,
+                    false => self.context.unread.has_changed.notified().await,
+                }
+            };
+            was_early = timeout(self.context.config.interval, news).await.is_ok();
             let (due, unread) = self.find_due(&backlogs).await;
             backlogs.forget_unused();
             let trouble = self.enqueue(due).or(unread);
@@ -140,7 +149,7 @@ impl Compactor<'_> {
                 backlogs.standings(&self.context, &catalog, &partitions, now).await
             {
                 match standing {
-                    Ok(Standing { backlog, is_due }) => {
+                    Ok(Standing { backlog, is_due, .. }) => {
                         bytes += backlog.clean_bytes + backlog.cleanable_bytes;
                         dirty_bytes += backlog.cleanable_bytes;
                         due_partitions += u64::from(is_due);

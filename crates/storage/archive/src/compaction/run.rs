@@ -70,6 +70,7 @@ pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) ->
             cleaned: Vec::new(),
             uploaded: Vec::new(),
             expired_below: BTreeMap::new(),
+            spared_from: BTreeMap::new(),
             aside: &mut aside,
         };
         match run.compact(job, &mut ending).await {
@@ -129,6 +130,8 @@ struct Run<'a> {
     uploaded: Vec<ObjectKey>,
     /// Each of those has lost its tombstones below this.
     expired_below: BTreeMap<PartitionId, Offset>,
+    /// No prefix may grow past this.
+    spared_from: BTreeMap<PartitionId, Offset>,
     aside: &'a mut SetAside,
 }
 
@@ -144,9 +147,12 @@ impl<'a> Run<'a> {
         let (began, mut partitions) = (Instant::now(), job.partitions(catalog));
         let has_done_enough = |run: &Self| !run.cleaned.is_empty() && began.elapsed() > USUAL_ROUND;
         partitions.sort_by_key(|&it| catalog.history().prefix(it).map(|it| it.written_at));
-        for (partition, standing) in
-            Backlogs::default().standings(context, catalog, &partitions, now).await
-        {
+        let standings = Backlogs::default().standings(context, catalog, &partitions, now).await;
+        for (partition, standing) in &standings {
+            let spared_from = standing.as_ref().map_or(Some(Offset(0)), |it| it.spared_from);
+            self.spared_from.extend(spared_from.map(|offset| (*partition, offset)));
+        }
+        for (partition, standing) in standings {
             if has_done_enough(&self) {
                 break;
             }
@@ -285,10 +291,11 @@ impl<'a> Run<'a> {
         let tombstones = self.context.stopwatches().tombstones(catalog, old.partition);
         let expired = policy.map(|it| tombstones.expired_below(&it));
         let grows = policy.is_some() && self.aside.failures(old.partition) == 0;
+        let spared_from = self.spared_from.get(&old.partition).copied().unwrap_or(sealed_end);
         Round {
             start: catalog.start(old.partition).unwrap_or_default().min(sealed_end),
             dirty_from: old.end,
-            limit: if grows { sealed_end } else { old.end },
+            limit: if grows { spared_from.min(sealed_end).max(old.end) } else { old.end },
             expired_below: expired.unwrap_or_default(),
             policy: policy.unwrap_or_default(),
             now,
@@ -300,7 +307,10 @@ impl<'a> Run<'a> {
     /// Also returns the first of the extents that it has read.
     async fn survey(&self, old: &Prefix, round: Round) -> Result<(Filter, Vec<Read>), Trouble> {
         let (partition, old_bytes, began) = (old.partition, old.bytes(), Instant::now());
-        let dirty = round.dirty_from.max(round.start)..round.limit;
+        let from = round.dirty_from.max(round.start);
+        // The markers of the last transactions may lie beyond the limit.
+        let sealed_end = self.catalog.history().sealed_end(partition);
+        let dirty = from..if from < round.limit { sealed_end } else { round.limit };
         let mut reader = self.reader(partition, dirty).with_aborts();
         let (mut survey, mut kept, mut bytes) = (Survey::new(round), Vec::new(), 0);
         let stable_end = || stable_end(self.context.bucket, self.catalog, partition);

@@ -33,7 +33,7 @@ pub struct Table {
 }
 
 fn add_rows(rows: &mut Rows, bytes: &[u8]) {
-    for batch in batches(bytes) {
+    for batch in batches(bytes).filter(|it| !it.is_marker()) {
         let add = |it: weir_types::Record| {
             let value = it.value.map(|value| *value.first_chunk().unwrap());
             let row = Row { key: it.key.unwrap().into(), value, time: it.written_time };
@@ -43,7 +43,9 @@ fn add_rows(rows: &mut Rows, bytes: &[u8]) {
     }
 }
 
-fn latest<'a>(rows: impl Iterator<Item = (&'a Offset, &'a Row)>) -> BTreeMap<&'a [u8], [u8; 8]> {
+pub fn latest<'a>(
+    rows: impl Iterator<Item = (&'a Offset, &'a Row)>,
+) -> BTreeMap<&'a [u8], [u8; 8]> {
     let all = BTreeMap::from_iter(rows.map(|(_, it)| (&it.key[..], it.value)));
     all.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
 }
@@ -92,7 +94,7 @@ impl Table {
         self.record(self.cluster.upload_runs(SHARD, vec![run], Default::default()).await).await;
     }
 
-    async fn record(&mut self, seal: Seal) {
+    pub async fn record(&mut self, seal: Seal) {
         let seal = Seal { cut_at: self.cluster.wall(), ..seal };
         for extent in seal.extents() {
             let object = self.cluster.bucket.peek(&extent.object.to_string()).unwrap();
@@ -773,7 +775,7 @@ async fn tombstones_go_on_time_from_a_partition_that_is_compacted_on_every_turn(
 /// A known issue, so it is expected to fail. Kafka would still have these records in its active segment.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "misses updates")]
-async fn on_default_settings_a_reader_that_lags_by_minutes_sees_every_update() {
+async fn a_reader_without_an_offset_that_lags_by_minutes_sees_every_update() {
     let mut table = Table::new(1, 10, &[]);
     let _running = [table.cluster.maintenance(), table.cluster.compactor()];
     table.seal(20).await;

@@ -26,4 +26,5 @@ mod revival;
 mod rewriting;
 mod splits;
 mod storm;
+mod unread;
 mod verify;

@@ -35,11 +35,16 @@ fn split(shards: u16) -> GroupChange {
     GroupChange::Split { shard: SHARD, shards }
 }
 
-async fn seal(cluster: &Cluster, shard: ShardId, changes: &[GroupChange]) -> Seal {
+/// Of a shard that has only had these changes.
+pub fn checkpoint(changes: &[GroupChange]) -> bytes::Bytes {
     let mut groups = Groups::default();
     changes.iter().for_each(|change| drop(groups.apply(change)));
     let empty = Ledger::decode(Shard::first_checkpoint()).unwrap();
-    let state = Ledger { groups: Some(groups.to_proto()), ..empty }.encode_to_vec().into();
+    Ledger { groups: Some(groups.to_proto()), ..empty }.encode_to_vec().into()
+}
+
+async fn seal(cluster: &Cluster, shard: ShardId, changes: &[GroupChange]) -> Seal {
+    let state = checkpoint(changes);
     let (seal, nothing) = (cluster.upload(shard).await, Layout::new(Vec::new(), None));
     let whole = upload(&cluster.bucket, seal.range, Attempt(1), nothing, state).await.unwrap();
     let seal = Seal { checkpoint: whole.checkpoint, ..seal };
