@@ -60,7 +60,7 @@ Of 240 seeds of four plans that add zones to other features, one failed. Four fa
 
 - **Compaction made no progress for two minutes** (seeds 780020, 780021 and 780030 of `--reshaping --wild zones,compaction,slow-bucket`). Each request takes 2 s there, and a broker is killed every 30 s. We traced the last two.
   A round waits for the catalog's archive twice, before it reads and before it records. Each wait took 5 to 15 s, and up to 55 s while brokers were killed. Reading and writing took about 20 s more. So the rounds were overtaken or killed, and an interrupted round keeps nothing.
-  Zones seem to play no part, so `compaction_goes_on_through_rolling_restarts_over_a_slow_bucket` may meet this when its draws shift. A round could skip its first wait by reading a catalog that is already archived. That was not tried, and this is a known issue.
+  Zones seem to play no part, so `compaction_goes_on_through_rolling_restarts_over_a_slow_bucket` may meet this when its draws shift. A round could skip its first wait by reading a catalog that is already archived. [It now waits only once](bugs/rounds-that-waited-twice.md).
 - **Leads went to and fro** (seed 780090 of `--reshaping --survivors --wild zones,transactions,rewind,compaction`). With nearly every disk short, a lead left its broker once that log was about 80% full, and returned as the preferred one once it had drained. This is a known issue too.
 - Seed 780009 of the first of those plans ended with three clocks that were each a year from the next, and a partition that was never wholly compacted. Compaction waits for an agreed time, which the audit allows for only where there is a `min.compaction.lag.ms`. We did not trace it.
 

@@ -5,6 +5,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 The key decisions that came from bugs are [dating by the clock](date-by-the-clock-and-expire-late.md), [a restore that guesses nothing](a-restore-guesses-nothing.md), [erasure by revisions](erasure-by-revisions.md) and [a quota that only delays](a-quota-that-only-delays.md).
 [The journal's index](../README.md) has the others.
 
+- [A link passed over a loss in a partition whose copy was empty](a-loss-before-the-first-copy.md).
+- [Two brokers' ids looked alike to a producer's row](ids-that-looked-alike.md).
+- [Compaction stood still through rolling restarts over a slow bucket](rounds-that-waited-twice.md).
 - [Compaction came too soon for Kafka Streams and MirrorMaker](compaction-that-came-too-soon.md).
 - [Replays stalled acknowledgements](replays-that-stalled-acknowledgements.md).
 - [Consumers at the tail fell behind on links that had room](a-tail-that-was-held-below-its-rate.md).

@@ -51,11 +51,12 @@ impl Catalog {
         })))
     }
 
-    /// The command after which objects of that name can no longer be recorded.
+    /// The command after which objects of that name can no longer be recorded. It takes several, if a revival has
+    /// taken back the revisions that they followed.
     pub fn void_compaction(&self, name: PrefixName) -> Option<Command> {
         let unchanged = self.history.next_prefix(name.partition);
-        let is_next = (name.generation, name.revision) == (self.generation, unchanged.revision);
-        self.record_prefixes(vec![unchanged]).filter(|_| is_next)
+        let is_ahead = name.generation == self.generation && name.revision >= unchanged.revision;
+        self.record_prefixes(vec![unchanged]).filter(|_| is_ahead)
     }
 
     /// For a restore from a copy of the bucket that lacks the objects of the partition's prefix.

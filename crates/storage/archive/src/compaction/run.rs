@@ -1,7 +1,8 @@
 //! One job: it cleans each of its partitions, reads the results back, and has the catalog record them.
 //!
 //! Invariants:
-//! - It goes by one *archived* catalog, so no revival or restore can take back what it has read.
+//! - It goes by one catalog, and records nothing until that is *archived*. So no revival or restore can take back
+//!   what it has read.
 //! - A prefix is proposed only after it has been read back through its own index, and found to cover its input.
 //!   Its objects must also have been found beside the archive, since the originals are deleted for them.
 //! - A partition that fails holds up no other, and leaves no uploads. Its own erasure goes on if its old prefix allows.
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::Instant;
 use weir_catalog::Catalog;
 use weir_cleaner::{Check, Filter, Outcome, Round, Survey};
@@ -60,7 +61,7 @@ impl SetAside {
 pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) -> Ending {
     store_ages(context, job).await;
     let (mut ending, mut aside) = (Ending::default(), SetAside::default());
-    let catalog = context.broker.archived_catalog().await;
+    let catalog = context.broker.catalog();
     while let Some(now) = context.broker.wall() {
         let run = Run {
             context,
@@ -87,7 +88,10 @@ pub(super) async fn run(context: &Context<'_>, job: Job, memory_bytes: usize) ->
     let is_stranded =
         |it: &PartitionId| aside.written.contains(it) && !context.is_outdated(&catalog, *it);
     let stranded = aside.failures.keys().copied().filter(is_stranded);
-    record(context, &catalog, stranded.map(|it| aged(context, &catalog, it)).collect()).await;
+    let stranded = Vec::from_iter(stranded.map(|it| aged(context, &catalog, it)));
+    if !stranded.is_empty() && context.broker.gets_archived(&catalog).await {
+        record(context, &catalog, stranded).await;
+    }
     ending
 }
 
@@ -179,8 +183,11 @@ impl<'a> Run<'a> {
             self.clean_what_it_can(neighbour, true, &mut shared, ending).await?;
         }
 
+        self.finish_uploads(shared).await.map_err(|trouble| (first, trouble))?;
         let (mut checked, wanted) = (Vec::new(), self.cleaned.len());
-        for (prefix, outcome) in self.check(shared).await.map_err(|trouble| (first, trouble))? {
+        let finding = find(context.bucket, context.broker, std::mem::take(&mut self.uploaded));
+        let (outcomes, found) = join(self.check(), finding).await;
+        for (prefix, outcome) in outcomes {
             match outcome {
                 Ok(outcome) => checked.push((prefix, outcome)),
                 Err(why) if context.is_outdated(catalog, prefix.partition) => {
@@ -192,8 +199,7 @@ impl<'a> Run<'a> {
         if checked.len() < wanted {
             return Ok(ControlFlow::Continue(()));
         }
-        let found = find(context.bucket, context.broker, std::mem::take(&mut self.uploaded));
-        if !found.await.map_err(|trouble| (first, trouble))? {
+        if !found.map_err(|it| (first, it))? || !context.broker.gets_archived(catalog).await {
             return Ok(ControlFlow::Break(()));
         }
         let (mut prefixes, outcomes): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
@@ -389,10 +395,7 @@ impl<'a> Run<'a> {
         Ok((own.finish_one(&mut self.uploaded).await?, check))
     }
 
-    async fn check(
-        &mut self,
-        shared: Option<Writer<'a>>,
-    ) -> Result<Vec<(Prefix, Result<Outcome, Trouble>)>, Trouble> {
+    async fn finish_uploads(&mut self, shared: Option<Writer<'a>>) -> Result<(), Trouble> {
         if let Some(shared) = shared {
             let shared = shared.finish(&mut self.uploaded).await?;
             for (prefix, _) in self.cleaned.iter_mut().filter(|(it, _)| it.name().is_none()) {
@@ -404,6 +407,10 @@ impl<'a> Run<'a> {
                 prefix.neighbours = shared.extents().count() as u32 - 1;
             }
         }
+        Ok(())
+    }
+
+    async fn check(&mut self) -> Vec<(Prefix, Result<Outcome, Trouble>)> {
         let mut history = History::clone(self.catalog.history());
         let mut entered = Vec::new();
         for (prefix, check) in std::mem::take(&mut self.cleaned) {
@@ -414,7 +421,7 @@ impl<'a> Run<'a> {
             let outcome = async { run.read_back(history, &prefix, check?).await }.await;
             (prefix, outcome)
         });
-        Ok(join_all(Vec::from_iter(checks)).await)
+        join_all(Vec::from_iter(checks)).await
     }
 
     async fn read_back(

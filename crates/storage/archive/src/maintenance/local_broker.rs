@@ -19,20 +19,28 @@ pub trait LocalBroker: Send + Sync {
     /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
     /// restored cluster would prove too (I8).
     async fn archived_catalog(&self) -> Arc<Catalog> {
-        let mut wanted = self.catalog();
-        let mut current = wanted.clone();
-        while wanted
-            .newest_unarchived()
-            .is_some_and(|newest| newest > current.archive_end().through)
-        {
-            self.changed(current.version()).await;
-            current = self.catalog();
-            // A revival raises `through` without archiving what the old log alone had.
-            if current.incarnation() != wanted.incarnation() {
-                wanted = current.clone();
+        loop {
+            let wanted = self.catalog();
+            if self.gets_archived(&wanted).await {
+                return wanted;
             }
         }
-        wanted
+    }
+
+    /// Returns once all of that earlier catalog is in the archive. False if a revival may have taken some of it back.
+    async fn gets_archived(&self, wanted: &Catalog) -> bool {
+        let Some(newest) = wanted.newest_unarchived() else { return true };
+        loop {
+            let current = self.catalog();
+            // A revival raises `through` without archiving what the old log alone had.
+            if current.incarnation() != wanted.incarnation() {
+                return false;
+            }
+            if newest <= current.archive_end().through {
+                return true;
+            }
+            self.changed(current.version()).await;
+        }
     }
 
     /// Returns in bounded time, and with an answer only once `catalog()` shows the command.

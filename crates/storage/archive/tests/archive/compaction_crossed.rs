@@ -257,6 +257,18 @@ async fn a_revived_catalog_repeats_no_compaction_and_makes_none_until_it_is_resu
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_round_does_its_work_while_the_archive_waits_but_records_nothing() {
+    let mut table = Table::new(1, 4, &[FOR_EVER]);
+    table.seal(5).await;
+    let _compactor = table.cluster.compactor();
+    settle().await;
+    assert_eq!((table.cluster.keys(PREFIXES).len(), table.compacted_end()), (1, Offset(0)));
+    let _maintenance = table.cluster.maintenance();
+    settle().await;
+    assert_eq!((table.cluster.keys(PREFIXES).len(), table.compacted_end()), (1, Offset(10)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_backlog_is_compacted_over_a_slow_bucket_though_no_broker_lasts() {
     let mut table = Table::new(1, 4, &[FOR_EVER]);
     table.cluster.config.fanout = 16;
