@@ -18,7 +18,7 @@
 | A dry run passed a group whose id is too long for Weir. | Ids and metadata are held against the broker's limits. | `test_what_weir_cannot_take_from_kafka_is_told` |
 | From a source without topic ids, a namesake's retention emptied the copy. | A linked topic does not expire. Before a change or a trim of such a topic, all its partitions must agree with the source's. | `test_a_source_without_topic_ids_changes_no_copy_of_a_deleted_namesake` |
 
-**Not cured.** A partition that was empty when it was linked does not stop if the source deletes uncopied records that a group has not read. A link without state cannot tell that from a first copy beside a stale group, and a false stop would cost the whole copy. Those records are in neither cluster, and a note now names the group.
+A partition that was empty when it was linked was [cured later](a-loss-before-the-first-copy.md).
 Without topic ids, a namesake whose start has passed the copy's end in every partition, with all groups past it, is still taken for the original. Noting a deletion on the copy was rejected, since a Kafka that has only just started calls every topic unknown.
 
 **Cost.** The status lists the groups of both clusters, and fetches from each partition that is behind. A dry run reads all that is uncopied. `status --check` fails for more than it did.

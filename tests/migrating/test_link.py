@@ -538,15 +538,21 @@ def test_a_trim_of_uncopied_records_is_followed_only_if_every_group_has_passed_i
         wait_until(pair.has_a_copy, "the trim to be followed")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it goes on"), reason="an empty copy looks like a first one")
 def test_a_partition_that_was_empty_stops_if_the_source_deletes_uncopied_records(pair):
     pair.copy()
     pair.write(100)
     pair.commit("billing", 10)
     pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
-    status = pair.link.status()
-    assert "that the group billing had not read" in str(status["notes"])
-    assert status["partitions"][0]["stopped"], "it goes on"
+    assert "before the group billing" in str(pair.link.status()["partitions"][0]["stopped"]), "it goes on"
+
+
+def test_a_partition_that_was_trimmed_before_it_was_linked_is_copied_beside_a_stale_group(pair):
+    pair.write(100)
+    pair.commit("billing", 10)
+    pair.at_source("topic", "trim", "scans", "--partition=0", "--before=50")
+    pair.copy()
+    assert pair.has_a_copy()
+    assert "that the group billing had not read" in str(pair.link.status()["notes"])
 
 
 def test_a_recreated_source_stops_its_copy_which_is_linked_again_only_with_a_flag(start_cluster):

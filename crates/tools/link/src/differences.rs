@@ -272,7 +272,7 @@ fn status_of(partition: &Partition, surveyed: &Result<Surveyed>) -> PartitionSta
     }
 }
 
-/// Such records are gone from both clusters. An empty copy cannot tell whether they went before it was linked.
+/// Such records are gone from both clusters. They may have gone before the topic was linked.
 fn behind_the_start(
     groups: &BTreeMap<String, Commits>,
     starts: &AllStarts,

@@ -35,6 +35,7 @@ mod standing;
 mod status;
 mod survey;
 mod topics;
+mod trimmed;
 mod trims;
 
 pub use cluster::Endpoint;

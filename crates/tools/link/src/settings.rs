@@ -13,6 +13,8 @@ use crate::Notes;
 pub const LINK_SOURCE: &str = "weir.link.source";
 /// What that was, for a topic that has been promoted. Weir gives it only to who asks for it by name.
 const FORMER_LINK: &str = "weir.link.former";
+/// See [`trimmed`](crate::trimmed). Weir gives it likewise.
+pub const LINK_TRIMMED: &str = "weir.link.trimmed";
 /// Kafka's numbers for a kind of resource, and for two sources of a setting.
 const TOPIC: i8 = 2;
 const SET_ON_TOPIC: i8 = 1;
@@ -56,9 +58,18 @@ pub async fn given(
 
 /// The source of each of these topics that was promoted at cluster version 8 or later.
 pub async fn former_sources(weir: &Client, topics: &[&str]) -> Result<BTreeMap<String, String>> {
-    let all = read(weir, None, (topics, Some(FORMER_LINK)), |_, _| true, &mut Notes::new()).await;
+    by_name(weir, topics, FORMER_LINK).await
+}
+
+/// One of Weir's own settings, for each of these topics that has it.
+pub async fn by_name(
+    weir: &Client,
+    topics: &[&str],
+    setting: &'static str,
+) -> Result<BTreeMap<String, String>> {
+    let all = read(weir, None, (topics, Some(setting)), |_, _| true, &mut Notes::new()).await;
     let all = all.context("in Weir")?.into_iter();
-    Ok(all.filter_map(|(name, mut it)| Some((name, it.remove(FORMER_LINK)?))).collect())
+    Ok(all.filter_map(|(name, mut it)| Some((name, it.remove(setting)?))).collect())
 }
 
 /// Weir's default retention is not Kafka's. Throttled replicas are brokers of the source.

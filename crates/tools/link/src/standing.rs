@@ -24,6 +24,8 @@ pub struct Facts {
     /// What lies at Weir's last offset, here and at the source.
     pub last_copied: Found,
     pub original: Found,
+    /// It is known to have had every record when it was linked. It is needed only if the source is ahead.
+    pub was_whole: bool,
     /// Of the source's groups that have an offset in the partition. It is needed only after a loss.
     pub lowest_group: Option<(i64, String)>,
 }
@@ -103,10 +105,10 @@ impl PartitionStatus {
 }
 
 impl Facts {
-    /// Whether records have left the source uncopied. A link begins wherever the source does.
+    /// Whether records have left the source uncopied. A link begins wherever the source did when it was linked.
     pub fn has_a_loss(&self) -> bool {
         let has_no_record_yet = self.weir.end % WIDEST == 0 && self.last_copied == Found::Nothing;
-        self.source.start > self.weir.end && !has_no_record_yet
+        self.source.start > self.weir.end && (self.was_whole || !has_no_record_yet)
     }
 
     /// The offset to fetch from.
@@ -165,6 +167,7 @@ mod tests {
             hole,
             last_copied,
             original,
+            was_whole: false,
             lowest_group,
         }
     }

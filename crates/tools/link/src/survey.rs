@@ -14,6 +14,7 @@ use crate::groups;
 use crate::linked::{self, Linked, LinkedTopic};
 use crate::records::{self, Bound, Outcomes};
 use crate::standing::{Facts, Stop};
+use crate::trimmed::Trimmed;
 
 /// For a record that a Weir must first read from its bucket.
 pub const WAIT_MS: i32 = 5000;
@@ -75,7 +76,13 @@ pub async fn survey(
     let mut last_copied = records_at(weir, &at_weir, |it| last_among(&copies, it)).await;
     let mut original = records_at(source, &at_source, |it| last_among(&originals, it)).await;
 
-    let mut lowest_groups = None;
+    let is_ahead = |it: &&Partition| match (&originals[*it], &copies[*it]) {
+        (Ok(original), Ok(copy)) => original.offsets.start > copy.offsets.end,
+        _ => false,
+    };
+    let mut ahead = Vec::from_iter(leaders.keys().copied().filter(is_ahead).map(|it| &*it.topic));
+    ahead.dedup();
+    let (trimmed, mut lowest_groups) = (Trimmed::read(weir, &ahead).await?, None);
     for (partition, (from, to)) in leaders {
         let mut gather = || {
             let copy = copies.remove(partition).expect("it was asked").context("in Weir")?;
@@ -96,6 +103,7 @@ pub async fn survey(
                     .transpose()
                     .context("at the source")?
                     .unwrap_or_default(),
+                was_whole: trimmed.get(&partition.topic).is_some_and(|it| !it.has(partition.index)),
                 lowest_group: None,
             })
         };

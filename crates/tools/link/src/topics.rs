@@ -17,8 +17,9 @@ use weir_types::BatchRules;
 use crate::Notes;
 use crate::cluster::{Clusters, Layout};
 use crate::linked::{self, Keeping, Linked, LinkedTopic};
-use crate::settings::{self, LINK_SOURCE, Settings};
+use crate::settings::{self, LINK_SOURCE, LINK_TRIMMED, Settings};
 use crate::survey::check_is_the_original;
+use crate::trimmed::Trimmed;
 
 /// Weir's own field of a topic that is to be created: it may use its name's offsets again.
 const REUSE_TAG: i32 = 119;
@@ -113,8 +114,18 @@ impl Topics {
             let outcome = match (mode, &copy) {
                 (Mode::Create { reuses_names }, None) => {
                     wanted.insert(LINK_SOURCE.into(), source.clone());
+                    let plain = creatable(&name, partitions, &wanted, reuses_names);
+                    let trimmed = Trimmed::find(&clusters.source, &there, &name).await;
+                    wanted.insert(LINK_TRIMMED.into(), trimmed.to_setting());
                     let topic = creatable(&name, partitions, &wanted, reuses_names);
-                    weir.decide(async || Ok(create(weir, topic.clone(), false).await??)).await
+                    weir.decide(async || match create(weir, topic.clone(), false).await? {
+                        // Cluster version 7 has no such setting, or the others leave it no room.
+                        Err(refusal) if refusal.code == ResponseError::InvalidConfig => {
+                            Ok(create(weir, plain.clone(), false).await??)
+                        }
+                        verdict => Ok(verdict?),
+                    })
+                    .await
                 }
                 (_, None) => Err(anyhow!("it is not linked yet; see what `weir link run` says")),
                 // It is judged by the settings that a promotion would give it.

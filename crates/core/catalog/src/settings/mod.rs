@@ -27,6 +27,10 @@ pub const LINK_SOURCE: &str = "weir.link.source";
 /// and compare all the others. Its name is no longer, so a promotion stays within the bound on the total.
 pub const FORMER_LINK: &str = "weir.link.former";
 
+/// The partitions of a linked topic whose source had already deleted records when it was linked. Only links read
+/// it. It is given only when a topic is created, described only to who asks for it by name, and goes at a promotion.
+pub const LINK_TRIMMED: &str = "weir.link.trimmed";
+
 const MAX_LAG: &str = "max.compaction.lag.ms";
 /// The default of that setting.
 const NO_DEADLINE: Duration = Duration::from_millis(i64::MAX as u64);
@@ -126,6 +130,15 @@ const REPLICATION_FACTOR_RULE: Rule = Rule {
     },
 };
 
+const LINK_TRIMMED_RULE: Rule = Rule {
+    name: LINK_TRIMMED,
+    since: ClusterVersion::EIGHTH,
+    default: "",
+    kind: SettingKind::String,
+    allowed: "left to `weir link`, which sets it as it creates a topic",
+    set: |_, _| Some(()),
+};
+
 const LINK_SOURCE_RULE: Rule = Rule {
     name: LINK_SOURCE,
     since: ClusterVersion::SEVENTH,
@@ -212,7 +225,7 @@ impl TopicSettings {
             if is_hidden(name) && (value.is_some() || name == REPLICATION_FACTOR) {
                 return Err(BadSetting::Unsupported { name: name.clone() });
             }
-            if let Some(value) = value.as_ref().filter(|_| name == LINK_SOURCE) {
+            if let Some(value) = value.as_ref().filter(|_| is_given_once(name)) {
                 return Err(rule(name, version)?.refuse(value));
             }
             // MirrorMaker deletes every setting that its source leaves unset, whatever Kafka that is.
@@ -223,6 +236,7 @@ impl TopicSettings {
             };
         }
         if version.guards_links() && !given.contains_key(LINK_SOURCE) {
+            given.remove(LINK_TRIMMED);
             given.extend(self.given.get(LINK_SOURCE).map(|source| (FORMER_LINK, source.as_str())));
         }
         let mut altered = Self::parse(given, version)?;
@@ -273,7 +287,16 @@ impl TopicSettings {
 
     /// The source of a topic that was promoted at cluster version 8 or later.
     pub fn former_link(&self) -> Option<Setting<'_>> {
-        let Rule { name, default, kind, allowed, .. } = FORMER_LINK_RULE;
+        self.if_given(&FORMER_LINK_RULE)
+    }
+
+    /// Those that are described only to who asks for them by name.
+    pub fn unlisted(&self) -> impl Iterator<Item = Setting<'_>> {
+        self.former_link().into_iter().chain(self.if_given(&LINK_TRIMMED_RULE))
+    }
+
+    fn if_given(&self, rule: &Rule) -> Option<Setting<'_>> {
+        let Rule { name, default, kind, allowed, .. } = *rule;
         let value = self.given.get(name)?;
         Some(Setting { name, value, default, is_default: false, kind, allowed, has_effect: false })
     }
@@ -353,7 +376,7 @@ impl Rule {
 }
 
 fn is_given_once(name: &str) -> bool {
-    is_hidden(name) || name == LINK_SOURCE
+    is_hidden(name) || [LINK_SOURCE, LINK_TRIMMED].contains(&name)
 }
 
 /// Whether it is kept among the settings, though no client may give it.
@@ -379,6 +402,7 @@ fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting
     let all = honoured::RULES.iter().chain(inert::RULES).chain([
         &REPLICATION_FACTOR_RULE,
         &LINK_SOURCE_RULE,
+        &LINK_TRIMMED_RULE,
         &FORMER_LINK_RULE,
     ]);
     let mut named = all.filter(|rule| rule.name == name);

@@ -1,5 +1,5 @@
 use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
-use weir_catalog::{Catalog, Command, FORMER_LINK, LINK_SOURCE, Outcome, Rejection};
+use weir_catalog::{Catalog, Command, FORMER_LINK, LINK_SOURCE, LINK_TRIMMED, Outcome, Rejection};
 use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 
 use crate::commands::{create, grow};
@@ -48,6 +48,26 @@ fn a_promoted_topic_remembers_its_source_whatever_is_altered() {
     let settings = &catalog.topic("scans").unwrap().settings;
     assert_eq!(settings.former_link().map(|it| it.value), Some("a:b"));
     assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != FORMER_LINK));
+}
+
+#[test]
+fn a_copy_keeps_its_trimmed_partitions_unchanged_and_unlisted_until_it_is_promoted() {
+    let (mut catalog, _) = with_a_link();
+    catalog.apply(create("vans", 1, &[(LINK_SOURCE, "a:c"), (LINK_TRIMMED, "[]")])).unwrap();
+    let mut alter = |setting: &str, value: Option<&str>| {
+        let (name, changes) = ("vans".into(), vec![(setting.into(), value.map(Into::into))]);
+        catalog.apply(Command::AlterTopic {
+            name,
+            changes,
+            replace: false,
+            validate_only: false,
+        })?;
+        let settings = &catalog.topic("vans").unwrap().settings;
+        assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.name != LINK_TRIMMED));
+        Ok::<_, Rejection>(settings.unlisted().any(|it| it.name == LINK_TRIMMED))
+    };
+    assert!(alter(LINK_TRIMMED, Some("[0-0]")).is_err());
+    assert_eq!([alter("retention.ms", None), alter(LINK_SOURCE, None)], [Ok(true), Ok(false)]);
 }
 
 fn acl(name: &str, permission: Permission) -> Command {

@@ -91,10 +91,9 @@ fn describe_one<B: Backend>(
     match resource.resource_type {
         TOPIC => {
             let settings = &existing(&view, name)?.settings;
-            let mut keys = resource.configuration_keys.iter().flatten();
-            let former =
-                settings.former_link().filter(|it| keys.any(|key| key.as_str() == it.name));
-            let settings = settings.describe(view.catalog.cluster_version()).chain(former);
+            let keys = || resource.configuration_keys.iter().flatten();
+            let named = settings.unlisted().filter(|it| keys().any(|key| key.as_str() == it.name));
+            let settings = settings.describe(view.catalog.cluster_version()).chain(named);
             Ok(settings.map(|setting| alterable(setting, SET_ON_TOPIC, documented)).collect())
         }
         GROUP if !name.is_empty() => {
