@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use weir_catalog::Topic;
 use weir_node::View;
-use weir_types::{BrokerId, LeaderEpoch, ShardId};
+use weir_types::{BrokerId, LeaderEpoch, ShardId, Via};
 
 use crate::call::distinct;
 use crate::client::Client;
@@ -32,8 +32,13 @@ pub fn leader_to_name(view: &View, shard: ShardId) -> Option<BrokerId> {
 /// The follower to name to a client in its zone, in place of the shard's leader.
 pub fn stand_in(client: Whereabouts, view: &View, shard: ShardId) -> Option<BrokerId> {
     let follower = view.read_replica(shard, client.zone?)?;
-    (client.is_beside(view, follower) && client.listener.reaches(view, follower))
-        .then_some(follower)
+    // A producer's row could not tell that its retry has come by another broker.
+    let is_alike =
+        |&other: &BrokerId| other != follower && Via::broker(other) == Via::broker(follower);
+    (client.is_beside(view, follower)
+        && client.listener.reaches(view, follower)
+        && !view.replicas(shard).iter().chain(view.in_sync(shard)).any(is_alike))
+    .then_some(follower)
 }
 
 /// Whether this broker is that follower.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::{
     ApiVersionsRequest, DescribeProducersRequest, DescribeProducersResponse, FetchRequest,
-    FetchResponse,
+    FetchResponse, MetadataRequest,
 };
 use tokio::time::sleep;
 use weir_catalog::{BrokerInfo, Command, REPLICATION_FACTOR};
@@ -163,6 +163,16 @@ async fn a_follower_that_stands_in_waits_for_the_bucket_as_a_leader_does() {
             assert_eq!(said(client.receive().await), [(0, 90, -1); 2]);
             sleep(Duration::from_secs(3)).await;
         }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_follower_stands_in_whose_id_a_producers_row_could_take_for_another_replicas() {
+    for (another, named) in [(1022, 0), (1023, 2)] {
+        let (fake, mut client) = standing_in();
+        fake.edit(|view| view.logs.values_mut().for_each(|it| it.in_sync.push(BrokerId(another))));
+        let answer = client.call(&MetadataRequest::default().with_topics(None), 12).await;
+        assert_eq!(answer.topics[0].partitions[0].leader_id.0, named);
     }
 }
 
