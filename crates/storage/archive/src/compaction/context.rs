@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::Instant;
 use weir_bucket::Bucket;
 use weir_catalog::Catalog;
 use weir_index::ReadFailure;
@@ -93,7 +92,6 @@ pub(super) struct Context<'a> {
     pub pages: Pages<'a>,
     pub config: CompactionConfig,
     pub unread: Unread,
-    began: Instant,
     stats: &'a Mutex<CompactionStats>,
     random: Mutex<StdRng>,
     stopwatches: Mutex<Stopwatches>,
@@ -117,7 +115,6 @@ impl<'a> Context<'a> {
             random,
             config,
             unread: Unread::default(),
-            began: Instant::now(),
             stopwatches,
         }
     }
@@ -128,11 +125,6 @@ impl<'a> Context<'a> {
 
     pub fn stopwatches(&self) -> MutexGuard<'_, Stopwatches> {
         self.stopwatches.lock().expect("no holder panics")
-    }
-
-    /// A broker that has just started may be one that keeps failing. So it takes small steps, which it can finish.
-    pub fn at_first_less_than(&self, usual: Duration) -> Duration {
-        usual.min(self.began.elapsed() / 4)
     }
 
     pub fn draw<const N: usize>(&self) -> [u8; N] {

@@ -149,9 +149,7 @@ impl<'a> Run<'a> {
         // The one object of the small prefixes.
         let mut shared = None;
         let (began, mut partitions) = (Instant::now(), job.partitions(catalog));
-        let has_done_enough = |run: &Self| {
-            !run.cleaned.is_empty() && began.elapsed() > context.at_first_less_than(USUAL_ROUND)
-        };
+        let has_done_enough = |run: &Self| !run.cleaned.is_empty() && began.elapsed() > USUAL_ROUND;
         partitions.sort_by_key(|&it| catalog.history().prefix(it).map(|it| it.written_at));
         let standings = Backlogs::default().standings(context, catalog, &partitions, now).await;
         for (partition, standing) in &standings {
@@ -330,9 +328,7 @@ impl<'a> Run<'a> {
             if bytes <= self.memory_bytes / SHARE_FOR_EXTENTS {
                 kept.push(read);
             }
-            if began.elapsed() > self.context.at_first_less_than(USUAL_SURVEY)
-                && bytes as u64 > old_bytes
-            {
+            if began.elapsed() > USUAL_SURVEY && bytes as u64 > old_bytes {
                 survey.close();
             }
             if is_done {
