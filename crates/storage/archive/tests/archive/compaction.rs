@@ -663,7 +663,11 @@ async fn compactors_that_crash_and_race_in_a_failing_bucket_lose_nothing_and_lea
         });
         let mut maintenance = table.cluster.maintenance();
         let mut compactors = [(); 3].map(|()| table.cluster.compactor());
-        for _ in 0..60 {
+        for step in 0..120 {
+            // Crashes can interrupt every round for a minute, and the run would then show little.
+            if step >= 60 && table.cluster.now().history().revision(table.first()) > 5 {
+                break;
+            }
             table.seal(1).await;
             let mut broker = table.cluster.clone();
             match broker.draw() % 12 {
