@@ -1,5 +1,8 @@
 //! The task that turns one machine, the node or a shard: take the events, poll, do what the outbox
 //! says, sleep. It keeps the rules of [`weir_node::Machine`], and decides nothing.
+//!
+//! A broker's shards share what is costly in a turn (journal/nine-shards-for-three.md). The first whose entry
+//! is due gives the others a turn too, and none wakes the log or a client thread before the others have had theirs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +66,7 @@ impl<E: Send + 'static> Driver<E> {
     pub async fn run(mut self) {
         let (clock, mut inputs) = (self.outlets.node.clock, Vec::new());
         let (mut timer, mut set_for) = (Box::pin(sleep(Duration::ZERO)), None);
+        let (mut promised_look, mut answered) = (None, Vec::new());
         loop {
             self.inbox.take(&mut inputs);
             let address = self.machine.address();
@@ -78,7 +82,7 @@ impl<E: Send + 'static> Driver<E> {
             for input in inputs.drain(..) {
                 match input {
                     Input::Event(event) => self.machine.handle(now, event),
-                    Input::NewView => {}
+                    Input::Wake => {}
                     Input::Sample(sampler) => samplers.push(sampler),
                     Input::Ends(partitions, asker) => {
                         let ends = partitions.iter().map(|&id| Some((id, self.machine.end(id)?)));
@@ -87,18 +91,28 @@ impl<E: Send + 'static> Driver<E> {
                     Input::Halt => return self.halt().await,
                 }
             }
+            // Before its own messages, so that the others' turns come before the sockets are written.
+            if let Some(look) = promised_look.filter(|_| self.machine.paced_until() <= now)
+                && self.outlets.ticks.is_first_to_look(look)
+            {
+                self.outlets.node.wake_shards_that_are_due(clock.instant(look));
+            }
             let outbox = self.machine.poll(now);
             let has_flush = outbox.flush.is_some();
+            answered.extend(outbox.answers.iter().map(|&(router, _)| router));
             self.outlets.carry_out(now, address, outbox, &self.log);
             samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
-            if has_flush {
-                // So that the machines which were woken with this one share its write.
+            if has_flush || !answered.is_empty() {
                 after_the_tasks_that_are_ready().await;
-                self.log.start_writing();
+                if has_flush {
+                    self.log.start_writing();
+                }
+                answered.drain(..).for_each(|router| self.outlets.node.wake_router(router));
             }
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
-            self.inbox.promise_a_look((paced_until > now).then(|| clock.instant(paced_until)));
+            promised_look = (paced_until > now).then_some(paced_until);
+            self.inbox.promise_a_look(promised_look.map(|at| clock.instant(at)));
             if paced_until > now {
                 self.outlets
                     .ticks
@@ -109,7 +123,7 @@ impl<E: Send + 'static> Driver<E> {
             }
             // The thread's other tasks and sockets are served only while this task waits.
             if wake <= now || !self.inbox.is_empty() {
-                tokio::task::yield_now().await;
+                self.inbox.yield_until_a_post().await;
                 continue;
             }
             if set_for.replace(wake) != Some(wake) || timer.is_elapsed() {
@@ -152,10 +166,12 @@ impl Outlets {
         if let Some(view) = outbox.view.take() {
             self.node.versions.note(view.catalog.version());
             self.views.send_replace(view);
-            self.node.post_to_every_shard(|| Input::NewView);
+            self.node.post_to_every_shard(|| Input::Wake);
         }
         outbox.mail.drain(..).for_each(|envelope| self.node.post(envelope));
-        outbox.answers.drain(..).for_each(|(router, answers)| self.node.answer(router, answers));
+        for (router, answers) in outbox.answers.drain(..) {
+            self.node.answer_quietly(router, answers);
+        }
         for job in outbox.blocking_jobs.drain(..) {
             let (node, reader) = (self.node.clone(), self.reader.clone());
             self.background

@@ -49,6 +49,13 @@ impl<T> Mailbox<T> {
         self.lock().items.push(item);
     }
 
+    /// Wakes the receiver for what was posted quietly, unless it has taken that.
+    pub fn wake_for_mail(&self) {
+        if !self.is_empty() {
+            self.post([]);
+        }
+    }
+
     /// For what can wait for the look that the receiver has promised, if it has. The runtime's timers are
     /// up to 2 ms late, so whoever posts once that look is due wakes the receiver.
     pub fn post_for_next_look(&self, item: T) {
@@ -58,6 +65,15 @@ impl<T> Mailbox<T> {
         }
         drop(contents);
         self.post([item]);
+    }
+
+    /// Posts only to a receiver that is waiting, and whose promised look is due by then.
+    pub fn post_if_a_look_is_due(&self, by: Instant, item: T) {
+        let contents = self.lock();
+        if contents.receiver.is_some() && contents.promised_look.is_some_and(|at| at <= by) {
+            drop(contents);
+            self.post([item]);
+        }
     }
 
     pub fn has_promised_a_look(&self) -> bool {
@@ -84,6 +100,13 @@ impl<T> Mailbox<T> {
             Poll::Pending
         })
         .await;
+    }
+
+    /// Waits until the runtime has looked at its sockets, or until the next post that wakes.
+    pub async fn yield_until_a_post(&self) {
+        let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        self.lock().receiver = Some(waker);
+        tokio::task::yield_now().await;
     }
 
     /// Stops the receiver's whole thread, until there is something to take or the time is up.
@@ -143,6 +166,37 @@ mod tests {
             assert_eq!(wakes.0.load(Relaxed), wakes_so_far);
             mailbox.take(&mut taken);
             assert_eq!(std::mem::take(&mut taken), [item]);
+        }
+    }
+
+    /// How often `post` wakes a receiver that is waiting.
+    fn wakes_by(mailbox: &Mailbox<()>, post: impl FnOnce()) -> usize {
+        let wakes = Arc::<Wakes>::default();
+        mailbox.take(&mut Vec::new());
+        let (waker, arrival) = (wakes.clone().into(), std::pin::pin!(mailbox.arrival()));
+        assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
+        post();
+        wakes.0.load(Relaxed)
+    }
+
+    #[test]
+    fn quiet_mail_wakes_its_receiver_only_when_that_is_asked_for() {
+        let mailbox = Mailbox::default();
+        assert_eq!(wakes_by(&mailbox, || mailbox.wake_for_mail()), 0);
+        assert_eq!(wakes_by(&mailbox, || mailbox.post_quietly(())), 0);
+        let post_and_wake = || {
+            mailbox.post_quietly(());
+            mailbox.wake_for_mail();
+        };
+        assert_eq!(wakes_by(&mailbox, post_and_wake), 1);
+    }
+
+    #[test]
+    fn a_look_that_is_due_wakes_only_those_who_promised_theirs_for_no_later() {
+        let (mailbox, tick) = (Mailbox::default(), Instant::now());
+        for (promised, wakes) in [(Some(tick), 1), (Some(tick + HOUR), 0), (None, 0)] {
+            mailbox.promise_a_look(promised);
+            assert_eq!(wakes_by(&mailbox, || mailbox.post_if_a_look_is_due(tick, ())), wakes);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{oneshot, watch};
 use weir_kafka::Probed;
@@ -43,8 +43,8 @@ pub(crate) type Inbox<E> = Arc<Mailbox<Input<E>>>;
 
 pub(crate) enum Input<E> {
     Event(E),
-    /// Only wakes the machine, which looks for a new view in every turn.
-    NewView,
+    /// Only gives the machine a turn, in which it finds a new view, or that its entry is due.
+    Wake,
     Sample(oneshot::Sender<Sample>),
     Ends(Vec<PartitionId>, oneshot::Sender<Vec<(PartitionId, Offset)>>),
     /// The machine is never polled again.
@@ -135,14 +135,26 @@ impl NodeHandle {
         read(&self.mailboxes.shards).values().for_each(|inbox| inbox.post([input()]));
     }
 
+    /// Each has the tick before any is woken, so that they propose in one round of their thread.
     pub fn tick_paced_shards(&self, pace: Duration) {
-        for inbox in read(&self.mailboxes.shards).values().filter(|it| it.has_promised_a_look()) {
-            inbox.post([Input::Event(ShardEvent::Tick(pace))]);
-        }
+        let shards = read(&self.mailboxes.shards);
+        let paced = Vec::from_iter(shards.values().filter(|it| it.has_promised_a_look()));
+        paced.iter().for_each(|it| it.post_quietly(Input::Event(ShardEvent::Tick(pace))));
+        paced.iter().for_each(|it| it.wake_for_mail());
     }
 
-    pub fn answer(&self, router: RouterId, answers: Answers) {
-        read(&self.mailboxes.routers)[usize::from(router.0)].post([answers]);
+    pub fn wake_shards_that_are_due(&self, by: Instant) {
+        let shards = read(&self.mailboxes.shards);
+        shards.values().for_each(|inbox| inbox.post_if_a_look_is_due(by, Input::Wake));
+    }
+
+    /// The caller must soon call [`Self::wake_router`].
+    pub fn answer_quietly(&self, router: RouterId, answers: Answers) {
+        read(&self.mailboxes.routers)[usize::from(router.0)].post_quietly(answers);
+    }
+
+    pub fn wake_router(&self, router: RouterId) {
+        read(&self.mailboxes.routers)[usize::from(router.0)].wake_for_mail();
     }
 
     pub fn add_shard(&self, shard: ShardId) -> Inbox<ShardEvent> {

@@ -85,6 +85,13 @@ impl FrameReader {
         Self { buffer: BytesMut::new(), allocated: 0, last_size: 0, receipts: Receipts::new() }
     }
 
+    /// The size that the next frame has announced, if that has been read already.
+    pub fn arriving(&self) -> Option<usize> {
+        let mut header = self.buffer.get(..HEADER)?;
+        let (size, announced) = (header.get_u32_le(), header.get_u32_le());
+        (size == 0 && announced > 0).then_some(announced as usize)
+    }
+
     pub async fn next(
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),

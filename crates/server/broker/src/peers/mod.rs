@@ -7,9 +7,10 @@
 //!
 //! A connection opens with `trust`, which is `encryption` if there is a secret. Then a `greeting` shows
 //! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it,
-//! and gets `receipts` for them.
+//! and gets `receipts` for them. The other end passes them on a `burst` at a time.
 
 mod addresses;
+mod burst;
 mod duplicates;
 mod encryption;
 mod format;
@@ -37,13 +38,14 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
-use weir_node::{Body, Envelope, Event, PeerMessage, Relayed, View};
+use weir_node::{Body, Event, PeerMessage, Relayed, View};
 use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion};
 
 pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
 
 use self::addresses::{Addresses, Source};
+use self::burst::Burst;
 use self::duplicates::{Process, Refusals};
 use self::frame::FrameReader;
 use self::greeting::Greeting;
@@ -357,12 +359,13 @@ async fn receive(
     node: NodeHandle,
     quota_reports: mpsc::Sender<QuotaReport>,
 ) -> io::Result<Infallible> {
-    let mut frames = FrameReader::new();
+    let (mut frames, mut burst) = (FrameReader::new(), Burst::default());
     loop {
+        burst.take_due(frames.arriving()).for_each(|envelope| node.post(envelope));
         // It is decoded first, so that each entry's own checksum can serve for the frame's too.
         let frame = frames.next(&mut stream).await?;
         let message = PeerMessage::decode(frame.bytes.clone());
-        frame.checked(message.as_ref().map_or(&[], PeerMessage::entries))?;
+        let bytes = frame.checked(message.as_ref().map_or(&[], PeerMessage::entries))?;
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
         match message.map_err(io::Error::other)? {
             PeerMessage { body: Body::QuotaUse(report), .. } => {
@@ -374,7 +377,7 @@ async fn receive(
                 let Body::QuotaUse(report) = *body else { unreachable!("it has just matched") };
                 drop(quota_reports.try_send(report))
             }
-            message => node.post(Envelope::message(from, message)),
+            message => burst.push(from, message, bytes.len()),
         }
     }
 }

@@ -28,6 +28,8 @@ struct State {
     pace: Duration,
     /// Until then, some shard counts as paced.
     paced_until: Moment,
+    /// The promised look that some shard took last.
+    shards_looked: Moment,
     /// For each producers' thread, the tick at which it is to read its sockets, or `NEVER`.
     looks: Vec<Moment>,
     /// When the load was last worked out, and how long the shard threads had been awake by then.
@@ -60,6 +62,11 @@ impl EntryTicks {
                 _ => {}
             }
         }
+    }
+
+    /// Whether no other shard has taken the look that it had `promised` for that moment.
+    pub fn is_first_to_look(&self, promised: Moment) -> bool {
+        std::mem::replace(&mut self.lock().shards_looked, promised) != promised
     }
 
     /// The thread last `looked` at its sockets then. Nobody waits for one that is not busy.
