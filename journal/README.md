@@ -141,6 +141,7 @@ The key decisions come first, and the others follow by subject. The entries on s
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
 - [Shorter waits on busy brokers](shorter-waits-on-busy-brokers.md). A pace of 1.5 ms, more client threads, and a spare thread and a prompt read for light users.
+- [Nine shards for the price of three](nine-shards-for-three.md). Where the two differ, and the writes and wake-ups that shards now share.
 - [What a byte costs, with leads gathered](the-cost-of-a-byte.md). A guided build, a log that is compressed only where that pays, and the cliff at a second shard thread.
 - [One beat for requests and entries](one-beat-for-requests-and-entries.md). Client threads read their sockets on the tick, and a busy broker slows its pace.
 - [The produce path on a full machine](the-produce-path-on-a-full-machine.md). A generator that stays late, where threads wait, and the trials of the beat.
