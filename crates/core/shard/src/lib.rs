@@ -9,7 +9,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | making an entry | `proposal_queue`, `admission`, `packing`, `compressing`, `command`, `room` |
-//! | applying it, on every replica | `shard`, `ledger`, `producers`, `uptime`, `checkpoint` |
+//! | applying it, on every replica | `shard`, `ledger`, `backlog`, `producers`, `uptime`, `checkpoint` |
 //! | a batch whose predecessor is missing | `gaps` |
 //! | commands and checkpoints as bytes | `format`, `delta` |
 //! | what a client is told | `answer` |
@@ -24,6 +24,7 @@
 
 mod admission;
 mod answer;
+mod backlog;
 mod checkpoint;
 mod command;
 mod compressing;
@@ -56,6 +57,7 @@ mod version_6;
 
 pub use admission::{Admission, RETRY_WINDOW, TableLimits, Timekeeper, room_for_arrivals};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
+pub use backlog::Range;
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use compression_need::CompressionNeed;
@@ -76,15 +78,15 @@ pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};
-pub use shard::{Applied, Range, Shard};
+pub use shard::{Applied, Shard};
 pub use stand_in::StandIn;
-pub use tail::Tail;
 pub use tail::contents::Contents;
 pub use tail::follower::FollowerTail;
 pub use tail::read_back::{CheckpointRebuild, ReadBack, ReadWatch};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
+pub use tail::{AwaitedRange, Tail};
 pub use too_old::is_too_old;
 pub use transactions::pack_markers;
 pub use uptime::Uptime;

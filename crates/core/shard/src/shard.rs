@@ -13,17 +13,18 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
-use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
     CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
     Sequence, Stripped, Timestamp, format,
 };
 
+use crate::backlog::spans::Spans;
+use crate::backlog::{Backlog, Range};
 use crate::command::{self, Decoded};
 use crate::first_offsets::FirstOffsets;
 use crate::kept_checkpoints::KeptCheckpoints;
-use crate::ledger::partition::{Span, Spans};
+use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::lowered_groups::LoweredGroups;
 use crate::packing::{EntryRecords, Row, RowReader};
@@ -34,8 +35,7 @@ use crate::{
 
 pub struct Shard {
     pub(crate) ledger: Ledger,
-    /// Oldest first.
-    unsealed: VecDeque<Range>,
+    pub(crate) backlog: Backlog,
     open: OpenRange,
     pub checkpoints: KeptCheckpoints,
     /// The room that entries of batches have taken in the log. It only rises, from no particular start.
@@ -46,29 +46,6 @@ pub struct Shard {
     first_offsets: FirstOffsets,
     lowered_groups: LoweredGroups,
     repartitioned: CatalogVersion,
-}
-
-/// The entries after `from`, up to and including the cut at `to`.
-#[derive(Clone)]
-pub struct Range {
-    pub from: LogIndex,
-    pub to: Position,
-    /// Of the whole log through `to`.
-    pub log_digest: Option<LogDigest>,
-    /// The ledger's time at `from`.
-    pub began: Uptime,
-    /// The batches up to here are past their retry window.  `None` before the first assignment.
-    pub retries_after: Option<LogIndex>,
-    pub record_bytes: u64,
-    /// Of the entries that commit or delete groups' offsets.
-    pub commit_bytes: u64,
-    /// How long it took to fill. Only the sealer's own cuts say.
-    pub age: Option<Duration>,
-    /// Likewise, when it took its first record.
-    pub first_at: Option<Timestamp>,
-    pub(crate) spans: Spans,
-    /// Those whose markers it holds.
-    pub aborted: Arc<AbortedByPartition>,
 }
 
 /// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not
@@ -154,7 +131,7 @@ impl Shard {
         Ok(Self {
             repartitioned: ledger.adopted,
             ledger,
-            unsealed: VecDeque::new(),
+            backlog: Backlog::default(),
             open,
             checkpoints,
             entry_bytes: 0,
@@ -212,9 +189,7 @@ impl Shard {
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
             Decoded::Command(ShardCommand::Cut { age, first_at }) => {
-                let applied = self.cut(entry.position, age);
-                self.unsealed.back_mut().expect("it has just been cut").first_at = first_at;
-                applied
+                self.cut(entry.position, age, first_at)
             }
             Decoded::Command(ShardCommand::Adopt(assignment)) => {
                 // A later one that is too old is from a revived catalog, which had lost the upgrade.
@@ -245,7 +220,7 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Freeze) => {
                 self.ledger.freeze(entry.position.index);
-                self.cut(entry.position, Duration::ZERO)
+                self.cut_at(entry.position)
             }
             Decoded::Command(ShardCommand::Transactions(changes)) => {
                 self.open.dirty = true;
@@ -275,7 +250,7 @@ impl Shard {
     fn leader_changed(&mut self, at: Position) -> Applied {
         self.ledger.leader_changed();
         self.open.count_term_or_membership();
-        if self.open.dirty { self.cut(at, Duration::ZERO) } else { Applied::Nothing }
+        if self.open.dirty { self.cut_at(at) } else { Applied::Nothing }
     }
 
     fn append_all(
@@ -337,14 +312,14 @@ impl Shard {
     /// this at the same entry (I1), and a log can be emptied while it commits nothing.
     pub fn release(&mut self, sealed: LogIndex) -> Applied {
         let mut applied = Applied::Nothing;
-        while let Some(range) = self.unsealed.pop_front_if(|range| range.to.index <= sealed) {
+        while let Some(range) = self.backlog.pop_sealed(sealed) {
             applied = Applied::Sealed(range);
         }
         applied
     }
 
-    fn cut(&mut self, to: Position, age: Duration) -> Applied {
-        let spans = self.ledger.cut(to.index, age);
+    fn cut(&mut self, to: Position, age: Duration, first_at: Option<Timestamp>) -> Applied {
+        let spans = Spans::new(self.ledger.cut(to.index, age));
         let OpenRange { from, began, record_bytes, commit_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, self.ledger.clock.now));
         let age = Some(age).filter(|age| !age.is_zero());
@@ -354,7 +329,7 @@ impl Shard {
             .extend(aborted.iter().filter_map(|(id, all)| Some((*id, all.last()?.marker))));
         let log_digest = self.log_digest();
         let retries_after = self.is_assigned().then(|| self.ledger.date_range(from, to.index));
-        self.unsealed.push_back(Range {
+        self.backlog.push(Range {
             from,
             to,
             log_digest,
@@ -363,7 +338,7 @@ impl Shard {
             record_bytes,
             commit_bytes,
             age,
-            first_at: None,
+            first_at,
             spans,
             aborted,
         });
@@ -372,9 +347,9 @@ impl Shard {
         Applied::Cut(to.index)
     }
 
-    /// Ends the open range where no entry does, as only a survivor's last one may end.
-    pub(crate) fn cut_at(&mut self, to: Position) {
-        self.cut(to, Duration::ZERO);
+    /// Ends the open range where no cut of the sealer's does.
+    pub(crate) fn cut_at(&mut self, to: Position) -> Applied {
+        self.cut(to, Duration::ZERO, None)
     }
 
     /// Just after a cut, moves these partitions' records from those offsets on, by the length of a hole.
@@ -484,7 +459,7 @@ impl Shard {
 
     /// The partition's first offset that is still in the log.
     pub fn sealed_end(&self, partition: PartitionId) -> Offset {
-        self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
+        self.spans_from(partition, Offset(0)).next().map_or(Offset(0), |(_, span)| span.base)
     }
 
     /// The same, but just after a move, whose last seal may not be archived.
@@ -612,24 +587,30 @@ impl Shard {
     }
 
     pub fn unsealed(&self) -> &VecDeque<Range> {
-        &self.unsealed
+        self.backlog.ranges()
     }
 
     pub fn range(&self, to: LogIndex) -> Option<&Range> {
-        self.unsealed.get(self.unsealed.binary_search_by_key(&to, |range| range.to.index).ok()?)
+        let ranges = self.unsealed();
+        ranges.get(ranges.binary_search_by_key(&to, |range| range.to.index).ok()?)
     }
 
     /// Where the oldest unsealed range begins.
     pub fn sealed_through(&self) -> LogIndex {
-        self.unsealed.front().map_or(self.open.from, |oldest| oldest.from)
+        self.unsealed().front().map_or(self.open.from, |oldest| oldest.from)
     }
 
     pub fn unsealed_bytes(&self) -> u64 {
-        self.open.record_bytes + self.unsealed.iter().map(|range| range.record_bytes).sum::<u64>()
+        self.open.record_bytes + self.backlog.record_bytes
     }
 
     pub fn unsealed_commit_bytes(&self) -> u64 {
-        self.open.commit_bytes + self.unsealed.iter().map(|range| range.commit_bytes).sum::<u64>()
+        self.open.commit_bytes + self.backlog.commit_bytes
+    }
+
+    /// What it keeps for each unsealed range, beside checkpoints.
+    pub fn backlog_memory(&self) -> u64 {
+        self.backlog.memory
     }
 
     /// Without the latest assignment, unless the next one waits for its room. Every seal brings a new
@@ -652,10 +633,13 @@ impl Shard {
     }
 
     /// The partition's unsealed offsets, oldest first, each with the cut that ends its range. The
-    /// open range has none.
-    pub(crate) fn spans(&self, id: PartitionId) -> impl Iterator<Item = (Option<LogIndex>, Span)> {
-        let closed = self.unsealed.iter();
-        let closed = closed.filter_map(move |r| Some((Some(r.to.index), *r.spans.get(&id)?)));
+    /// open range has none. Of closed ranges it gives only those that end after `offset`.
+    pub(crate) fn spans_from(
+        &self,
+        id: PartitionId,
+        offset: Offset,
+    ) -> impl Iterator<Item = (Option<LogIndex>, Span)> {
+        let closed = self.backlog.spans_from(id, offset).map(|(to, span)| (Some(to), span));
         closed.chain(self.ledger.open_span(id).map(|span| (None, span)))
     }
 
@@ -665,6 +649,8 @@ impl Shard {
         id: PartitionId,
         offset: Offset,
     ) -> Option<(Option<LogIndex>, Span)> {
-        self.spans(id).find(|(_, span)| (span.base..span.end).contains(&offset))
+        self.spans_from(id, offset)
+            .next()
+            .filter(|(_, span)| (span.base..span.end).contains(&offset))
     }
 }

@@ -40,9 +40,9 @@ impl Shard {
 
     /// Those that touch these offsets, and whose markers are not sealed.
     pub fn unsealed_aborts(&self, partition: PartitionId, offsets: &Range<Offset>) -> Vec<Aborted> {
-        let closed = self.unsealed().iter().filter_map(|range| range.aborted.get(&partition));
+        let closed = self.backlog.aborts_near(partition, offsets);
         let open = self.transactions().parts.aborted_in_open_range(partition);
-        let lists = closed.map(Vec::as_slice).chain([open]);
+        let lists = closed.chain([open]);
         let later =
             lists.flat_map(|all| &all[all.partition_point(|it| it.marker < offsets.start)..]);
         later.filter(|it| it.touches(offsets)).copied().collect()

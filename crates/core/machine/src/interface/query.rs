@@ -24,6 +24,8 @@ pub struct Search {
     pub partition: PartitionId,
     pub lookup: Lookup,
     pub found: Option<Result<Found, Refusal>>,
+    /// Until this has come, it need not be tried again.
+    pub awaits: Option<weir_shard::AwaitedRange>,
 }
 
 impl Query {
@@ -48,7 +50,7 @@ impl Query {
     }
 
     pub fn lookup(lookups: impl Iterator<Item = (PartitionId, Lookup)>) -> Self {
-        let search = |(partition, lookup)| Search { partition, lookup, found: None };
+        let search = |(partition, lookup)| Search { partition, lookup, found: None, awaits: None };
         Self::Lookup(lookups.map(search).collect())
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use weir_catalog::{Catalog, EpochShift};
-use weir_machine::interface::query::Query;
+use weir_machine::interface::query::{Query, Search};
 use weir_machine::output::Output;
 use weir_machine::{
     Fetch, FetchPartition, Fetched, Found, Lookup, QuietPartition, Records, Refusal, Reply,
@@ -85,14 +85,11 @@ impl Source<'_> {
                     if self.work_left == 0 {
                         return Err(Wait::NextTurn);
                     }
-                    search.found = self.look_up(search.partition, search.lookup).transpose();
-                    // One that waits for a range is tried again each turn, and must not use it all up.
-                    if search.found.is_some() {
-                        self.spend(if search.lookup == Lookup::Bounds {
-                            1
-                        } else {
-                            LOOKS_PER_SEARCH
-                        });
+                    // One that waits for a range is looked at again and again, and must not use up the turns.
+                    if !self.still_waits(search) {
+                        search.found = self.look_up(search).transpose();
+                        let is_search = search.lookup != Lookup::Bounds;
+                        self.spend(if is_search { LOOKS_PER_SEARCH } else { 1 });
                     }
                 }
                 if may_wait && searches.iter().any(|search| search.found.is_none()) {
@@ -239,18 +236,25 @@ impl Source<'_> {
         Fetched { start: bounds.start, end: bounds.end, records, isolation }
     }
 
+    fn still_waits(&mut self, search: &Search) -> bool {
+        let ReplicaTail::Leader(_, tail) = &mut self.tail else { return false };
+        search.awaits.is_some_and(|range| tail.is_loading(self.now, self.shard, range))
+    }
+
     /// `None` while a range is loading.
-    fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
+    fn look_up(&mut self, search: &mut Search) -> Result<Option<Found>, Refusal> {
+        let id = search.partition;
         let (now, shard, (Bounds { start, end }, shift)) = (self.now, self.shard, self.place(id)?);
         let ReplicaTail::Leader(term, tail) = &mut self.tail else {
             unreachable!("a follower takes only fetches");
         };
         let epoch = shift.epoch(*term);
-        let batches = match lookup {
+        let batches = match search.lookup {
             Lookup::Bounds => Ok(Vec::new()),
             Lookup::Time(time) => tail.batches_since(now, shard, id, start, time),
             Lookup::Newest => tail.newest_batches(now, shard, id, start),
         };
+        search.awaits = batches.as_ref().err().copied();
         let sealed_end = shard.sealed_end(id).max(start);
         Ok(batches.ok().map(|batches| Found {
             start,

@@ -27,7 +27,7 @@ use weir_types::{
 };
 
 use self::allowance::Allowance;
-use self::partition::{Partition, Span, Spans};
+use self::partition::{Partition, Span};
 use self::partition_map::PartitionMap;
 use self::sweep::Sweep;
 use self::warming::Guess;
@@ -247,7 +247,7 @@ impl Ledger {
     }
 
     /// Ends the open range at `index`, and says what it holds.
-    pub fn cut(&mut self, index: LogIndex, age: Duration) -> Spans {
+    pub fn cut(&mut self, index: LogIndex, age: Duration) -> Vec<(PartitionId, Span)> {
         self.allowance.cut(index);
         self.transactions.fallbacks.retain(&self.groups);
         if !self.is_assigned {

@@ -1,7 +1,7 @@
 //! What the ledger keeps of one partition.
 
 use weir_catalog::{MoveRole, PartitionAssignment, PlacementEpoch};
-use weir_types::{Fingerprint, Header, Offset, PartitionId, Timestamp, UserKey, format};
+use weir_types::{Fingerprint, Header, Offset, Timestamp, UserKey, format};
 
 use crate::producers::ageing::Clock;
 use crate::producers::census::Census;
@@ -84,7 +84,7 @@ fn handed_over(role: Option<&MoveRole>) -> &[u8] {
 }
 
 /// What one range holds of one partition.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Span {
     pub base: Offset,
     pub end: Offset,
@@ -94,28 +94,5 @@ pub(crate) struct Span {
 impl Span {
     pub fn empty(at: Offset) -> Self {
         Self { base: at, end: at, newest: Timestamp::MIN }
-    }
-}
-
-/// Those of one range, sorted by partition. A cut makes them, and few reads need them.
-#[derive(Clone, Default)]
-pub(crate) struct Spans(Vec<(PartitionId, Span)>);
-
-impl Spans {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn get(&self, id: &PartitionId) -> Option<&Span> {
-        self.0.binary_search_by_key(id, |it| it.0).ok().map(|at| &self.0[at].1)
-    }
-}
-
-impl FromIterator<(PartitionId, Span)> for Spans {
-    fn from_iter<T: IntoIterator<Item = (PartitionId, Span)>>(spans: T) -> Self {
-        let mut spans = Vec::from_iter(spans);
-        // A ledger has them nearly in order, of which this sort makes use.
-        spans.sort_by_key(|it| it.0);
-        Self(spans)
     }
 }

@@ -105,7 +105,7 @@ impl Contents {
         for partition in std::iter::from_fn(|| self.unfinished.pop()).take(RUNS_IN_A_TURN) {
             let run = self.runs.get_mut(&partition).expect("a closed range keeps its runs");
             // One that has left the shard has no span.
-            if let Some(span) = range.spans.get(&partition) {
+            if let Some(span) = range.spans.get(partition) {
                 assert_eq!(run.end(), span.end, "partition {partition} ends where the ledger says");
                 self.spans_checked += 1;
             }

@@ -61,6 +61,10 @@ pub struct Tail {
     scraps: Scraps,
 }
 
+/// A search needs the range that ends at this cut, which is being read back from the log.
+#[derive(Clone, Copy, Debug)]
+pub struct AwaitedRange(LogIndex);
+
 /// The last records of earlier leaders. They are no whole range, so they only serve readers.
 enum Inherited {
     Packed(RecentEntries),
@@ -253,9 +257,9 @@ impl Tail {
         partition: PartitionId,
         from: Offset,
         time: Since,
-    ) -> Result<Vec<Bytes>, Loading> {
+    ) -> Result<Vec<Bytes>, AwaitedRange> {
         let mut found = Vec::new();
-        for (cut, span) in shard.spans(partition) {
+        for (cut, span) in shard.spans_from(partition, from) {
             if span.end > from
                 && (matches!(time, Since::Aging(_)) || time.may_be_among(span.newest, None))
                 && let Some(run) = self.run_in(now, cut, partition)?
@@ -283,9 +287,9 @@ impl Tail {
         shard: &Shard,
         partition: PartitionId,
         from: Offset,
-    ) -> Result<Vec<Bytes>, Loading> {
+    ) -> Result<Vec<Bytes>, AwaitedRange> {
         let mut newest = Timestamp::MIN;
-        for (cut, span) in shard.spans(partition).filter(|(_, span)| span.end > from) {
+        for (cut, span) in shard.spans_from(partition, from).filter(|(_, span)| span.end > from) {
             if span.base >= from {
                 newest = newest.max(span.newest);
             } else if let Some(run) = self.run_in(now, cut, partition)? {
@@ -296,12 +300,22 @@ impl Tail {
         self.batches_since(now, shard, partition, from, Since::Dated(newest))
     }
 
+    /// Whether that range has yet to arrive. If so, it is asked for again.
+    pub fn is_loading(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        AwaitedRange(to): AwaitedRange,
+    ) -> bool {
+        shard.range(to).is_some() && self.contents(now, to).is_err()
+    }
+
     fn run_in(
         &mut self,
         now: Moment,
         cut: Option<LogIndex>,
         partition: PartitionId,
-    ) -> Result<Option<&Run>, Loading> {
+    ) -> Result<Option<&Run>, AwaitedRange> {
         Ok(match cut {
             Some(to) => self.contents(now, to)?.run(partition),
             None => self.open.run(partition),
@@ -309,10 +323,10 @@ impl Tail {
     }
 
     /// The records of the closed range that ends at `to`.
-    fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, Loading> {
+    fn contents(&mut self, now: Moment, to: LogIndex) -> Result<&Contents, AwaitedRange> {
         let Some(range) = self.closed.get_mut(to) else {
             self.wanted.add_reader(now, to);
-            return Err(Loading);
+            return Err(AwaitedRange(to));
         };
         range.last_read = Some(now);
         Ok(&range.contents)
@@ -377,7 +391,7 @@ impl Runs for Tail {
         } else {
             let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
             match in_memory.or_else(|| shard.span_holding(partition, offset)?.0) {
-                Some(to) => self.run_in(now, Some(to), partition)?,
+                Some(to) => self.run_in(now, Some(to), partition).or(Err(Loading))?,
                 None => None,
             }
         };

@@ -177,6 +177,8 @@ impl Start {
                 shard.follow(entry, |_, _, _| {})?;
                 done = entry.position.index;
             }
+            // Nothing would count the ranges on the way.
+            shard.release(done);
         }
         assert_eq!(shard.last_cut(), self.cut, "a cut is where it was the first time");
         Ok(Some(shard))
