@@ -4,6 +4,10 @@
 //! uses little of its share, and a leader uses all of it only behind a backlog.
 
 use weir_raft::Memory;
+use weir_shard::{Room, Shard};
+
+/// However small a replica's share is, it can have some hundreds of unsealed ranges.
+const LEAST_FOR_A_BACKLOG: u64 = 256 << 10;
 
 /// What the shards' replicas may have together, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -29,4 +33,23 @@ pub fn for_checkpoints(share: Memory) -> u64 {
 /// The most of a replica's share that its producers' table may take from its tail.
 pub fn for_producers(share: Memory) -> u64 {
     share.applied / 2
+}
+
+/// Likewise for what it keeps of each unsealed range, to find the records in it.
+fn for_a_backlog(share: Memory) -> u64 {
+    share.applied / 8
+}
+
+/// What all those leave for its records.
+pub fn for_the_tail(share: Memory, shard: &Shard) -> u64 {
+    share.applied
+        - shard.checkpoints.memory().min(for_checkpoints(share))
+        - shard.census().bytes().min(for_producers(share))
+        - shard.backlog_memory().min(for_a_backlog(share))
+}
+
+/// How full its log counts as for the memory that its backlog takes. That stops records, and nothing else.
+pub fn fullness(share: Memory, shard: &Shard) -> f64 {
+    let room = for_a_backlog(share).max(LEAST_FOR_A_BACKLOG);
+    (shard.backlog_memory() as f64 / room as f64).min(Room::Records.limit())
 }

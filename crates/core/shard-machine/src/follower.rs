@@ -137,7 +137,7 @@ impl ShardFollower {
             turn.out.start(BlockingJob::Inflate { log, entries });
         }
         let owner = TailOwner::Follower;
-        self.tail.budget = raft.memory().applied;
+        self.tail.budget = weir_machine::memory::for_the_tail(raft.memory(), shard);
         for range in self.tail.poll(now, shard, recent, raft.persisted()) {
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
         }

@@ -25,15 +25,19 @@ impl Room {
     /// Below this share of the quota, a slow bucket changes nothing for producers.
     pub const SLOW_FROM: f64 = 0.70;
 
-    /// The share of the quota that is still free for this kind of entry.
-    pub(crate) fn left(self, fullness: f64) -> f64 {
-        let limit = match self {
+    /// The share of the quota at which this kind of entry is stopped.
+    pub fn limit(self) -> f64 {
+        match self {
             Self::Records => 0.88,
             Self::Groups => 0.92,
             Self::Markers => 0.94,
             Self::Assignments => 0.95,
-        };
-        (limit - fullness).max(0.0)
+        }
+    }
+
+    /// The share of the quota that is still free for this kind of entry.
+    pub(crate) fn left(self, fullness: f64) -> f64 {
+        (self.limit() - fullness).max(0.0)
     }
 
     /// How long a shard's groups wait after an entry of this size. They may fill more of the log than

@@ -48,6 +48,7 @@ pub struct Replica {
     postponed_truncation: Option<(Position, Bytes)>,
     /// It has heard that it was superseded, and the node has yet to ask.
     was_superseded: bool,
+    least_fullness: f64,
 
     /// Something has happened since the last poll.
     is_stirred: bool,
@@ -131,6 +132,7 @@ impl Replica {
             is_non_member: false,
             postponed_truncation: None,
             was_superseded: false,
+            least_fullness: 0.0,
             is_stirred: true,
             wake: raft.now,
             overslept: false,

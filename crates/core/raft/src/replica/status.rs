@@ -174,9 +174,15 @@ impl Replica {
         self.smallest_quota().min(configured.unwrap_or(u64::MAX))
     }
 
-    /// The share of `smallest_quota` that is in use.
+    /// The share of `smallest_quota` that is in use, or that counts as in use.
     pub fn fullness(&self) -> f64 {
-        self.raft.store().space.used() as f64 / self.smallest_quota().max(1) as f64
+        let on_disk = self.raft.store().space.used() as f64 / self.smallest_quota().max(1) as f64;
+        on_disk.max(self.least_fullness)
+    }
+
+    /// The log counts as this full at least, because of what its state machine keeps for its entries.
+    pub fn set_least_fullness(&mut self, fullness: f64) {
+        self.least_fullness = fullness;
     }
 
     pub fn usage(&self) -> Usage {

@@ -183,9 +183,7 @@ impl ShardLeader {
         uploader: &mut Uploader,
         read_watch: &mut ReadWatch,
     ) {
-        let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
-        let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
-        self.tail.budget = replica.memory().applied - checkpoints - producers;
+        self.tail.budget = memory::for_the_tail(replica.memory(), shard);
         self.read_index.ask_promptly(replica);
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
@@ -286,9 +284,13 @@ impl ShardLeader {
         self.sealing.unsealed_for(now)
     }
 
-    pub fn trouble(&self, shard: &Shard, fullness: f64) -> Option<String> {
+    pub fn trouble(&self, shard: &Shard, replica: &Replica) -> Option<String> {
+        let fullness = replica.fullness();
         let effect = (fullness > Room::SLOW_FROM).then(|| {
-            format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)
+            let is_memory = memory::fullness(replica.memory(), shard) >= fullness;
+            let what =
+                if is_memory { "the part of `memory` that indexes its log" } else { "its log" };
+            format!("{what} is {:.0}% full, so producers are held back", fullness * 100.0)
         });
         match (self.sealing.failure(shard), effect) {
             (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use weir_machine::interface::job::{BlockingJob, ForTail, TailOwner, UploadOwner};
+use weir_machine::memory;
 use weir_shard::{Applied, RecentEntries, Shard, Tail};
 use weir_types::{Moment, Position, assert_ascending, timing};
 
@@ -76,7 +77,7 @@ impl ShardReplica {
                 self.draining = Draining::UnderWay(Box::new(Drain::new(
                     turn,
                     shard,
-                    self.raft.memory().applied,
+                    memory::for_the_tail(self.raft.memory(), shard),
                 )));
             }
             Draining::UnderWay(drain) => {

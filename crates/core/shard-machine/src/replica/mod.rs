@@ -24,7 +24,7 @@ use weir_machine::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner,
 use weir_machine::interface::message::EndsRequest;
 use weir_machine::interface::outbox::{ReplySlot, RouterId};
 use weir_machine::interface::query::Query;
-use weir_machine::{Holding, LogReport, NodeConfig, Refusal, Reply};
+use weir_machine::{Holding, LogReport, NodeConfig, Refusal, Reply, memory};
 use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
 use weir_shard::{ProposalQueue, ReadWatch, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
@@ -243,6 +243,7 @@ impl ShardReplica {
         if !self.has_diverged && !self.has_yet_to_compare(turn) {
             self.drop_sealed_ranges(turn);
         }
+        self.raft.set_least_fullness(memory::fullness(self.raft.memory(), &self.shard));
         self.seal_if_nobody_leads(turn);
         self.keep_producers(turn);
         self.measure_sealing(turn.now);
@@ -335,7 +336,7 @@ impl ShardReplica {
                 ))
             }
             Some(trouble) => Some(trouble.to_string()),
-            None => self.leader.as_ref()?.trouble(&self.shard, self.raft.fullness()),
+            None => self.leader.as_ref()?.trouble(&self.shard, &self.raft),
         }
     }
 

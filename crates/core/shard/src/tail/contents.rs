@@ -21,7 +21,7 @@ const RUNS_IN_A_TURN: usize = 2048;
 pub struct Contents {
     runs: FxHashMap<PartitionId, Run>,
     bytes: u64,
-    /// What the runs have been given for those.
+    /// What the runs take.
     memory: u64,
     pub(crate) stock: Stock,
     /// Of a range that was read back, if its shard had not kept that. It is taken out on arrival.

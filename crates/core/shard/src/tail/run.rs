@@ -16,8 +16,10 @@ use weir_types::{
 use super::stock::Stock;
 use crate::Slices;
 
-/// Chunks start small, for the many quiet partitions, and grow with the run.
+/// Chunks grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
+/// Beside its batches and rows: its place in a hash table, its list of chunks, and its extent in an upload.
+const MEMORY_PER_RUN: usize = 768;
 
 #[derive(Default)]
 pub(crate) struct Run {
@@ -38,7 +40,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// Returns how much memory it took from the stock.
+    /// Returns how much more memory the run takes.
     #[inline]
     pub fn append(
         &mut self,
@@ -52,25 +54,45 @@ impl Run {
             "offsets only rise (P3): {base} after {:?}",
             self.offsets
         );
-        let (size, mut taken) = (batch.header.size(), 0);
-        if self.growing.capacity() - self.growing.len() < size {
-            self.finish_chunk();
-            if self.full.is_empty() {
-                self.offsets.start = base;
-            }
-            self.growing_base = base;
-            let wanted = (self.full_bytes / 2).clamp(*CHUNK_SIZES.start(), *CHUNK_SIZES.end());
-            // A multiple of this batch's size wastes least if the next ones are like it.
-            taken = (wanted / size).max(1) * size;
-            self.growing = stock.take(taken);
-        }
+        let (size, rows) = (batch.header.size(), self.row_capacity());
+        let fits = self.growing.capacity() - self.growing.len() >= size;
+        let taken = if fits { 0 } else { self.make_room(size, base, stock) };
         let at = self.growing.len();
         batch.write(&mut self.growing, base, epoch);
         self.offsets.end = base + batch.header.offsets().into();
         self.rows.push((self.offsets.end, at));
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
         self.arrival = self.arrival.max(batch.header.arrival);
-        taken as u64
+        (taken + (self.row_capacity() - rows) * size_of::<(Offset, usize)>()) as u64
+    }
+
+    /// For a batch of this size at `base`. Returns how much memory that took.
+    fn make_room(&mut self, size: usize, base: Offset, stock: &mut Stock) -> usize {
+        let (least, most) = CHUNK_SIZES.into_inner();
+        let (used, is_first) = (self.growing.len(), self.full.is_empty());
+        let mut taken = 0;
+        if is_first && used == 0 {
+            (self.offsets.start, self.growing_base, taken) = (base, base, MEMORY_PER_RUN);
+        }
+        // The first chunk doubles up to the least size, since most of many partitions have only a few batches.
+        if is_first && used + size <= least {
+            let mut larger = BytesMut::with_capacity((2 * used).clamp(used + size, least));
+            larger.extend_from_slice(&self.growing);
+            taken += larger.capacity() - self.growing.capacity();
+            self.growing = larger;
+            return taken;
+        }
+        self.finish_chunk();
+        self.growing_base = base;
+        // A multiple of this batch's size wastes least if the next ones are like it.
+        let wanted = ((self.full_bytes / 2).clamp(least, most) / size).max(1) * size;
+        self.growing = stock.take(wanted);
+        taken + wanted
+    }
+
+    #[inline(always)]
+    fn row_capacity(&self) -> usize {
+        self.rows.capacity() + self.earlier_rows.capacity()
     }
 
     /// One line of each of its buffers, which is little enough for many runs' addresses to be translated at once.
@@ -104,6 +126,9 @@ impl Run {
         self.rows.clear();
         self.lent.take();
         self.full_bytes += bytes.len();
+        if self.full.is_empty() {
+            self.full.reserve_exact(1);
+        }
         self.full.push(Chunk { bytes, base, end, max_timestamp, arrival: self.arrival.take() });
     }
 
