@@ -20,30 +20,47 @@ use crate::{Attempt, Extent, History, Kind, ObjectKey, ObjectRef, RangeName};
 pub const FANOUT: usize = 64;
 /// Not folded for their number, so that no lookup takes a fourth read. One such root spans weeks at full load.
 const TOP_LEVEL: u8 = 3;
-/// With more partitions than cluster version 6 allows, three levels of roots could outgrow the catalog.
-/// Moves and deleted topics can give a cluster at version 6 as many holdings, but its brokers know only three levels.
-const DEEPER_ABOVE_PARTITIONS: usize = 200_000;
-/// Then any level is also folded once it has its shard's share of so many rows, which costs lookups more reads.
-const ROWS_IN_A_LEVEL: usize = 4_000_000;
+/// A row takes about 100 bytes in every broker's catalog, and there are several levels.
+const MEMORY_FOR_EACH_ROW_OF_A_LEVEL: u64 = 2048;
 const LEAST_FANOUT: usize = 4;
 
-/// The shard's next index object, if some level has `fanout` roots or too many rows. The fold may be recorded only
-/// once that object is in the bucket.
+/// When a level of a shard's roots is folded.
+#[derive(Clone, Copy, Debug)]
+pub struct Fanout {
+    pub roots: usize,
+    /// Or once it has its shard's share of so many rows, however high it is. That costs lookups more reads.
+    /// Brokers at cluster version 6 know only three levels, so it does not hold there.
+    pub rows: usize,
+}
+
+impl Fanout {
+    /// The rows that suit a broker with this much memory.
+    pub fn rows_within(memory: u64) -> usize {
+        (memory / MEMORY_FOR_EACH_ROW_OF_A_LEVEL) as usize
+    }
+}
+
+impl From<usize> for Fanout {
+    fn from(roots: usize) -> Self {
+        Self { roots, rows: Self::rows_within(8 << 30) }
+    }
+}
+
+/// The shard's next index object, if one is due. The fold may be recorded only once that object is in the bucket.
 pub fn next_fold(
     history: &History,
     shard: ShardId,
-    fanout: usize,
+    fanout: Fanout,
     version: ClusterVersion,
     generation: Generation,
     attempt: Attempt,
 ) -> Option<(Fold, Closed)> {
-    let by_rows = || {
-        let roots = Some(history.roots(shard)).filter(|_| {
-            version.has_higher_limits() && history.holdings.len() > DEEPER_ABOVE_PARTITIONS
-        })?;
-        inputs_with_rows(roots, ROWS_IN_A_LEVEL / history.shards.len())
+    let roots = history.roots(shard);
+    let rows = match version.has_higher_limits() {
+        true => fanout.rows / history.shards.len().max(1),
+        false => usize::MAX,
     };
-    let inputs = by_rows().or_else(|| next_inputs(history.roots(shard), fanout.max(2)))?;
+    let inputs = next_inputs(roots, Fanout { roots: fanout.roots.max(2), rows })?;
     Some(fold_roots(history, inputs, generation, attempt))
 }
 
@@ -79,13 +96,13 @@ pub(crate) fn write_index(
         let objects = below.by_object().into_iter();
         apart.extend(objects.filter(|(_, all)| is_of_one_topic(all)).map(|(it, _)| it.key));
     }
-    let extents: Vec<Extent> = below.extents().collect();
     let mut pointers = Vec::new();
-    for page in extents.chunk_by(|a, b| a.partition == b.partition) {
-        let is_apart = page.iter().all(|it| apart.contains(&it.object));
-        let stored = StoredPage { extents: page.to_vec(), is_apart };
+    for rows in below.rows().chunk_by(|a, b| a.partition == b.partition) {
+        let extents = Vec::from_iter(rows.iter().map(|row| below.extent(row)));
+        let is_apart = extents.iter().all(|it| apart.contains(&it.object));
+        let stored = StoredPage { extents, is_apart };
         let place = draft.push([encode_versioned(draft.format, &stored)]);
-        pointers.push(point_at(page, draft.key, place));
+        pointers.push(point_at(&stored.extents, draft.key, place));
     }
     let pages = pointers.iter().map(|pointer| pointer.place).collect();
     let contents = IndexContents { children: live_children(history, below), pages };
@@ -113,22 +130,24 @@ pub fn unfold(below: &Table) -> Vec<Root> {
     below.by_object().chunk_by(|a, b| name(a) == name(b)).map(root).collect()
 }
 
-/// The oldest `fanout` roots in a row that share a level.
-fn next_inputs(roots: &[Root], fanout: usize) -> Option<&[Root]> {
-    (roots.chunk_by(|a, b| a.name.level == b.name.level))
-        .filter(|level| level[0].name.level < TOP_LEVEL)
-        .find_map(|level| level.get(..fanout))
-}
-
-/// The oldest roots in a row that share a level, and have so many rows together.
-fn inputs_with_rows(roots: &[Root], wanted: usize) -> Option<&[Root]> {
+/// The oldest roots in a row that share a level, and are many or have many rows together. So are any that lie
+/// before a higher one, as a restore can leave them, since no more will join those.
+fn next_inputs(roots: &[Root], fanout: Fanout) -> Option<&[Root]> {
+    let mut later = roots;
     roots.chunk_by(|a, b| a.name.level == b.name.level).find_map(|level| {
+        later = &later[level.len()..];
+        let is_stranded = later.first().is_some_and(|it| it.name.level > level[0].name.level);
         let mut rows = 0;
-        let last = level.iter().position(|root| {
+        let by_rows = level.iter().position(|root| {
             rows += root.table.rows().len();
-            rows >= wanted
-        })?;
-        level.get(..LEAST_FANOUT.max(last + 1))
+            rows >= fanout.rows
+        });
+        let counts = [
+            by_rows.map(|last| LEAST_FANOUT.max(last + 1)),
+            (level[0].name.level < TOP_LEVEL).then_some(fanout.roots),
+            is_stranded.then_some(level.len()),
+        ];
+        level.get(..counts.into_iter().flatten().min()?)
     })
 }
 
@@ -136,7 +155,7 @@ fn inputs_with_rows(roots: &[Root], wanted: usize) -> Option<&[Root]> {
 fn merge(history: &History, roots: &[Root]) -> Table {
     let objects = roots.iter().flat_map(|root| root.table.objects()).copied();
     let extents = roots.iter().flat_map(|root| root.table.extents());
-    Table::new(objects.collect(), extents.filter(|extent| !history.is_swept(extent)).collect())
+    Table::of_extents(objects.collect(), extents.filter(|extent| !history.is_swept(extent)))
         .expect("each extent came with its object")
 }
 
@@ -145,8 +164,8 @@ mod tests {
     use weir_types::{LogIndex, Offset, PartitionId, Timestamp, TopicId};
 
     use super::*;
+    use crate::Place;
     use crate::history::ShardHistory;
-    use crate::{Holding, Place};
 
     fn root(level: u8, rows: u32) -> Root {
         let (cluster, generation, shard, incarnation) = Default::default();
@@ -178,18 +197,19 @@ mod tests {
     }
 
     #[test]
-    fn a_cluster_at_version_6_gets_no_fourth_level_however_many_holdings_it_has() {
+    fn a_cluster_at_version_6_gets_no_fourth_level_however_many_rows_it_has() {
         let (shard, mut history) = (ShardId(0), History::default());
-        history.shards.extend((1..1000).map(|id| (ShardId(id), Default::default())));
         let roots = vec![root(TOP_LEVEL, 1000); LEAST_FANOUT];
         history.shards.insert(shard, ShardHistory { roots, ..ShardHistory::default() }.into());
-        let holding = |index| {
-            let partition = PartitionId::new(TopicId(0), index as u32);
-            Holding { partition, shard, swept: Offset(0), end: Offset(1) }
-        };
-        history.holdings = Vec::from_iter((0..=DEEPER_ABOVE_PARTITIONS).map(holding)).into();
         let level = |version| {
-            let fold = next_fold(&history, shard, FANOUT, version, Generation(0), Attempt(1));
+            let fold = next_fold(
+                &history,
+                shard,
+                Fanout { roots: FANOUT, rows: 1000 },
+                version,
+                Generation(0),
+                Attempt(1),
+            );
             fold.map(|(fold, _)| fold.root.name.level)
         };
         assert_eq!([ClusterVersion::SIXTH, ClusterVersion::SEVENTH].map(level), [None, Some(4)]);
@@ -197,11 +217,22 @@ mod tests {
 
     #[test]
     fn a_level_of_many_rows_is_folded_early_however_high_it_is_but_never_from_under_four_roots() {
-        let folded =
-            |count, rows| inputs_with_rows(&vec![root(5, rows); count], 100).map(<[_]>::len);
+        let fanout = Fanout { roots: FANOUT, rows: 100 };
+        let folded = |count, rows| next_inputs(&vec![root(5, rows); count], fanout).map(<[_]>::len);
         assert_eq!(
             [folded(20, 1), folded(20, 10), folded(20, 90), folded(3, 90)],
             [None, Some(10), Some(4), None]
         );
+    }
+
+    #[test]
+    fn roots_that_lie_before_a_higher_one_are_folded_however_few_they_are() {
+        let folded = |levels: &[u8]| {
+            let roots = Vec::from_iter(levels.iter().map(|&level| root(level, 1)));
+            next_inputs(&roots, FANOUT.into()).map(|it| (it[0].name.level, it.len()))
+        };
+        assert_eq!(folded(&[2, 1, 1, 0]), None);
+        assert_eq!(folded(&[2, 1, 0, 0, 1, 2, 0]), Some((0, 2)));
+        assert_eq!(folded(&[2, 1, 1, 1, 2, 0]), Some((1, 3)));
     }
 }

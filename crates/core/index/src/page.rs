@@ -28,13 +28,15 @@ pub(crate) struct StoredPage {
 
 /// The table's objects that no sweep has finished with.
 pub fn live_children(history: &History, table: &Table) -> Vec<Child> {
-    let mut children = Vec::new();
-    for (object, extents) in table.by_object() {
-        if let Some(witness) = extents.into_iter().find(|extent| !history.is_swept(extent)) {
-            children.push(Child { object, witness });
+    let mut witnesses = vec![None; table.objects().len()];
+    for row in table.rows() {
+        let witness = &mut witnesses[row.object as usize];
+        if witness.is_none() {
+            *witness = Some(table.extent(row)).filter(|extent| !history.is_swept(extent));
         }
     }
-    children
+    let child = |(&object, witness): (_, Option<_>)| Some(Child { object, witness: witness? });
+    table.objects().iter().zip(witnesses).filter_map(child).collect()
 }
 
 /// The pointer that sums up a page, which must not be empty.

@@ -95,15 +95,27 @@ impl Row {
 
 impl Table {
     /// Leaves out objects that no extent is in. `None` if an extent is empty or in none of them.
-    pub fn new(mut objects: Vec<ObjectRef>, mut extents: Vec<Extent>) -> Option<Self> {
-        extents.sort_by_key(|extent| (extent.partition, extent.base));
-        let mut in_use = BTreeSet::new();
-        in_use.extend(extents.iter().map(|extent| extent.object));
-        objects.retain(|object| in_use.contains(&object.key));
-        let numbers: BTreeMap<_, u32> = objects.iter().map(|object| object.key).zip(0..).collect();
-        let mut rows = Vec::with_capacity(extents.len());
+    pub fn new(objects: Vec<ObjectRef>, extents: Vec<Extent>) -> Option<Self> {
+        Self::of_extents(objects, extents.into_iter())
+    }
+
+    /// Likewise, with no more in memory than the rows.
+    pub(crate) fn of_extents(
+        mut objects: Vec<ObjectRef>,
+        extents: impl Iterator<Item = Extent>,
+    ) -> Option<Self> {
+        let keys = Vec::from_iter(objects.iter().map(|object| object.key));
+        let numbers: BTreeMap<_, u32> = keys.iter().copied().zip(0..).collect();
+        let (mut rows, mut in_use) = (Vec::with_capacity(extents.size_hint().0), BTreeSet::new());
         for extent in extents {
             rows.push(Row::new(&extent, *numbers.get(&extent.object)?));
+            in_use.insert(extent.object);
+        }
+        rows.sort_by_key(|row| (row.partition, row.base));
+        objects.retain(|object| in_use.contains(&object.key));
+        if objects.len() < keys.len() {
+            let numbers: BTreeMap<_, u32> = objects.iter().map(|it| it.key).zip(0..).collect();
+            rows.iter_mut().for_each(|row| row.object = numbers[&keys[row.object as usize]]);
         }
         Self::try_from((objects, rows)).ok()
     }
@@ -149,7 +161,7 @@ impl Table {
         self.objects.capacity() * size_of::<ObjectRef>() + self.rows.capacity() * size_of::<Row>()
     }
 
-    fn extent(&self, row: &Row) -> Extent {
+    pub(crate) fn extent(&self, row: &Row) -> Extent {
         row.extent(self.objects[row.object as usize].key)
     }
 }

@@ -474,6 +474,7 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
         backup_window,
         orphan_interval,
         home: Some(settings.bucket.home()),
+        rows_in_a_level: settings.rows_in_a_level(),
         ..MaintenanceConfig::default()
     }
 }

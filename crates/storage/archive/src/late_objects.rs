@@ -16,7 +16,7 @@ use weir_index::{
     BucketError, Extent, ObjectKey, ObjectRef, RangeName, ReadFailure, Root, RootName, Seal, Table,
     unfold,
 };
-use weir_types::{LogIndex, Offset, PartitionId, ShardId, Timestamp};
+use weir_types::{Offset, PartitionId, ShardId, Timestamp};
 
 use crate::stand_ins::archive_error;
 
@@ -32,6 +32,43 @@ pub(crate) struct Recent<'a> {
     roots: BTreeMap<RootName, Root>,
     /// What each index object was made from.
     inputs: BTreeMap<RootName, Vec<RootName>>,
+}
+
+/// A shard's roots in order, each recent index object followed by what it was made from.
+#[derive(Default)]
+struct Unfolded {
+    /// Each with whether it is a leaf. The others are recent index objects.
+    nodes: Vec<(Root, bool)>,
+    lost_indexes: Vec<RootName>,
+}
+
+impl Unfolded {
+    /// The roots as they would be with no recent fold.
+    fn leaves(&self) -> Vec<Root> {
+        self.nodes.iter().filter(|it| it.1).map(|it| it.0.clone()).collect()
+    }
+
+    /// Without the extents that are lost. What is whole stays folded, since hours of ranges would make a large catalog.
+    fn roots_without(&self, lost: &[Extent], is_lost: impl Fn(&Extent) -> bool) -> Vec<Root> {
+        let mut damage = BTreeSet::from_iter(lost.iter().map(|it| (0, it.object.range)));
+        damage.extend(self.lost_indexes.iter().map(|it| (it.level, it.range)));
+        let (mut roots, mut end) = (Vec::new(), None);
+        for (root, is_leaf) in &self.nodes {
+            let RootName { range, level, .. } = root.name;
+            let is_above = |it: &(u8, RangeName)| {
+                it.0 <= level && it.1.from < range.to && range.from < it.1.to
+            };
+            if Some(range.to) <= end {
+                continue;
+            } else if !damage.iter().any(is_above) {
+                roots.push(root.clone());
+                end = Some(range.to);
+            } else if *is_leaf {
+                roots.extend(without(root, &is_lost));
+            }
+        }
+        roots
+    }
 }
 
 /// What has been taken out of a catalog.
@@ -113,7 +150,8 @@ impl<'a> Recent<'a> {
     ) -> Result<LateObjects, ArchiveError> {
         let (mut late, mut kept, mut lost) = (LateObjects::default(), BTreeMap::new(), Vec::new());
         for shard in Vec::from_iter(catalog.history().shards()) {
-            let (roots, lost_index) = self.unfold(bucket, catalog, shard).await?;
+            let unfolded = self.unfold(bucket, catalog, shard).await?;
+            let roots = unfolded.leaves();
             let recent = roots.iter().filter(|root| !self.is_older(root.name));
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
@@ -128,15 +166,8 @@ impl<'a> Recent<'a> {
                 late.unfit.insert(shard, checkpoint);
                 catalog.set_time_back(shard, until);
             }
-            // What is whole stays folded, since hours of ranges would make a large catalog.
-            if let Some(first) = first_lost.map(|it| it.from).into_iter().chain(lost_index).min() {
-                let whole = catalog.history().roots(shard).iter();
-                let mut whole =
-                    Vec::from_iter(whole.take_while(|it| it.name.range.to <= first).cloned());
-                let end = whole.last().map(|it| it.name.range.to);
-                let rest = roots.iter().filter(|it| Some(it.name.range.to) > end);
-                whole.extend(rest.filter_map(|root| without(root, is_lost)));
-                kept.insert(shard, whole);
+            if first_lost.is_some() || !unfolded.lost_indexes.is_empty() {
+                kept.insert(shard, unfolded.roots_without(&extents, is_lost));
             }
             lost.extend(extents);
             late.keys.extend(missing);
@@ -149,35 +180,32 @@ impl<'a> Recent<'a> {
         Ok(LateObjects { extents: lost, ..late })
     }
 
-    /// The shard's roots as they would be with no recent fold, and where the first begins whose object is missing.
     async fn unfold(
         &self,
         bucket: &dyn Bucket,
         catalog: &Catalog,
         shard: ShardId,
-    ) -> Result<(Vec<Root>, Option<LogIndex>), ArchiveError> {
-        let (mut unfolded, mut lost_index) = (Vec::new(), None);
+    ) -> Result<Unfolded, ArchiveError> {
+        let mut unfolded = Unfolded::default();
         let mut stack = Vec::from_iter(catalog.history().roots(shard).iter().rev().cloned());
         while let Some(root) = stack.pop() {
-            if root.name.level == 0 || self.is_older(root.name) {
-                unfolded.push(root);
-                continue;
-            }
-            // A sweep may have deleted it. Whatever is left under it is then an orphan.
-            if root.table.extents().all(|it| is_released(&it, catalog)) {
+            let is_leaf = root.name.level == 0 || self.is_older(root.name);
+            unfolded.nodes.push((root.clone(), is_leaf));
+            // If all under it is released, a sweep may have deleted it.
+            if is_leaf || root.table.extents().all(|it| is_released(&it, catalog)) {
                 continue;
             }
             let index = root.table.objects()[0];
             let inputs = match read_index(bucket, &index).await {
                 Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => {
-                    lost_index.get_or_insert(root.name.range.from);
+                    unfolded.lost_indexes.push(root.name);
                     self.inputs_of(root.name).ok_or_else(|| archive_error(failure))?
                 }
                 below => unfold(&below.map_err(archive_error)?),
             };
             stack.extend(inputs.into_iter().rev());
         }
-        Ok((unfolded, lost_index))
+        Ok(unfolded)
     }
 
     pub fn inputs_of(&self, index: RootName) -> Option<Vec<Root>> {

@@ -53,7 +53,9 @@ pub async fn find_unit(
     let mut search =
         Search { bucket, history, generation, policy, through: from.max(given_up), reads, damage };
     let mut unit = None;
-    for root in history.roots(shard).iter().filter(|it| it.name.level > 0) {
+    // Ranges that a restore has left between index objects are about to be folded, and must not be passed.
+    let ahead = history.roots(shard).iter().filter(|it| it.name.range.to > search.through);
+    for root in Vec::from_iter(ahead.take_while(|it| it.name.level > 0)) {
         unit = search.under(root.name, root.table.clone()).await?;
         if unit.is_some() || search.is_spent() {
             break;

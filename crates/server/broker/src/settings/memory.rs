@@ -38,6 +38,11 @@ impl Settings {
         self.memory() / 4
     }
 
+    /// Of the index in the catalog. The catalog's leader decides that for all brokers.
+    pub(crate) fn rows_in_a_level(&self) -> usize {
+        weir_index::Fanout::rows_within(self.memory())
+    }
+
     pub(crate) fn cold_memory(&self) -> u64 {
         self.cold.memory.map_or(self.memory() / 8, |size| size.0)
     }

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use weir_bucket::fold;
 use weir_catalog::{Command, Rejection};
-use weir_index::{Attempt, Kind, ObjectKey, RootName};
+use weir_index::{Attempt, Fanout, Kind, ObjectKey, RootName};
 use weir_types::ShardId;
 
 use super::{Maintenance, Trouble};
@@ -52,7 +52,8 @@ impl Folder<'_> {
         for shard in std::mem::take(shards) {
             let (catalog, attempt) = (broker.catalog(), Attempt(self.attempts.next_u64()));
             let (history, generation) = (catalog.history(), catalog.generation());
-            let (fanout, version) = (config.fanout, catalog.cluster_version());
+            let fanout = Fanout { roots: config.fanout, rows: config.rows_in_a_level };
+            let version = catalog.cluster_version();
             match fold(*bucket, history, shard, fanout, version, generation, attempt).await {
                 Ok(due) => folds.extend(due),
                 Err(error) => result = result.and(Err(error.into())),

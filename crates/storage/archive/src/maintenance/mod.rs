@@ -32,7 +32,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 use weir_bucket::{Bucket, SharedErasure};
 use weir_catalog::{ArchiveError, Catalog};
-use weir_index::FANOUT;
+use weir_index::{FANOUT, Fanout};
 use weir_types::Generation;
 
 pub use absence::Absence;
@@ -57,6 +57,8 @@ pub struct MaintenanceConfig {
     pub segments_per_snapshot: u64,
     /// How many roots of the index are folded into one.
     pub fanout: usize,
+    /// Fewer are folded once they have their shard's share of so many rows.
+    pub rows_in_a_level: usize,
     /// The bucket's name and prefix, by which a restore knows a copy.
     pub home: Option<String>,
     /// Names the objects that folds and erasure write. Draw it at random for each call of [`maintain`].
@@ -73,6 +75,7 @@ impl Default for MaintenanceConfig {
             deletes_per_second: 1000,
             segments_per_snapshot: 512,
             fanout: FANOUT,
+            rows_in_a_level: Fanout::from(FANOUT).rows,
             home: None,
             seed: 0,
         }

@@ -425,7 +425,6 @@ async fn a_copy_loses_only_the_records_that_it_has_in_neither_a_shared_nor_a_reg
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "whole index objects are unfolded")] // A known issue.
 async fn a_restore_leaves_folded_what_is_whole_after_a_range_that_the_copy_lacks() {
     let mut old = Cluster::found(1);
     (old.config.backup_window, old.config.segments_per_snapshot) = (WINDOW, 1000);
