@@ -1,6 +1,6 @@
 """Nothing grows with a backlog unless it is counted, and nobody waits for the users who caused it.
 
-Each of these shows a known issue. They need minutes and a quiet machine, so they run only with `--runxfail`.
+Those that show a known issue need minutes and a quiet machine, so they run only with `--runxfail`.
 """
 
 import contextlib
@@ -48,7 +48,7 @@ def running(count, work):
         it.result()
 
 
-@pytest.mark.xfail(strict=True, run=False, raises=pytest.RaisesExc(AssertionError, match="far beyond its memory"))
+@pytest.mark.flood
 def test_memory_does_not_grow_with_a_backlog_in_many_partitions(start_cluster):
     cluster = start_cluster(brokers=1, shards=3, settings={"memory": "256MiB", "log.capacity": "2GiB"})
     wire.create_topic(cluster.bootstrap, "vans", 10_000)
@@ -57,7 +57,7 @@ def test_memory_does_not_grow_with_a_backlog_in_many_partitions(start_cluster):
     assert cluster.brokers[0].peak_memory() < 512 * MIB, "the broker is far beyond its memory"
 
 
-@pytest.mark.xfail(strict=False, run=False, raises=pytest.RaisesExc(AssertionError, match="leaders were deposed"))
+@pytest.mark.flood
 def test_a_look_up_of_quiet_partitions_behind_a_backlog_deposes_nobody(start_cluster):
     def term():
         return max(it["shards"][0]["term"] or 0 for it in cluster.statuses())

@@ -262,3 +262,24 @@ async fn a_flood_of_commits_leaves_producers_their_room_for_seconds() {
     }
     assert!((0.8..0.87).contains(&fullness(&broker)), "{}", fullness(&broker));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_has_used_its_part_of_the_memory_stops_records_as_a_full_log_does() {
+    // Each batch fills a range.
+    let mut broker = Broker::found_within(CAPACITY, ShardMemory(1024)).await;
+    broker.held_uploads = Some(VecDeque::new());
+    let mut ranges = 0;
+    while broker.produce().await.is_ok() {
+        ranges += 1;
+        assert!(ranges < 500, "nothing bounds the backlog's memory");
+    }
+    assert!(ranges > 100, "only {ranges} ranges");
+    assert_eq!(broker.produce().await, Err(Refusal::LogFull));
+    assert!(broker.commit(&[SCANS], 0).await, "consumers go on");
+    let troubles = broker.view.as_ref().unwrap().brokers[&ME].troubles.concat();
+    assert!(
+        troubles.contains("the part of `memory` that indexes its log is 88% full"),
+        "{troubles}"
+    );
+    assert_that_it_drains(broker).await;
+}

@@ -339,3 +339,14 @@ fn a_batch_that_is_not_stored_is_cut_in_time_all_the_same_so_that_it_leaves_the_
         |after| sealer.cut_if_due(Moment::START + after, &shard, 1 << 30, false).is_some();
     assert_eq!([is_cut(Duration::ZERO), is_cut(rules.interval)], [false, true], "it is never cut");
 }
+
+#[test]
+fn a_partition_with_a_few_small_batches_takes_little_memory_and_all_of_that_is_counted() {
+    let batch = BatchBuilder::default().record(Timestamp(1), b"52.5200,13.4050").build();
+    let (mut run, mut stock, mut memory) = (Run::default(), stock::Stock::default(), 0);
+    for count in 1..=200 {
+        memory += run.append(&batch.strip(), Offset(count - 1), Default::default(), &mut stock);
+        let least = size_of::<Run>() as u64 + count * batch.bytes().len() as u64;
+        assert!((least..1024 + 3 * least).contains(&memory), "{memory} bytes for {count} batches");
+    }
+}
