@@ -35,9 +35,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use weir_bucket::Bucket;
+use weir_types::PartitionId;
 
 pub use self::context::{CompactingBroker, CompactionConfig, CompactionStats};
 
@@ -143,11 +145,16 @@ impl Compactor<'_> {
         let may_run = catalog.may_compact() && broker.has_the_bucket();
         let Some(now) = broker.wall().filter(|_| may_run) else { return (due, None) };
         let (mut dirty_bytes, mut due_partitions) = (0, 0);
-        for (job, partitions) in Job::share_of(&catalog, broker.id(), &broker.compactors()) {
+        // After a restart or a fold, each may have to read the index.
+        let catalog = &catalog;
+        let look = |(job, partitions): (Job, Vec<PartitionId>)| async move {
+            (job, backlogs.standings(&self.context, catalog, &partitions, now).await)
+        };
+        let jobs = Job::share_of(catalog, broker.id(), &broker.compactors());
+        let mut looks = stream::iter(jobs).map(look).buffered(SMALL_JOBS_AT_ONCE);
+        while let Some((job, standings)) = looks.next().await {
             let (mut bytes, due_before) = (0, due_partitions);
-            for (partition, standing) in
-                backlogs.standings(&self.context, &catalog, &partitions, now).await
-            {
+            for (partition, standing) in standings {
                 match standing {
                     Ok(Standing { backlog, is_due, .. }) => {
                         bytes += backlog.clean_bytes + backlog.cleanable_bytes;
@@ -156,7 +163,7 @@ impl Compactor<'_> {
                     }
                     Err(why) => {
                         trouble =
-                            self.context.explain(&catalog, partition, why.into()).await.or(trouble)
+                            self.context.explain(catalog, partition, why.into()).await.or(trouble)
                     }
                 }
             }

@@ -314,6 +314,31 @@ async fn hundreds_of_small_tables_are_compacted_side_by_side() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hundreds_of_tables_whose_prefixes_end_under_a_pointer_are_looked_at_side_by_side() {
+    let mut table = Table::new(1, 4, &[AT_ONCE]);
+    for number in 1..200 {
+        table.cluster.topic(&format!("t{number}"), 1, &[("cleanup.policy", "compact"), AT_ONCE]);
+    }
+    let (_maintenance, compactor) = (table.cluster.maintenance(), table.cluster.compactor());
+    table.seal(1).await;
+    settle().await;
+    drop(compactor);
+    table.seal(2).await;
+    settle().await;
+    let (catalog, first) = (table.cluster.now(), table.first());
+    let end = catalog.history().compacted_end(first);
+    assert!(top_extents(catalog.history(), first).any(|it| it.base < end && end < it.end));
+    let (latency_p50, latency_p99) = (SLOW / 10, SLOW / 10);
+    table.cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _compactor = table.cluster.compactor();
+    sleep(Duration::from_secs(30)).await;
+    let catalog = table.cluster.now();
+    let history = catalog.history();
+    let is_done = |(id, end): &(_, _)| history.compacted_end(*id) == *end;
+    assert_eq!(history.partitions().filter(is_done).count(), 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_old_prefix_goes_though_no_leader_lasts_for_a_whole_listing() {
     let mut table = Table::new(3 * LISTING_PAGE as u32, 2, &[AT_ONCE]);
     table.seal(1).await;
