@@ -1,7 +1,8 @@
 //! Shares a broker's memory among those that would otherwise read the log (I5).
 //!
 //! Every replica of a shard gets the same, so any of them can lead at once, and none has to ask. A follower
-//! uses little of its share, and a leader uses all of it only behind a backlog.
+//! uses little of its share, and a leader uses all of it only behind a backlog. Over a slow bucket its tail
+//! needs up to a third more, which it borrows from its entries.
 
 use weir_raft::Memory;
 use weir_shard::{Room, Shard};

@@ -97,6 +97,8 @@ pub(crate) struct NodeOrders {
     pub stood_in_for: BTreeSet<BrokerId>,
     /// For how long a read of its log has made no progress, once that counts as a failure.
     pub reads_hang_for: Option<Duration>,
+    /// How much of the memory for entries the state machine has taken.
+    pub lent_memory: u64,
     pub limping: BTreeSet<BrokerId>,
     pub quarantined: BTreeSet<BrokerId>,
 }

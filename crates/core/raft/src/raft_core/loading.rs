@@ -52,6 +52,8 @@ impl RaftCore {
         let persisted = self.writes.persisted();
         let cache = &mut self.raft_rs.store_mut().cache;
         cache.shrink(self.config.idle_cache_bytes(), replicated.min(self.applied).min(persisted));
+        let left = self.config.memory.entries.saturating_sub(self.orders.lent_memory);
+        cache.shrink(left, self.applied.min(persisted));
         cache.shrink(self.config.memory.entries, persisted);
     }
 

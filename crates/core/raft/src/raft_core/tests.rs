@@ -232,3 +232,14 @@ fn a_removal_is_on_disk_only_after_a_write_that_is_no_mere_hint() {
         assert_eq!(raft.voters_on_disk().len(), 2);
     }
 }
+
+#[test]
+fn entries_that_are_applied_give_up_the_memory_that_the_state_machine_borrows() {
+    let mut raft = follower(vec![entry(1, 2), entry(1, 3)], 2);
+    raft.applied = LogIndex(2);
+    raft.shrink_cache(LogIndex(1));
+    assert!(cached(&raft, 2).is_some(), "a follower has yet to get it");
+    raft.orders.lent_memory = raft.config.memory.entries;
+    raft.shrink_cache(LogIndex(1));
+    assert_eq!([cached(&raft, 2), cached(&raft, 3)], [None, Some(at(1, 3))]);
+}

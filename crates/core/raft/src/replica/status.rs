@@ -185,6 +185,12 @@ impl Replica {
         self.least_fullness = fullness;
     }
 
+    /// The state machine is so far beyond its own memory. Entries that it has applied make way, and a
+    /// follower that lags is sent those from the disk.
+    pub fn lend_memory(&mut self, bytes: u64) {
+        self.raft.orders.lent_memory = bytes;
+    }
+
     pub fn usage(&self) -> Usage {
         let raft = &self.raft;
         Usage {

@@ -244,6 +244,7 @@ impl ShardReplica {
             self.drop_sealed_ranges(turn);
         }
         self.raft.set_least_fullness(memory::fullness(self.raft.memory(), &self.shard));
+        self.raft.lend_memory(self.leader.as_ref().map_or(0, |leader| leader.tail.excess()));
         self.seal_if_nobody_leads(turn);
         self.keep_producers(turn);
         self.measure_sealing(turn.now);

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// The open one, one that is being uploaded, its packed copy, the next to be, and one for readers.
-/// Over a slow bucket the last two make way for a second upload and its copy.
+/// Over a slow bucket a second upload and its copy take the readers' place, and make an excess.
 const RANGES_IN_A_BUDGET: u64 = 5;
 /// In multiples of `seal.size`. Holding more would save little, whatever the budget.
 const MOST_HELD: u64 = 12;
@@ -121,6 +121,11 @@ impl Tail {
 
     pub fn memory(&self) -> u64 {
         self.closed.memory() + self.memory_beside_closed()
+    }
+
+    /// How far the sealer's ranges take it beyond its budget.
+    pub fn excess(&self) -> u64 {
+        self.memory().saturating_sub(self.budget)
     }
 
     #[inline]
