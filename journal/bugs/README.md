@@ -705,3 +705,6 @@ The key decisions that came from bugs are [dating by the clock](date-by-the-cloc
 - [librdkafka stopped on a new topic whose namesake had come back under another name](a-namesake-that-came-back-renamed.md).
 - [A mapping rule with a hyphen after a class was refused](a-hyphen-after-a-class.md).
 - [The front reached no broker that also had an IPv6 address](a-front-that-preferred-ipv6.md).
+- [With many busy partitions, a broker passed its `memory` by far](memory-with-many-partitions.md).
+- [Readers behind a long backlog deposed one leader after another](look-ups-behind-a-backlog.md).
+- [A restore unfolded the index of the whole backup window](a-restore-that-unfolded-the-window.md).

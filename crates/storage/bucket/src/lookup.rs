@@ -1,7 +1,7 @@
 //! Searches a partition's history by offset, time or size.
 //!
 //! Each search starts from the partition's extents in the catalog, and opens only a pointer that
-//! must hold the answer: one page a level, so three at most. It takes more only when `from` falls
+//! must hold the answer: one page a level, so usually three at most. It takes more only when `from` falls
 //! inside a pointer whose highest timestamp lies before it, or a partition has left a shard and
 //! come back.
 //!

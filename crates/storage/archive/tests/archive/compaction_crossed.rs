@@ -319,6 +319,7 @@ async fn hundreds_of_tables_whose_prefixes_end_under_a_pointer_are_looked_at_sid
     for number in 1..200 {
         table.cluster.topic(&format!("t{number}"), 1, &[("cleanup.policy", "compact"), AT_ONCE]);
     }
+    table.cluster.config.backup_window = Duration::from_secs(3600);
     let (_maintenance, compactor) = (table.cluster.maintenance(), table.cluster.compactor());
     table.seal(1).await;
     settle().await;
