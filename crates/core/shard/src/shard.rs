@@ -100,7 +100,7 @@ pub enum Applied {
     /// Its checkpoint is to be encoded now, from [`Shard::copy_ledger`].
     Cut(LogIndex),
     /// The log may now be dropped through this range.
-    Sealed(Range),
+    Sealed(Box<Range>),
     Group(GroupOutcome),
     Transactions(Vec<weir_transaction::Outcome>),
 }
@@ -313,7 +313,7 @@ impl Shard {
     pub fn release(&mut self, sealed: LogIndex) -> Applied {
         let mut applied = Applied::Nothing;
         while let Some(range) = self.backlog.pop_sealed(sealed) {
-            applied = Applied::Sealed(range);
+            applied = Applied::Sealed(Box::new(range));
         }
         applied
     }
