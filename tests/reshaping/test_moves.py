@@ -180,6 +180,26 @@ def test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down
     cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
 
 
+@pytest.mark.parametrize("producers", [64, 65])
+def test_the_balancer_leaves_a_partition_alone_whose_move_an_outage_could_catch(start_cluster, producers):
+    cluster = start_cluster(brokers=3, shards=3, settings={"balance.after": "2s", "balance.above": "100kB"})
+    Topic(cluster, TOPIC, partitions=12)
+    before = shards_of(cluster)
+    hot = [partition for partition, shard in enumerate(before) if shard == 0]
+
+    def write(partition, batch):
+        wait_until(lambda: any(raw_kafka.produce(it, TOPIC, partition, batch) == 0 for it in cluster.brokers), "a write")
+
+    for partition, id in itertools.product(hot, range(producers)):
+        write(partition, raw_kafka.batch(raw_kafka.record(b""), sequence=(id, 0, 0)))
+    may_move, began = producers <= 64, time.monotonic()
+    while shards_of(cluster) == before and time.monotonic() - began < (120 if may_move else 20):
+        for partition in hot:
+            write(partition, raw_kafka.batch(raw_kafka.record(bytes(100_000))))
+        time.sleep(0.1)
+    assert (shards_of(cluster) != before) == may_move
+
+
 # --- Any partition can be moved.
 
 

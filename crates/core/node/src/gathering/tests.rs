@@ -153,6 +153,17 @@ fn a_hiccup_does_not_keep_leads_spread_for_ever() {
     assert!(!host.run(11 * WAIT, 50) && host.run(2 * WAIT, 50));
 }
 
+/// A known issue, so it is expected to fail. A host cannot tell a hiccup from a load that is too much.
+#[test]
+#[should_panic(expected = "they stay spread")]
+fn leads_that_a_hiccup_has_spread_are_soon_gathered_again() {
+    let mut host = Host::of_a_new_cluster();
+    host.capacity = 0;
+    assert!(!host.run(1, 50));
+    host.capacity = 100;
+    assert!(host.run(2 * WAIT, 50), "they stay spread");
+}
+
 #[test]
 fn leads_come_to_rest_under_a_heavy_load_and_under_bursts() {
     let mut steady = Host::of_a_new_cluster();
