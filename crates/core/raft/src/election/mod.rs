@@ -7,6 +7,7 @@
 //! Invariant (I12): only a replica whose disk is current campaigns or votes.
 
 mod ouster;
+mod starvation;
 mod timer;
 
 use weir_log::{Standing, footprint};

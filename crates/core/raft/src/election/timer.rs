@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, Moment};
 
+use super::starvation::Starvation;
 use crate::random::Jitter;
 use crate::{ReplicaConfig, Timing};
 
@@ -20,6 +21,9 @@ pub(crate) struct Timer {
     patient_until: Moment,
     heard_leader_at: Moment,
     suspicion: Option<Suspicion>,
+    starvation: Starvation,
+    /// What starvation adds to a whole timeout, as of the last turn.
+    extra: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +42,8 @@ impl Timer {
             patient_until: Moment::START,
             heard_leader_at: now,
             suspicion: None,
+            starvation: Starvation::default(),
+            extra: Duration::ZERO,
         };
         timer.wait(now);
         timer
@@ -45,12 +51,19 @@ impl Timer {
 
     /// When to campaign.
     pub fn due(&self) -> Moment {
-        self.campaign_at.max(self.patient_until)
+        let extra = if self.campaign_at < self.eager_until { Duration::ZERO } else { self.extra };
+        (self.campaign_at + extra).max(self.patient_until)
+    }
+
+    /// The replica has its turn, and was due at `wake`.
+    pub fn note_turn(&mut self, now: Moment, wake: Moment) {
+        self.starvation.note_turn(now, wake);
+        self.extra = self.starvation.patience(now);
     }
 
     /// A voter that has been silent for so long is no part of its leader's quorum.
     pub fn quorum_timeout(&self) -> Duration {
-        self.timing.election_max + self.grace()
+        self.timing.election_max + self.extra
     }
 
     /// Ends the wait for a silent leader. After a closed socket, the voters keep to their turns.
@@ -148,13 +161,7 @@ impl Timer {
         if !self.suspicion.is_some_and(is_echo) {
             self.heard_leader_at = now;
             self.wait(now);
-            self.campaign_at = self.campaign_at + self.grace();
         }
-    }
-
-    /// A leader that has been heard gets this much longer than a candidate does, so up to a second.
-    fn grace(&self) -> Duration {
-        self.timing.heartbeat * 11
     }
 
     pub(super) fn heard_leader_recently(&self, now: Moment) -> bool {

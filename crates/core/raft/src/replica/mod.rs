@@ -195,6 +195,7 @@ impl Replica {
     /// proves nothing. Not twice running, or a loop that is always late would never time out.
     fn excuse_oversleeping(&mut self) {
         let (now, heartbeat) = (self.raft.now, self.raft.config.timing.heartbeat);
+        self.election.timer.note_turn(now, self.wake);
         self.overslept = !self.overslept && now - self.wake > heartbeat;
         if self.overslept {
             self.election.timer.be_patient_until(now + heartbeat);
