@@ -10,11 +10,20 @@ There hosts took 3.2 of eight cores from two of one shard's three voters. Those 
 
 ## Where a move's 2 s go
 
-They are not the clients' back-off. A frozen partition waits for its last range to be uploaded and then archived, which is several requests to the bucket in a row. The freeze ends after 2 s whether or not that is done, and the three gaps lie at that limit.
+A frozen partition waits for its last range to be sealed, and so for the slowest of that range's PUTs. The freeze ends after 2 s whether or not that is done, and the three gaps lie at that limit.
+We moved one partition to and fro on a crowded machine, in a debug build. A probe tried every broker every 10 ms, so these pauses have no client's back-off in them.
+
+| bucket | the shard's other load | moves | median pause, ms | longest |
+|---|---|---|---|---|
+| local | none | 20 | 30 | 43 |
+| p50 50 ms, p99 2 s | none | 20 | 92 | 607 |
+| the same | 36 MB/s, as at `peak` | 16 | 393 | 1,375 |
+
+So the bucket sets the pause, and the more the shard takes, the more PUTs there are to be unlucky with. No pause of 2 s was reproduced here.
 
 | option | verdict |
 |---|---|
-| End the balancer's freezes after 0.4 s | Reasoned only. Over that bucket most would fail, and each try pauses the partitions again. |
+| End the balancer's freezes after 0.4 s | Reasoned only. Over that bucket half would fail, and each try pauses the partitions again. |
 | Open the target before the source is sealed | Not built. [It needs reads that span two leaders](moving-partitions.md#seal-first-or-open-first), and a new cluster version. |
 | **Move only when producers already wait for longer than that** | Chosen. |
 
@@ -56,6 +65,14 @@ What counts as one remedy took three tries, on `leads_do_not_chase_every_burst_w
 
 "Its link is full" spread the gathered leads within 3 s of the load's start. That may well have been true: a host had 109 MB/s to send to two followers, its consumers and the bucket, on links that carried 400 to 500 MB/s.
 Asking for a queue of commits as well was considered and dropped. Consumers give way on a full link, so producers would not wait, the host would stay, and its consumers would fall behind for good. A needless spread costs six transfers, and doubles the wait before the next gathering.
+
+## The election timeout stays too
+
+A follower was made to wait 850 to 1,000 ms for a leader that it had heard, in place of 300 to 450, and [the patience of a starved replica](bugs/overload-and-elections.md) was deleted. That is in the history, with its revert.
+
+- **It did not end the false elections.** `test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody` failed in three runs of three with either timeout. A leader that alone gets no processor also limps, and is meant to lose its lead.
+- **The noisy machines had none to end.** In the later run's logs, every change of leader was a transfer, a verdict or a fault that we caused.
+- It would add half a second to the failover from a cut link or a lost machine. And where all brokers are starved, it would wait 1 s where they now wait up to 2.5.
 
 ## What it costs
 

@@ -30,6 +30,7 @@ Two mistakes were found on the way.
 - The catalog can still fail between two of its commits: that of the source's last seal, and that of the hand-over. That is a few milliseconds, and longer for a partition whose producers go in several chunks, which the target must also have heard of.
   The partition is then down until the catalog is back. The source cannot go on by itself. Without the model's rule `FinalWaits`, it sends the hand-over, thaws and takes a record; the catalog then commits the hand-over, and the target uses the same offset.
   A cure needs the two shards to agree without the catalog, and clients to find a partition without it. That was not built.
+- A partition with over 64 producers still waits for the archive. So the balancer moves none, and begins no move during an outage. `test_the_balancer_leaves_a_partition_alone_whose_move_an_outage_could_catch` and `no_move_is_begun_during_an_outage_of_the_bucket_or_the_catalog` show that.
 - Two revivals must not wait for each other. So a move that would close a circle of moves waits for the archive as before. Only an operator can order one.
   That was not enough, and the rule now covers [any chain](a-shard-between-two-moves.md).
 

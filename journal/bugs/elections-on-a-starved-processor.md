@@ -20,6 +20,8 @@ Beside a light producer the flood got about half as much through, and some of it
 **What was tried.** In the patient build, a follower whose leader has lately been late waits up to 1.8 s longer. These runs are too few to show that it prevents elections.
 And a leader that really stops within ten seconds of any hiccup would be replaced up to five times later. It was not kept.
 
+[A fixed timeout of a second](../a-move-must-pay.md#the-election-timeout-stays-too) did not help either.
+
 **Which promise it breaks.** SECURITY.md says that no client causes an election. So the bug is open.
 
 **Test.** The case above showed once in nine runs, and each writes gigabytes. So `test_a_neighbour_who_saturates_the_leaders_processors_deposes_nobody` puts the leader and every known attack on one core, at the lowest priority.
