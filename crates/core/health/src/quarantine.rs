@@ -60,9 +60,14 @@ impl Quarantines {
     }
 
     /// Whether the broker is fit, and another has limped lately. It then takes more to suspect it.
-    pub fn is_wary_of(&self, broker: BrokerId) -> bool {
+    pub fn is_wary_of(&self, now: Moment, broker: BrokerId) -> bool {
         let is_fit = self.0.get(&broker).is_none_or(|it| matches!(it.state, State::Fit { .. }));
-        is_fit && self.0.keys().any(|&other| other != broker)
+        // One that never comes back stays unfit for good.
+        let is_recent = |case: &Case| match case.state {
+            State::Unfit { limped_at, .. } => now - limped_at < FORGIVEN_AFTER,
+            State::Fit { .. } => true,
+        };
+        is_fit && self.0.iter().any(|(&other, case)| other != broker && is_recent(case))
     }
 
     /// The brokers that limp, or are in quarantine.

@@ -119,7 +119,10 @@ impl Cluster {
             let is_slow = |it: &BrokerId| self.machines[usize::from(it.0)].commits_slowly;
             self.detectors[me].hearsay = Hearsay {
                 slow_leaders: VOTERS.into_iter().filter(is_slow).collect(),
-                wary_of: VOTERS.into_iter().filter(|&it| self.quarantines.is_wary_of(it)).collect(),
+                wary_of: VOTERS
+                    .into_iter()
+                    .filter(|&it| self.quarantines.is_wary_of(now, it))
+                    .collect(),
             };
             for (to, probe) in self.detectors[me].tick(now, activity, &others) {
                 self.send(me, to.0.into(), probe.size, Message::Probe(probe));
@@ -420,4 +423,15 @@ fn each_relapse_multiplies_the_quarantine_until_the_broker_has_long_been_well() 
     assert!(waits[0] > 3000 && waits.is_sorted_by(|a, b| *b > a * 2), "{waits:?}");
     cluster.run(WELL, 601_000);
     assert!(relapse(&mut cluster) < waits[1]);
+}
+
+#[test]
+fn a_broker_that_limped_and_never_came_back_dulls_nothing_for_good() {
+    let (mut quarantines, other) = (Quarantines::default(), VOTERS[0]);
+    quarantines.update(Moment::START, &[(VICTIM, Symptom::Pauses)].into(), |_| true);
+    for (seconds, is_wary) in [(599, true), (601, false)] {
+        let now = Moment::START + Duration::from_secs(seconds);
+        quarantines.update(now, &Suspects::new(), |it| it != VICTIM);
+        assert_eq!(quarantines.is_wary_of(now, other), is_wary);
+    }
 }

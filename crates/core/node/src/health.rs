@@ -79,7 +79,7 @@ impl HealthMonitor {
             wary_of: watched
                 .iter()
                 .copied()
-                .filter(|&it| self.quarantines.is_wary_of(it))
+                .filter(|&it| self.quarantines.is_wary_of(now, it))
                 .collect(),
         };
 
