@@ -164,8 +164,11 @@ impl Outlets {
             self.start(id, shard, log);
         }
         if let Some(view) = outbox.view.take() {
-            self.node.versions.note(view.catalog.version());
-            self.views.send_replace(view);
+            let version = view.catalog.version();
+            self.node.versions.note(version);
+            if self.views.send_replace(view).catalog.version() != version {
+                self.node.catalogs.send_replace(version);
+            }
             self.node.post_to_every_shard(|| Input::Wake);
         }
         outbox.mail.drain(..).for_each(|envelope| self.node.post(envelope));

@@ -9,7 +9,7 @@ use weir_kafka::Probed;
 use weir_node::{
     Answers, Envelope, Event, Reply, Request, Router, RouterId, Sample, ShardEvent, View,
 };
-use weir_types::{BrokerId, Offset, PartitionId, ShardId};
+use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
 use crate::congestion::Congestion;
@@ -28,6 +28,9 @@ pub(crate) struct NodeHandle {
     pub me: BrokerId,
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
+    /// Changes just after a view with another catalog is published. Most views have only news of peers,
+    /// and come dozens of times a second, so a thread that needs no more should not wait for each.
+    pub catalogs: watch::Sender<CatalogVersion>,
     pub versions: Versions,
     pub congestion: Congestion,
     pub link_delay: LinkDelay,
@@ -65,11 +68,12 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, congestion, probed, listens, mailboxes) = Default::default();
+        let (catalogs, versions, congestion, probed, listens, mailboxes) = Default::default();
         let this = Self {
             me,
             clock,
             views,
+            catalogs,
             versions,
             congestion,
             link_delay: LinkDelay::default(),

@@ -18,11 +18,12 @@ pub(crate) struct ReadThrough(Rc<Cell<CatalogVersion>>);
 impl ReadThrough {
     /// For the thread that calls it.
     pub fn start(node: NodeHandle) -> Self {
+        let mut catalogs = node.catalogs.subscribe();
         let counted = Rc::new(Cell::new(node.view().catalog.version()));
-        let (this, mut views) = (Self(counted.clone()), node.views);
+        let this = Self(counted.clone());
         spawn_local(async move {
-            while views.changed().await.is_ok() {
-                let version = views.borrow_and_update().catalog.version();
+            while catalogs.changed().await.is_ok() {
+                let version = *catalogs.borrow_and_update();
                 if version != counted.get() {
                     // This asks the kernel which sockets are ready, and queues up behind their tasks.
                     yield_now().await;
