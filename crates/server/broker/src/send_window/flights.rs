@@ -12,7 +12,6 @@ use weir_kafka::LagKind;
 use weir_process::sockets::Sending;
 
 use super::size::{QUEUE, Size};
-use weir_bucket::knobs::*;
 
 /// Bytes that take so much longer than the link's delay are lost, or wait somewhere else.
 const OVERDUE_AFTER: Duration = Duration::from_millis(50);
@@ -158,25 +157,6 @@ impl Flights {
         woken
     }
 
-    pub fn show(&self, now: Instant) {
-        see("s_window_kb", self.size.bytes(now) as f64 / 1e3);
-        see("s_used_kb", self.used as f64 / 1e3);
-        see("s_best", self.size.best / 1e6);
-        see("s_part", self.size.part);
-        see("s_delay_ms", self.link_delay.as_secs_f64() * 1e3);
-        see("s_line", self.lines.iter().map(|it| it.len()).sum::<usize>() as f64);
-        see("s_full", f64::from(u8::from(self.lines.iter().any(|it| !it.is_empty()))));
-        let all = || self.flights.values();
-        see("s_own", all().filter(|it| it.wish.is_some() && !it.is_in_line).count() as f64);
-        see("s_granted_kb", all().map(|it| it.granted).sum::<u64>() as f64 / 1e3);
-        see("s_unacked_kb", all().filter(|it| it.weight > 0).map(|it| it.unacknowledged).sum::<u64>() as f64 / 1e3);
-        if let Some(it) = all().filter(|it| it.weight > 0).max_by_key(|it| it.granted_at) {
-            see("s_srtt_ms", it.socket.smoothed_round_trip.as_secs_f64() * 1e3);
-            see("s_minrtt_ms", it.socket.round_trip.as_secs_f64() * 1e3);
-            see("s_unsent_kb", all().filter(|it| it.weight > 0).map(|it| it.socket.unsent).sum::<u64>() as f64 / 1e3);
-        }
-    }
-
     fn next_in_line(&mut self) -> Option<RawFd> {
         (0..CLASSES).find_map(|_| {
             self.next_line = (self.next_line + 1) % CLASSES;
@@ -246,8 +226,7 @@ impl Flight {
         let is_slow = self.socket.smoothed_round_trip > 2 * link_delay + QUEUE * 3 / 2;
         if self.is_overdue(now, link_delay) {
             self.fresh = 0;
-        } else if knob("nofade", 0.0) > 0.0 {
-        } else if knob("fadeall", 0.0) > 0.0 || is_slow || self.socket.round_trip > here {
+        } else if is_slow || self.socket.round_trip > here {
             self.fresh = (self.fresh as f64 / passed.div_duration_f64(here).exp()) as u64;
         }
     }
@@ -278,7 +257,7 @@ impl Flight {
             return 0;
         }
         let receiver = self.socket.receiver_room.map_or(u64::MAX, |it| it + AHEAD_OF_A_RECEIVER);
-        let most = receiver.min(self.path_bytes(link_delay).max((knob("path", 0.0) as u64) << 10)).max(2 * self.least_grant());
+        let most = receiver.min(self.path_bytes(link_delay)).max(2 * self.least_grant());
         most.saturating_sub(self.socket.unacknowledged)
     }
 

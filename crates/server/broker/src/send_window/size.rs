@@ -6,7 +6,6 @@
 use std::time::{Duration, Instant};
 
 use super::fading::Fading;
-use weir_bucket::knobs::*;
 
 /// An acknowledgement passes three links, and a broker that adds 25 ms is found to limp.
 pub(super) const QUEUE: Duration = Duration::from_millis(10);
@@ -24,17 +23,14 @@ pub(super) struct Size {
     acknowledged: Fading,
     lost: Fading,
     /// Of `QUEUE`.
-    pub part: f64,
-    lately: Fading,
-    pub best: f64,
-    best_at: Option<Instant>,
+    part: f64,
 }
 
 impl Default for Size {
     fn default() -> Self {
         let [just_acknowledged, acknowledged, lost] =
             [QUEUE, LOSSES_COUNT_FOR, LOSSES_COUNT_FOR].map(Fading::over);
-        Self { least_grant: 0, just_acknowledged, acknowledged, lost, part: 1.0, lately: Fading::over(Duration::from_millis(50)), best: 0.0, best_at: None }
+        Self { least_grant: 0, just_acknowledged, acknowledged, lost, part: 1.0 }
     }
 }
 
@@ -45,19 +41,12 @@ impl Size {
         self.just_acknowledged.add(now, acknowledged as f64 * just_now);
         self.acknowledged.add(now, acknowledged as f64);
         self.lost.add(now, lost as f64);
-        self.lately.add(now, acknowledged as f64 * 0.05 / took.as_secs_f64().max(0.05));
-        let passed = self.best_at.replace(now).map_or(0.0, |at| (now - at).as_secs_f64());
-        self.best = (self.best / (passed / knob("fade", 5.0)).exp()).max(self.lately.at(now) / 0.05);
-        if acknowledged > 0 {
-            see("s_mb+", acknowledged as f64 / 1e6);
-        }
         let loss = self.lost.at(now) / self.acknowledged.at(now).max(1.0);
-        self.part = knob("part", LEAST_PART).max(1.0 / (1.0 + loss / HALVING_LOSS));
+        self.part = LEAST_PART.max(1.0 / (1.0 + loss / HALVING_LOSS));
     }
 
     pub fn bytes(&self, now: Instant) -> u64 {
-        let earned = (self.rate(now) * knob("q", 10.0)).max(self.best * knob("best", 0.0)) / 1e3;
-        (LEAST_BYTES.max(2 * self.least_grant) + (earned * self.part) as u64).max((knob("floor", 0.0) as u64) << 10)
+        LEAST_BYTES.max(2 * self.least_grant) + (self.just_acknowledged.at(now) * self.part) as u64
     }
 
     /// What it adds to the delay of a full link.
