@@ -18,6 +18,7 @@
 
 mod audit;
 mod client;
+pub mod knobs;
 mod erasure;
 mod finding;
 mod fold;

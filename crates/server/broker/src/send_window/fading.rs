@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 /// At a steady rate, it is what is added in the time that it fades over.
 pub(super) struct Fading {
-    over: Duration,
+    pub over: Duration,
     sum: Option<(f64, Instant)>,
 }
 
@@ -15,6 +15,10 @@ impl Fading {
 
     pub fn add(&mut self, now: Instant, amount: f64) {
         self.sum = Some((self.at(now) + amount, now));
+    }
+
+    pub fn raise_to(&mut self, now: Instant, least: f64) {
+        self.sum = Some((self.at(now).max(least), now));
     }
 
     pub fn at(&self, now: Instant) -> f64 {

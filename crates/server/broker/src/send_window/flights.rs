@@ -12,20 +12,14 @@ use weir_kafka::LagKind;
 use weir_process::sockets::Sending;
 
 use super::size::{QUEUE, Size};
+use weir_bucket::knobs::*;
 
-/// Bytes that take so much longer than the link's delay are lost, or wait somewhere else.
-const OVERDUE_AFTER: Duration = Duration::from_millis(50);
 /// The kernel wakes nobody for an acknowledgement.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A receiver that has stopped is looked at ever less often.
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
-/// So much may wait in a socket for a receiver that has no room, or it would idle between two looks.
-const AHEAD_OF_A_RECEIVER: u64 = 256 << 10;
 /// A receiver delays its acknowledgement of a single segment.
 const FEWEST_SEGMENTS: u64 = 2;
-/// So few make next to no queue of their own, as in BBR's ProbeRTT. To grow past them takes some round trips, in
-/// which the kernel's average comes to show the path's.
-const FEW_SEGMENTS: u64 = 32;
 
 /// The classes take turns, so each has a quarter of the window at least, however many connections the others have.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +48,8 @@ pub(super) struct Flights {
     pub size: Size,
     /// The queue of this broker's link is no longer than that.
     pub link_delay: Duration,
+    /// When room was last shared out and what was then used, if that left somebody in line.
+    full_at: Option<(Instant, u64)>,
 }
 
 /// What one connection has on its way.
@@ -61,21 +57,15 @@ struct Flight {
     /// It may write so many bytes.
     granted: u64,
     unacknowledged: u64,
-    /// The newest of those, which may still be in this link.
-    fresh: u64,
+    /// The newest grants, which may still be in this link: when each was made, and its bytes.
+    fresh: VecDeque<(Instant, u64)>,
     /// What it takes of the window.
     weight: u64,
     wish: Option<Wish>,
     is_in_line: bool,
     socket: Sending,
-    /// The shortest since it last had next to nothing on its way. The kernel remembers its own shortest for five
-    /// minutes, though the path may have become longer.
-    recent_round_trip: Duration,
     granted_at: Instant,
     looked_at: Instant,
-    faded_at: Instant,
-    /// When bytes were last acknowledged, or it had none on their way.
-    moved_at: Instant,
 }
 
 /// What a connection waits to write.
@@ -100,61 +90,65 @@ impl Flights {
     pub fn wrote(&mut self, now: Instant, id: RawFd, bytes: u64, goes_on: bool) {
         self.change(now, id, |it| {
             it.granted = if goes_on { it.granted.saturating_sub(bytes) } else { 0 };
-            if it.unacknowledged == 0 {
-                it.moved_at = now;
-            }
             it.unacknowledged += bytes;
-            it.fresh += bytes;
         });
     }
 
     /// Takes in what the kernel says of the socket.
     pub fn look(&mut self, now: Instant, id: RawFd, socket: Sending) {
-        let (mut acknowledged, mut lost, mut took) = (0, 0, Duration::ZERO);
-        let link_delay = self.link_delay;
-        self.change(now, id, |it| {
-            acknowledged = it.unacknowledged.saturating_sub(socket.unacknowledged);
-            lost = socket.resent.saturating_sub(it.socket.resent) * socket.segment;
-            (lost, took) = (lost.min(it.unacknowledged), now - it.looked_at);
-            if acknowledged > 0 || it.unacknowledged == 0 {
-                it.moved_at = now;
-            }
-            it.unacknowledged -= acknowledged;
-            it.fresh = it.fresh.min(it.unacknowledged);
-            (it.socket, it.looked_at) = (socket, now);
-            it.recent_round_trip = match it.path_bytes(link_delay) <= FEW_SEGMENTS * socket.segment
-            {
-                true => socket.smoothed_round_trip,
-                false => socket.smoothed_round_trip.min(it.recent_round_trip),
-            };
-        });
-        self.size.note(now, took, acknowledged, lost);
-        if let Some(flight) = self.flights.get_mut(&id)
-            && let Some(wish) = &flight.wish
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let acknowledged = flight.unacknowledged.saturating_sub(socket.unacknowledged);
+        let lost = (socket.lost as i64 - flight.socket.lost as i64) * socket.segment as i64;
+        let (lost, took) = (lost.min(flight.unacknowledged as i64), now - flight.looked_at);
+        self.size.note_acknowledged(now, took, acknowledged, lost);
+        flight.unacknowledged -= acknowledged;
+        (flight.socket, flight.looked_at) = (socket, now);
+        if let Some(wish) = &flight.wish
             && !flight.is_in_line
-            && flight.room(self.link_delay) >= flight.least_grant()
+            && flight.room(self.size.bytes(now)) >= flight.least_grant()
         {
             flight.is_in_line = true;
             self.lines[wish.class.0].push_back(id);
         }
+        self.change(now, id, |_| {});
     }
 
     /// Shares out the window's room, and returns whom to wake.
     pub fn grant(&mut self, now: Instant) -> Vec<Waker> {
-        let (window, mut woken) = (self.size.bytes(now), Vec::new());
-        while self.used < window
+        if let Some((since, used)) = self.full_at {
+            self.size.note_full(now - since, used);
+        }
+        let mut woken = Vec::new();
+        while let window = self.size.bytes(now)
+            && self.used < window
             && let Some(id) = self.next_in_line()
         {
-            let (room, link_delay) = (window - self.used, self.link_delay);
+            let room = window - self.used;
             self.size.least_grant = self.flights[&id].least_grant();
             self.change(now, id, |it| {
                 let wish = it.wish.take().expect("it was in line");
-                it.granted = room.min(it.room(link_delay)).max(it.least_grant()).min(wish.bytes);
+                it.granted = room.min(it.room(window)).max(it.least_grant()).min(wish.bytes);
+                it.fresh.push_back((now, it.granted));
                 (it.is_in_line, it.granted_at) = (false, now);
                 woken.push(wish.waker);
             });
+            self.size.note_granted(now, self.granted(id), self.used);
         }
+        self.full_at = self.lines.iter().any(|it| !it.is_empty()).then_some((now, self.used));
         woken
+    }
+
+    pub fn show(&self, now: Instant) {
+        self.size.show(now);
+        see("s_window_kb", self.size.bytes(now) as f64 / 1e3);
+        see("s_used_kb", self.used as f64 / 1e3);
+        see("s_delay_ms", self.link_delay.as_secs_f64() * 1e3);
+        see("s_line", self.lines.iter().map(|it| it.len()).sum::<usize>() as f64);
+        see("s_full", f64::from(u8::from(self.lines.iter().any(|it| !it.is_empty()))));
+        let all = || self.flights.values();
+        see("s_own", all().filter(|it| it.wish.is_some() && !it.is_in_line).count() as f64);
+        see("s_unacked_kb", all().filter(|it| it.weight > 0).map(|it| it.unacknowledged).sum::<u64>() as f64 / 1e3);
+        see("s_unsent_kb", all().filter(|it| it.weight > 0).map(|it| it.socket.unsent).sum::<u64>() as f64 / 1e3);
     }
 
     fn next_in_line(&mut self) -> Option<RawFd> {
@@ -178,7 +172,7 @@ impl Flights {
 
     /// `None` while nobody waits.
     pub fn next_look(&self, now: Instant) -> Option<Instant> {
-        if self.lines.iter().any(|it| !it.is_empty()) {
+        if self.full_at.is_some() {
             return Some(now + LOOK_EVERY);
         }
         self.flights.values().filter(|it| it.wish.is_some()).filter_map(Flight::next_look).min()
@@ -192,10 +186,10 @@ impl Flights {
     fn change(&mut self, now: Instant, id: RawFd, change: impl FnOnce(&mut Flight)) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         self.used -= flight.weight;
-        // Time passes first, so that it takes nothing off what is new.
-        flight.fade(now, self.link_delay, self.size.queue());
         change(flight);
-        flight.weight = flight.weigh(now, self.link_delay);
+        // A distant, slow or dead receiver's bytes leave this link long before they are acknowledged.
+        flight.drop_the_stale(now, self.link_delay + knob_ms("hold", 2.0 * QUEUE.as_secs_f64() * 1e3));
+        flight.weight = flight.weigh();
         self.used += flight.weight;
     }
 }
@@ -205,60 +199,29 @@ impl Flight {
         Self {
             granted: 0,
             unacknowledged: 0,
-            fresh: 0,
+            fresh: VecDeque::new(),
             weight: 0,
             wish: None,
             is_in_line: false,
             socket: Sending::default(),
-            recent_round_trip: Duration::ZERO,
             granted_at: now,
             looked_at: now,
-            faded_at: now,
-            moved_at: now,
         }
     }
 
-    fn fade(&mut self, now: Instant, link_delay: Duration, queue: Duration) {
-        let passed = now - std::mem::replace(&mut self.faded_at, now);
-        // A distant or slow receiver's bytes leave this link long before they are acknowledged, so they count
-        // only for about this time. It is less than they earn, which lets such a receiver speed up.
-        let here = link_delay + queue * 3 / 4;
-        let is_slow = self.socket.smoothed_round_trip > 2 * link_delay + QUEUE * 3 / 2;
-        if self.is_overdue(now, link_delay) {
-            self.fresh = 0;
-        } else if is_slow || self.socket.round_trip > here {
-            self.fresh = (self.fresh as f64 / passed.div_duration_f64(here).exp()) as u64;
-        }
+    fn drop_the_stale(&mut self, now: Instant, age: Duration) {
+        while self.fresh.pop_front_if(|(at, _)| now - *at > age).is_some() {}
     }
 
-    fn weigh(&self, now: Instant, link_delay: Duration) -> u64 {
-        let may_have_left = self.fresh.min(self.socket.receiver_room.unwrap_or(u64::MAX));
-        may_have_left + if self.is_overdue(now, link_delay) { 0 } else { self.granted }
+    /// Bytes are acknowledged in order, so those that are left are the newest. None leaves for a receiver that has no room.
+    fn weigh(&self) -> u64 {
+        let may_have_left = self.unacknowledged.min(self.socket.receiver_room.unwrap_or(u64::MAX));
+        (self.granted + may_have_left).min(self.fresh.iter().map(|(_, bytes)| bytes).sum())
     }
 
-    fn is_overdue(&self, now: Instant, link_delay: Duration) -> bool {
-        now - self.granted_at > OVERDUE_AFTER + link_delay
-    }
-
-    fn round_trip(&self, link_delay: Duration) -> Duration {
-        self.recent_round_trip.max(self.socket.round_trip + link_delay) + QUEUE / 4
-    }
-
-    /// What its own path takes. As in BBR, twice what it has carried in a round trip lets it speed up.
-    /// More would wait in that path, and keep others out of the window.
-    fn path_bytes(&self, link_delay: Duration) -> u64 {
-        (2.0 * self.socket.delivery_rate as f64 * self.round_trip(link_delay).as_secs_f64()) as u64
-    }
-
-    /// How much more it may have on its way.
-    fn room(&self, link_delay: Duration) -> u64 {
-        let stood_for = self.looked_at.duration_since(self.moved_at);
-        if stood_for > self.round_trip(link_delay) + OVERDUE_AFTER {
-            return 0;
-        }
-        let receiver = self.socket.receiver_room.map_or(u64::MAX, |it| it + AHEAD_OF_A_RECEIVER);
-        let most = receiver.min(self.path_bytes(link_delay)).max(2 * self.least_grant());
-        most.saturating_sub(self.socket.unacknowledged)
+    /// How much more it may write. TCP knows what its path and its receiver take, so it only keeps the socket supplied.
+    fn room(&self, window: u64) -> u64 {
+        (window / knob("share", 2.0) as u64).max(2 * self.least_grant()).saturating_sub(self.socket.unsent)
     }
 
     fn least_grant(&self) -> u64 {

@@ -56,7 +56,6 @@ fn run(rate: u64, buffer: u64, kinds: &[(usize, Sender)]) -> Outcome {
     let senders = Vec::from_iter(of_each);
     let socket = |&(_, it): &(usize, Sender)| Sending {
         round_trip: it.round_trip.unwrap_or_default(),
-        delivery_rate: it.own_rate.min(rate),
         receiver_room: it.has_stopped.then_some(0),
         ..Sending::default()
     };

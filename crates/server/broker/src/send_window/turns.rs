@@ -35,6 +35,10 @@ impl Default for Turns {
 }
 
 impl Turns {
+    pub fn counts(&self) -> (usize, usize) {
+        (self.waiting.len(), self.building.len())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -57,7 +61,7 @@ impl Turns {
     /// `in_line` answers wait for the window.
     pub fn give(&mut self, now: Instant, in_line: usize) {
         self.building.retain(|_, since| now - *since < BUILT_WITHIN);
-        let most = ANSWERS_AHEAD + self.answers_sent.at(now) as usize;
+        let most = weir_bucket::knobs::knob("ahead", ANSWERS_AHEAD as f64) as usize + self.answers_sent.at(now) as usize;
         while in_line + self.building.len() < most
             && let Some(((_, id), turn)) = self.waiting.pop_first()
         {
